@@ -33,11 +33,11 @@ from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.profiles import Profiles, profiles_of
 from frostline.drone.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.verdicts import Verdict
-from frostline.drone.whereabouts import archive_at
+from frostline.drone.whereabouts import archive_at, survey_at
 from frostline.errors import UserError, how_to_install
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout, own_time_s, probe_at
-from frostline.formats.survey import HOUR_S
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.sites.history import Holdings
 from frostline.sites.site_file import site_at
 from frostline.sites.stations import Site
@@ -75,7 +75,7 @@ def load(
     motes = [motes] if isinstance(motes, str) else motes  # one name, and not its letters
     hour_0 = None if start is None else checked_start(start, "start")
     archive, given = archive_at(Path(path)), SurveyMetadata(hour_0, probe=probe_at(list(depths)))
-    return SurveyData(archive, given, motes, site_at(site, Path(path), archive))
+    return SurveyData(archive, given, motes, site_at(site, Path(path), archive), survey_at(Path(path)))
 
 
 class SurveyWarning(UserWarning):
@@ -104,13 +104,14 @@ class SurveyData:
         given: SurveyMetadata,
         motes: Iterable[int | str] | None = None,
         site: Site | None = None,
+        survey: Survey | None = None,
     ) -> None:
-        motes = site.as_motes(motes) if site and motes else motes
-        with open_archive(path) as archive, archive.snapshot():
+        with open_archive(path, survey=survey) as archive, archive.snapshot():
             was_a_copy = archive.tables.is_a_copy
             self._metadata = given.or_else(archive.start(), archive.depths_m())
             self.name = archive.survey_name()
             self.motes = self._motes_of(archive)
+            motes = site.as_motes(motes, self.motes.index) if site and motes is not None else motes
             chosen = self.motes.index if motes is None else sorted(set(map(self._id_of, motes)))
             self._readings = {mote: _compact(archive.columns_of(mote)) for mote in chosen}
             archive.check(None if motes is None else chosen)  # only what has not been read

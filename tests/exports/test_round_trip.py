@@ -14,6 +14,7 @@ from frostline.analysis import load
 from frostline.cli.logger_file import LoggerFile
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
+from frostline.inputs.loggers.profiles import Told
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
@@ -77,7 +78,9 @@ class Team:
                 written = time.astimezone(self.rng.choice(ZONES)).isoformat().removesuffix("+00:00")
                 rows.append((written, *profile))
             write_rows(self.folder / "logger.csv", f"time,{DEPTHS[1]}", rows)
-            LoggerFile(self.folder / "logger.csv", PROBE.depths_m).submit(self.desk.awake()[mote].offer)
+            LoggerFile(self.folder / "logger.csv", PROBE.depths_m, Told(UTC)).submit(
+                self.desk.awake()[mote].offer
+            )
 
     def shuffle(self, path: Path, without: int | None = None) -> None:
         header, *lines = path.read_text().splitlines()

@@ -122,7 +122,7 @@ def test_too_many_motes_are_refused_before_any_is_placed(tmp_path: Path) -> None
     with pytest.raises(UserError, match="--motes asks for 900,000 motes"):
         read_proposal(path, Options(900_000, 40, range_m=1_400))
     ground = {"basin": {"motes": 900_000}, "radio": {"neighbours": 10, "loss": 0.1}}
-    with pytest.raises(UserError, match="`motes` is 900,000; make it 100,000 or less"):
+    with pytest.raises(UserError, match="`motes` is 900,000; make it 35,536 or less"):
         resolve_scenario({"name": "vast", "seed": 1, "hours": 1, "readings_per_hour": 40, **ground})
 
 

@@ -100,7 +100,9 @@ def test_what_went_in_comes_out_and_only_an_open_date_is_asked_for(tmp_path, mak
 def test_a_cut_line_gives_no_wrong_value_is_named_and_costs_no_other(tmp_path, make) -> None:
     for seed in range(300):
         drawn = Drawn(rng := random.Random(seed), make)
-        how = rng.choice(["zeros", "end", *["line break"] * (make in ("TOA5", "typed", "long"))])
+        how = rng.choice(
+            ["zeros", "end", *["line break"] * (make in ("TOA5", "HOBO", "GP5W", "typed", "long"))]
+        )
         at = len(drawn.rows) - 1 if how == "end" else rng.randrange(len(drawn.rows))
         drawn.rows[at] = drawn.rows[at][: rng.randrange(2, len(drawn.rows[at]))] + "\0" * 40 * (
             how == "zeros"
@@ -186,7 +188,9 @@ def test_a_row_without_its_time_of_day_is_named_and_moves_no_other(tmp_path) -> 
     assert [f"{time:%d %R}" for time, _, _ in found.rows] == ["02 18:30"] and "line 2" in found.faults[0]
 
 
-@pytest.mark.parametrize("row", ["#VALUE!,5.5,1", "########,5,1", "#REF!,NAN,NAN", "(lost),5,(1)"])
+@pytest.mark.parametrize(
+    "row", ["#VALUE!,5.5,1", "########,5,1", "Invalid Date,1,2", "#REF!,NAN,NAN", "(lost),5,(1)"]
+)
 @pytest.mark.parametrize("at", range(3))
 def test_a_row_with_no_time_is_never_a_remark_or_a_heading(tmp_path, row, at) -> None:
     rows = ["2025-08-01T06:00,1,2", "2025-08-01T07:00,1,2"]
@@ -226,3 +230,18 @@ def test_one_mistyped_date_neither_picks_the_order_nor_outvotes_the_option(tmp_p
         read(tmp_path, text)
     found = read(tmp_path, text, Told(UTC, "dmy"))
     assert {time.month for time, _, _ in found.rows} == {9} and "line 13" in found.faults[0]
+
+
+@pytest.mark.parametrize("heading", ["site_code", "variable", "Ort"])
+def test_a_long_table_mixes_no_boreholes_or_quantities(tmp_path, heading) -> None:
+    text = f"{heading},time,depth,value,n\nA,2025-08-01T06:00,0,1,1\n"
+    assert "`n`" in read(tmp_path, text).notes[0]
+    with pytest.raises(UserError, match=r"line 3 .* another"):
+        read(tmp_path, text + "B,2025-08-01T06:17,0,9,2\n")
+
+
+@pytest.mark.parametrize("cells", ["-20.10,-1", "-20.10,12.60,-18.40"])
+def test_a_row_that_is_shorter_than_the_others_is_named(tmp_path, cells) -> None:
+    rows = (f"2025-08-01T0{at}:00,{cells if at == 3 else '-20.10,-12.70,12.60,-18.40'}\n" for at in range(6))
+    found = read(tmp_path, "time,0,1,BattV,PTemp\n" + "".join(rows))
+    assert len(found.rows) == 5 and "line 5" in found.faults[0]

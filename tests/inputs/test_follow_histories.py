@@ -252,3 +252,14 @@ def test_what_an_earlier_mesh_sealed_is_not_taken_for_sealed_by_a_new_one(field)
     give(2)
     give(0, 1, 2)
     assert field.having("sealed") == [2, 0, 1]
+
+
+def test_the_order_of_dates_that_one_file_has_shown_holds_for_the_next(field) -> None:
+    def steps():
+        field.rotate()
+        field.append("10/01/2025 00:00Z,-12.75\n")
+        yield
+
+    field.append("09/30/2025 00:00Z,-12.75\n")
+    field.follow(steps())
+    assert field.having("pending") == [24 * 29, 24 * 30]

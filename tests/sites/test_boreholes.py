@@ -265,7 +265,11 @@ def test_each_value_has_a_flag(camp):
     camp.fly()
     camp.site.write_text(text := ONE.replace("every", "range_c = [-40, 30]\nevery") + f"from = {iso(1)}\n")
     assert camp.series() == {1: [None] * 3}
-    assert camp.load().site.flags("Ridge").values.tolist() == [["out_of_range", "error_code", "missing"]]
+    assert camp.load().site.flags("Ridge").values.tolist() == [
+        ["not_deployed"] * 3,
+        ["out_of_range", "error_code", "missing"],
+        ["time_in_doubt"] * 3,
+    ]
     assert "FLAGGED: 8 values are left out in Ridge" in camp.export()
     assert [row[5:8] for row in camp.rows("raw/Ridge.csv")] == [
         ["not_deployed"] * 3,

@@ -8,6 +8,7 @@ import pytest
 from frostline.cli import logger_file
 from frostline.device.sensor import Sensor
 from frostline.errors import UserError
+from frostline.sites.site_file import read_site
 from tests.sites.camp import ONE, START, Camp, iso, table
 
 SWAPPED = (
@@ -122,3 +123,13 @@ def test_a_period_in_which_every_depth_lacks_a_value_is_not_complete(tmp_path, m
     camp.submit(0, table("0,1", {2: "-9999,1", 2.5: "1,-9999", 3: "1,1", 3.5: "1,1"}), site=False)
     camp.fly()
     assert camp.load().to_xarray("1h").complete.values.tolist() == [[False, True]]
+
+
+def test_a_new_name_makes_no_row_new(camp):
+    camp.submit(0, rows := table("0", {0: 1, 1: 85}))
+    camp.site.write_text(ONE.replace('"Ridge"', '"Crest"\nformerly = ["Ridge"]'))
+    assert "(0 new)" in camp.submit(0, rows).stdout
+    camp.take(0, *read_site(camp.site)["Crest"].pack({0: 1}, START))
+    camp.fly()
+    camp.export()
+    assert len(camp.rows("raw/Crest.csv")) == 2

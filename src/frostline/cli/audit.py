@@ -21,6 +21,8 @@ from frostline.cli.progress import status_line
 from frostline.cli.radio_options import radio_options
 from frostline.cli.run import hour_seconds_option, protocol_option
 from frostline.errors import UserError
+from frostline.formats.limits import ids_max
+from frostline.formats.marks import PLACES_MAX
 
 if TYPE_CHECKING:
     from frostline.audit.torture.campaign import SeedResult
@@ -72,7 +74,10 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
     "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
 )
 @click.option(
-    "--motes", type=click.IntRange(300), default=300, help="At least so many; 3000 makes the budgets bind."
+    "--motes",
+    type=click.IntRange(300, PLACES_MAX - ids_max(0)),
+    default=300,
+    help="At least so many; 3000 makes the budgets bind.",
 )
 @click.option(
     "--ground",

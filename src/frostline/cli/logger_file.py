@@ -23,6 +23,7 @@ from frostline.inputs.loggers.taken import Taken
 _LOOK_EVERY_S = 0.5  # at a mote that is waited for
 _OFFER_EVERY_S = 30.0  # at least, while a mote has no room
 _TELL_EVERY_S = 60.0  # of a wait, where no terminal shows the progress
+_CHECK_S_MIN = 30.0  # to ask after earlier rows, however short the timeout
 _DRAW_EVERY_ROWS = 50
 _FAULTS_NAMED = 5  # with their causes
 _LAG_S_MAX = 600  # of a mote's clock, that is waited out
@@ -172,7 +173,17 @@ class LoggerFile:
     def upload(self, source: Source, timeout_s: float | None) -> list[str]:
         """Waits for room, and with a `timeout_s` for the seals too. Returns each reading's state."""
         give_up_s = time.monotonic() + limit_s(timeout_s)
-        self.taken.check(self._payloads(), lambda one: source.wait(one, 0))
+        check_until_s = max(give_up_s, time.monotonic() + _CHECK_S_MIN)
+
+        def fate(reading: str) -> str:
+            if time.monotonic() > check_until_s:
+                raise click.ClickException(
+                    "the time ran out while it asked after earlier rows; give a longer --timeout"
+                )
+            return source.wait(reading, 0)
+
+        in_order = sorted(self._logged.rows, key=lambda row: row.time.timestamp())  # as its mote has them
+        self.taken.check((payload for row in in_order for payload in row.payloads), fate)
         self.await_corrections(source, give_up_s)
         self._offer(source, give_up_s)
         if timeout_s is None:  # the rows are on flash, so a daemon that stops now must not make this fail
@@ -180,7 +191,9 @@ class LoggerFile:
         with status_line() as say:
             say("waiting for the readings to seal")
             return [
-                state if state == "sealed" else source.wait(reading, give_up_s - time.monotonic())
+                state
+                if state == "sealed" or time.monotonic() > give_up_s + _CHECK_S_MIN
+                else source.wait(reading, give_up_s - time.monotonic())
                 for reading, state in self._known()
             ]
 

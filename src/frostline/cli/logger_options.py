@@ -66,6 +66,7 @@ def logger_file(
     from frostline.cli.logger_file import LoggerFile
     from frostline.inputs.loggers.profiles import Told
     from frostline.inputs.loggers.taken import Taken, record_for
+    from frostline.inputs.loggers.times import ShownOrder
     from frostline.inputs.loggers.zones import ZONE_EXAMPLES, zone_named
 
     zone = None if of_csv["zone"] is None else zone_named(of_csv["zone"])
@@ -77,18 +78,18 @@ def logger_file(
     depths = None if of_csv["depths"] is None else list(map(_depth_in, of_csv["depths"].split(",")))
     if depths and set(depths) == {None}:
         raise UserError("--depths leaves every column out; give a depth for one at least")
-    told = Told(zone, of_csv["dates"], depths, of_csv["unit"])
-    logger = None
+    told = Told(zone, of_csv["dates"], depths, of_csv["unit"], shown=ShownOrder())
+    logger, taken = None, Taken(record_for(*mote))
     if of_csv["site"]:
         from frostline.sites.logger_rows import SiteLogger
         from frostline.sites.site_file import read_site
 
-        logger = SiteLogger(read_site(of_csv["site"]), mote[-1], of_csv["station"], told)
+        logger = SiteLogger(read_site(of_csv["site"]), mote[-1], of_csv["station"], told, taken.get)
     return LoggerFile(
         given_or_shipped(path),
         depths_m,
         told,
-        Taken(record_for(*mote)),
+        taken,
         of_csv["skip_bad_rows"],
         of_csv["follow"],
         logger.read if logger else None,

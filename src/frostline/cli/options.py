@@ -15,6 +15,7 @@ from click.core import ParameterSource
 
 from frostline.errors import UserError
 from frostline.formats.dates import checked_start
+from frostline.formats.limits import SOURCES_MAX
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import Survey
@@ -222,6 +223,8 @@ def _parse_ids(_context: click.Context, option: click.Parameter, texts: tuple[st
             span = re.fullmatch(r"([0-9]{1,7})(?:-([0-9]{1,7}))?", part)
             if not span or not (ids := range(int(span[1]), int(span[2] or span[1]) + 1)):
                 raise UserError(f"{option.opts[0]} has {part!r:.40}; give ids, as in 4,10-19")
+            if len(motes) + len(ids) > SOURCES_MAX:
+                raise UserError(f"{option.opts[0]} has {part!r:.40}, which is more motes than any survey has")
             motes += ids
     return motes or None
 

@@ -29,6 +29,7 @@ HEIGHT_M = 30.0  # clear of seracs and masts, and low enough for a short-range r
 SPEED_M_S = 10.0  # a multirotor's usual cruise
 
 _CLIMB_M_S, _DESCENT_M_S = 2.5, 1.5  # ArduCopter's defaults
+_LEVEL_M = 0.02  # ArduCopter cuts an altitude to centimetres, and takes 0 for the one that it has
 _GROUND_SPEED = 1  # the kind of speed that is changed
 _SAME_THROTTLE = -1
 
@@ -135,9 +136,13 @@ def write_mission(path: Path, mission: Mission, origin: Origin) -> None:
         draft(path).write_text(mission_text(path.suffix, mission, origin))
 
 
+def _as_written(altitude_m: float) -> float:
+    return _LEVEL_M if abs(altitude_m) < _LEVEL_M else round(altitude_m, 2)
+
+
 def mission_text(suffix: str, mission: Mission, origin: Origin) -> str:
     places = [
-        (*origin.locate(x_m, y_m)[::-1], round(altitude_m - mission.ground_m, 2))
+        (*origin.locate(x_m, y_m)[::-1], _as_written(altitude_m - mission.ground_m))
         for x_m, y_m, altitude_m in mission.waypoints_m.tolist()
     ]
     frame = Frame.ABOVE_HOME if mission.terrain else Frame.ABOVE_TERRAIN

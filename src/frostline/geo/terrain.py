@@ -25,7 +25,11 @@ Bounds = tuple[float, float, float, float]  # west, south, east and north, in th
 _KNOTS = 17  # along each side of the bounds. Between them a spline follows any projection to a millimetre
 _CELLS_MAX = 100_000_000  # which take 400 MB
 _SAMPLED_CELLS = 256  # along each side of the whole file
-_METRES = "m", "metre", "metres", "meter", "meters"
+_METRES = re.compile(  # with any words for its datum
+    r"(m|met(re|er)s?)[\s_.(]*(a\.? ?(m\.? ?)?s\.? ?l|msl"
+    r"|above[ _](mean[ _])?sea[ _]level|ü\.? ?(m|nh?n))?[.) ]*",
+    re.IGNORECASE,
+)
 _UNIT_TAG = re.compile(r"((vertical|elevation|z)_?)?unit(s|type)?", re.IGNORECASE)
 _NAMED_FEET = re.compile(r"(?<![a-z])(ft(us)?|feet)(?![a-z])", re.IGNORECASE)
 _USUAL_VOIDS = -32_768, -32_767, -9_999, 32_767, 65_535  # which a scale and an offset may turn into heights
@@ -147,7 +151,7 @@ def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
 def _says_metres(path: Path, model: Any) -> bool:
     """Few files name their unit. One that does not is refused if anything else that it says is amiss."""
     tagged = (value for key, value in (model.tags() | model.tags(1)).items() if _UNIT_TAG.fullmatch(key))
-    if (unit := model.units[0] or next(tagged, "")) and unit.lower() not in _METRES:
+    if (unit := model.units[0] or next(tagged, "")) and not _METRES.fullmatch(unit):
         raise UserError(f"{path}: its heights are in {unit}; give them in metres")
     if model.colorinterp[0].name in _COLOURS or model.dtypes[0].startswith("complex"):
         raise UserError(f"{path}: not an elevation model, but an image; give a GeoTIFF of heights")

@@ -15,6 +15,8 @@ from frostline.report.basin_map import ground_under
 from frostline.sim.scenario.placement import range_for
 from frostline.sim.scenario.resolved import Basin
 
+_NEAR_M = 10_000
+
 
 @dataclass(frozen=True)
 class Site:
@@ -54,6 +56,6 @@ class Site:
         return float(shapely.union_all(reached).intersection(ground).area / ground.area)
 
     def is_near(self, place_m: Point) -> bool:
-        """Within the site's own breadth of it, which a place with its two numbers exchanged is not."""
+        """Within a short flight or its own breadth, which a place with its two numbers exchanged is not."""
         west, south, east, north = self.ground.bounds
-        return bool(self.ground.distance(shapely.Point(place_m)) <= max(east - west, north - south))
+        return bool(self.ground.distance(shapely.Point(place_m)) <= max(east - west, north - south, _NEAR_M))

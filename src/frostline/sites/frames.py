@@ -13,7 +13,7 @@ from frostline.errors import UserError, how_to_install
 from frostline.sites import tables
 from frostline.sites.gaps import whole_periods
 from frostline.sites.history import History, Holdings, history_of, unread_in
-from frostline.sites.series import Flag
+from frostline.sites.series import Flag, has_a_slot
 from frostline.sites.stations import Site
 
 if TYPE_CHECKING:
@@ -58,30 +58,39 @@ class SiteData:
         return _frame(history, history.series.values)
 
     def raw(self, name: str) -> pd.DataFrame:
+        """By the series' times. A record that has no place among those, as one in doubt, has a row too."""
         history = self._history(name)
-        return _frame(history, history.series.raw)
+        return _with_the_rest(history, history.series.raw, history.raw.values, np.nan)
 
     def flags(self, name: str) -> pd.DataFrame:
+        """Of each value of `raw`."""
         history, names = self._history(name), [flag.name for flag in Flag]
-        return _frame(history, history.series.flags).apply(
-            lambda codes: pd.Categorical.from_codes(codes, names)
-        )
+        codes = _with_the_rest(history, history.series.flags, history.raw_flags, Flag.missing.value)
+        flags = {one: pd.Categorical.from_codes(codes[one].to_numpy(np.int8), names) for one in codes}
+        return pd.DataFrame(flags, codes.index, codes.columns)
 
     def means(self, name: str, every: str) -> pd.DataFrame:
-        """Of each period in UTC, such as "1D", "MS" or "YS". It is NaN unless every slot has a good value."""
+        """Of each period in UTC, such as "1D", "MS" or "YS". It is NaN unless every slot has a good value.
+
+        All stations share the periods, which count from the first day of any.
+        """
         history = self._history(name)
         try:
-            if to_offset(every).rule_code.partition("-")[0].endswith("E"):
-                raise ValueError(
-                    "a period is labelled by its start, so this would begin on a month's last day"
-                )
-            means = _frame(history, history.series.values).resample(every, closed="left", label="left").mean()
+            offset = to_offset(every)
+            if offset.n < 1 or offset.rule_code.partition("-")[0].endswith("E"):
+                raise ValueError("a period is labelled by its start, so none may begin on a month's last day")
+            frame = _frame(history, history.series.values)
+            if frame.empty:
+                return frame
+            first = frame.index[0]
+            if offset.n > 1 and (origin := self._first_time) < first:
+                frame = frame.reindex(frame.index.insert(0, origin))
+            means = frame.resample(every, closed="left", label="left").mean()
         except ValueError as error:
             raise UserError(
                 f'`every` is {every!r}; give a period such as "6h", "1D", "MS" or "YS"'
             ) from error
-        if means.empty:
-            return means
+        means = means.iloc[means.index.searchsorted(first, "right") - 1 :]
         edges_s = np.array(
             [int(time.timestamp()) for time in (*means.index, means.index[-1] + means.index.freq)]
         )
@@ -143,6 +152,11 @@ class SiteData:
         return xarray.Dataset(variables, coordinates, {"site": self._site.about.name, "time_zone": "UTC"})
 
     @cached_property
+    def _first_time(self) -> pd.Timestamp:
+        firsts_s = (time_s for one in self._stations for time_s in self._history(one).series.times_s[:1])
+        return pd.Timestamp(min(firsts_s), unit="s", tz="UTC").as_unit("s")
+
+    @cached_property
     def stations(self) -> pd.DataFrame:
         return _table(
             tables.STATIONS, (tables.station_row(self._history(one)) for one in self._stations)
@@ -183,6 +197,19 @@ def _frame(history: History, cells: Any) -> pd.DataFrame:
         history.series.channels, name="depth_m" if history.station.kind == "borehole" else "field"
     )
     return pd.DataFrame(cells, times, columns, copy=True)
+
+
+def _with_the_rest(history: History, cells: Any, by_record: Any, absent: float) -> pd.DataFrame:
+    frame, rest = _frame(history, cells), ~has_a_slot(history.raw, history.raw_flags)
+    if not rest.any():
+        return frame
+    of_the_rest = history.series._replace(
+        times_s=history.raw.times_s[rest], channels=list(history.station.fields)
+    )
+    others = _frame(history._replace(series=of_the_rest), by_record[rest])
+    columns = frame.columns.union(others.columns, sort=None if history.station.kind == "borehole" else False)
+    both = [one.reindex(columns=columns, fill_value=absent) for one in (frame, others)]
+    return pd.concat(both).sort_index(kind="stable")
 
 
 def _table(header: str, *rows: Iterable[tables.Row]) -> pd.DataFrame:

@@ -115,10 +115,12 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     disowned = [mote for mote in station.motes if _is_anothers(site, mote, holdings)]
     others = others[~np.isin(np.array(readings.mote, int)[others], disowned)] if disowned else others
     blocks = [_survey_profiles(site, station, readings, others, holdings.metadata)]
-    for layout, one in layouts.items():
-        places = np.flatnonzero(found == layout)
+    for channels in dict.fromkeys(one.channels for one in station.deployments):  # under any of its names
+        places = np.flatnonzero(
+            np.isin(found, [its for its, one in layouts.items() if one.channels == channels])
+        )
         places = places[np.argsort(ats_s[places], kind="stable")]
-        blocks.append(_records(station, one.channels, readings, places, holdings.metadata))
+        blocks.append(_records(station, channels, readings, places, holdings.metadata))
     arrivals, values = map(np.concatenate, zip(*blocks, strict=True))
     whole = np.flatnonzero(arrivals["fault"] == 0)
     order = _as_taken(readings, ats_s, arrivals["first"][whole])
@@ -143,7 +145,7 @@ def _records(
     places: NDArray[np.intp],
     metadata: SurveyMetadata,
 ) -> _Found:
-    """From the readings at these places, which have one layout."""
+    """From the readings at these places, which have these channels."""
     times_s, bodies, firsts, lasts = records.join([readings.payload[place] for place in places.tolist()])
     found = np.zeros(len(times_s), ARRIVAL)
     found["time_s"], found["first"], found["last"], found["deployment"] = (

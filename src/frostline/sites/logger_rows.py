@@ -32,7 +32,15 @@ _Option = TypeVar("_Option")
 class SiteLogger:
     """Reads the files of one logger. `names` are its own or its station's, where the mote has several."""
 
-    def __init__(self, site: Site, mote: int, names: Sequence[str], told: Told) -> None:
+    def __init__(
+        self,
+        site: Site,
+        mote: int,
+        names: Sequence[str],
+        told: Told,
+        is_taken: Callable[[bytes], object] = lambda _: False,
+    ) -> None:
+        self._is_taken = is_taken
         deployed = site.by_mote.get(mote, [])
         chosen = [(station, one) for station, one in deployed if {station.name, one.logger} >= set(names)]
         if not chosen:
@@ -148,6 +156,7 @@ class SiteLogger:
             "`columns` in the site file",
             {name: field.unit for name, field in self._station.fields.items()},
             one.trust_units,
+            self._told.shown,
         )
         values = read_as(told)
         has_codes = any(field.error_codes for field in self._station.fields.values())
@@ -165,7 +174,7 @@ class SiteLogger:
 
     def _packed(self, path: Path, one: Deployment, values: Values) -> dict[int, LoggedRow]:
         """By line. A row that cannot be packed joins the faults."""
-        layout, rows = self._station.layouts(one)[0], {}
+        (layout, *former), rows = self._station.layouts(one), {}
         its_own = [row for row in values.rows if one.covers(row[0].timestamp())]
         its_own = [
             (time, line, self._without_vast_codes(values.channels, cells)) for time, line, cells in its_own
@@ -176,7 +185,9 @@ class SiteLogger:
             for (time, line, cells), body in zip_longest(some, bodies):
                 try:
                     body = body or self._station.body_of(one, dict(zip(values.channels, cells, strict=True)))
-                    payload, *further = records.split(layout, time, body)
+                    as_before = (records.split(its, time, body) for its in former)  # under an earlier name
+                    taken = next((parts for parts in as_before if any(map(self._is_taken, parts))), None)
+                    payload, *further = taken or records.split(layout, time, body)
                     rows[line] = LoggedRow(time, payload, further)
                 except ValueError as error:
                     values.faults.append(f"{path}: line {line}: {error}; mend it")

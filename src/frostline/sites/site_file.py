@@ -40,9 +40,17 @@ def find_site(source: Path, archive: Path) -> Path | None:
     folders = [source if source.is_dir() else source.parent, archive.parent]
     for folder in folders + [archive.parent.parent] * (archive.parent.name == DRONE_FOLDER):
         found = folder / SITE_FILE
-        if found.is_file() and "basin" not in read_toml(found):  # a scenario may have that name too
+        if found.is_file() and not _is_a_scenario(found):
             return found
     return None
+
+
+def _is_a_scenario(path: Path) -> bool:
+    """One may have a site file's name. A file with a slip is left for its reader to name that."""
+    try:
+        return "basin" in read_toml(path)
+    except UserError:
+        return False
 
 
 def site_at(given: str | Path | None, source: Path, archive: Path) -> Site | None:

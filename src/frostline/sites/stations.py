@@ -3,7 +3,7 @@
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime, tzinfo
 from difflib import get_close_matches
@@ -183,11 +183,12 @@ class Site:
         places = [its_own[0] for its_own in takewhile(bool, placed)]
         return places if len(places) == motes else []
 
-    def as_motes(self, names: Iterable[int | str]) -> list[int | str]:
-        """With each station's name replaced by the ids of its motes."""
+    def as_motes(self, names: Iterable[int | str], known: Container[int] | None = None) -> list[int | str]:
+        """With each station's name replaced by the ids of its motes, or of those that are `known`."""
         motes: list[int | str] = []
         for name in names:
-            motes += self[name].motes if isinstance(name, str) and name in self.stations else [name]
+            station = self.stations.get(name) if isinstance(name, str) else None
+            motes += [one for one in station.motes if known is None or one in known] if station else [name]
         return motes
 
     def describe(self) -> str:

@@ -46,6 +46,17 @@ class Flag(NamedTuple):
     reading: str
 
 
+def by_depth(flags: Iterable[Flag], depths_m: Iterable[float], has_values: Iterable[bool]) -> list[str]:
+    """The one flag of each cell of a profile. An error code is none where another reading had a value."""
+    found = {(flag.flag, flag.depth_m) for flag in flags}
+    worst_first = (
+        [("impossible_time", None), ("impossible_time", depth_m), ("conflict", depth_m)]
+        + [("error_code", depth_m)] * (not has_a_value)
+        for depth_m, has_a_value in zip(depths_m, has_values, strict=True)
+    )
+    return [next((one[0] for one in its_own if one in found), "") for its_own in worst_first]
+
+
 class Measurement(NamedTuple):
     """All that a mote has for one time, and the first reading that brought any."""
 

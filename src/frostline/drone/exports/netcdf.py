@@ -1,13 +1,14 @@
 """A borehole as CF NetCDF: a time series of profiles at one station (CF 1.8, appendix H.5.2)."""
 
 from collections.abc import Mapping
+from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from frostline.drone.exports.boreholes import Borehole, Flag
+from frostline.drone.exports.boreholes import Borehole, Flag, by_depth
 from frostline.errors import UserError, how_to_install
 
 try:
@@ -15,6 +16,7 @@ try:
 except ImportError as error:
     raise UserError(f"--netcdf needs the netCDF4 package; {how_to_install('netcdf')}") from error
 
+_FLAGS = "plain", "error_code", "conflict", "impossible_time"
 _ATTRIBUTES: dict[str, dict[str, object]] = {
     "time": {
         "standard_name": "time",
@@ -45,9 +47,10 @@ _ATTRIBUTES: dict[str, dict[str, object]] = {
         "flag_meanings": "sound in_doubt",
     },
     "flag": {
-        "long_name": "whether the sensor gave an error code, or rival values of which this is the first",
-        "flag_values": np.array([0, 1, 2], "i1"),
-        "flag_meanings": "plain error_code conflict",
+        "long_name": "whether the sensor gave an error code, rival values of which this is the first, or an"
+        " impossible time",
+        "flag_values": np.array([0, 1, 2, 3], "i1"),
+        "flag_meanings": " ".join(_FLAGS),
     },
 }
 
@@ -68,8 +71,10 @@ def write_netcdf(borehole: Borehole, path: Path) -> None:
     if doubted := set(in_doubt):
         values = np.array([time in doubted for time in series], "i1")
         variables["time_in_doubt"] = Variable(("time",), values, _ATTRIBUTES["time_in_doubt"])
-    if flagged := [flag for flag in flags if flag.depth_m is not None]:
-        variables["flag"] = Variable(("time", "depth"), _flag_values(borehole, flagged), _ATTRIBUTES["flag"])
+    if flags:
+        variables["flag"] = Variable(
+            ("time", "depth"), _flag_values(borehole, list(flags)), _ATTRIBUTES["flag"]
+        )
         variables["ground_temperature"].attributes["ancillary_variables"] = "flag"
     attributes = {
         "Conventions": "CF-1.8",
@@ -111,13 +116,12 @@ def write_dataset(path: Path, attributes: Mapping[str, object], variables: Mappi
 
 
 def _flag_values(borehole: Borehole, flags: list[Flag]) -> NDArray[np.int8]:
-    """An error code does not count where another reading had a value."""
     values = np.zeros((len(borehole.series), len(borehole.depths_m)), np.int8)
-    rows = {time: row for row, time in enumerate(borehole.series)}
+    by_time: dict[datetime, list[Flag]] = {}
     for flag in flags:
-        column = borehole.depths_m.index(flag.depth_m)
-        if flag.flag == "conflict":
-            values[rows[flag.time], column] = 2
-        elif borehole.series[flag.time][column] is None:
-            values[rows[flag.time], column] = 1
+        by_time.setdefault(flag.time, []).append(flag)
+    for row, (time, temperatures_c) in enumerate(borehole.series.items()):
+        if time in by_time:
+            names = by_depth(by_time[time], borehole.depths_m, (one is not None for one in temperatures_c))
+            values[row] = [_FLAGS.index(name or "plain") for name in names]
     return values

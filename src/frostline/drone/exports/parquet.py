@@ -47,7 +47,7 @@ def convert(table: Path, path: Path) -> None:
     options = csv.ReadOptions(block_size=_BYTES_AT_ONCE), None, csv.ConvertOptions(column_types=types)
     with (
         writing(path),
-        parquet.ParquetWriter(path, schema, compression="zstd") as writer,
+        parquet.ParquetWriter(path.absolute(), schema, compression="zstd") as writer,
         csv.open_csv(table, *options) as batches,
     ):
         for batch in batches:
@@ -61,7 +61,7 @@ class InPieces:
     """A table that is whole once it is closed."""
 
     def __init__(self, path: Path, schema: Any) -> None:
-        self._writer = parquet.ParquetWriter(path, schema, compression="zstd")
+        self._writer = parquet.ParquetWriter(path.absolute(), schema, compression="zstd")  # or a:b is a URI
         self._schema = schema
         self._waiting: list[Any] = []
 

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings
-from frostline.drone.exports.boreholes import Borehole, Flag, LeftOut, Measurement, measurements_of
+from frostline.drone.exports.boreholes import Borehole, Flag, LeftOut, Measurement, by_depth, measurements_of
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.formats import probe as layout
 from frostline.formats.probe import MEASURED_C_MAX, ProbeLayout, is_possible
@@ -45,9 +45,10 @@ class Profiles(NamedTuple):
         """By row and depth: the place of its flag in `names`, whose first stands for none."""
         codes = np.zeros(self.values_c.shape, np.int8)
         for row, one in self.unusual.items():
-            for flag in one.flags:
-                depths = slice(None) if flag.depth_m is None else depths_m.index(flag.depth_m)
-                codes[row, depths] = names.index(flag.flag)
+            has_values = ~np.isnan(self.values_c[row])
+            codes[row] = [
+                names.index(name) if name else 0 for name in by_depth(one.flags, depths_m, has_values)
+            ]
         return codes
 
     def between(self, from_s: float, until_s: float) -> "Profiles":

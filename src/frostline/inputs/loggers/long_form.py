@@ -1,20 +1,23 @@
 """A table with a row for each time and depth, as GTN-P and `tsp` may write it, made into the usual one."""
 
 import re
+from collections.abc import Iterator
 from pathlib import Path
 
 from frostline.errors import UserError
-from frostline.inputs.loggers.columns import depth_in, is_missing, value_in
+from frostline.inputs.loggers.columns import depth_in, is_missing, is_optional, value_in
 from frostline.inputs.loggers.table import Table
+from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.loggers.units import said_of, without_units
 from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
+_OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
 
 
-def widened(table: Table, path: Path, has_depths: bool) -> Table:
+def widened(table: Table, path: Path, has_depths: bool, notes: list[str]) -> Table:
     """Any other is given back as it is, though it may log the depth of snow. The user `has_depths` for it."""
     depth, value = (
         [place for place, heading in enumerate(table.headings) if is_one(heading)]
@@ -28,6 +31,12 @@ def widened(table: Table, path: Path, has_depths: bool) -> Table:
             f"{path}: beside its column of depths it needs just one `temperature`; mend the header"
         )
     times = table.time_columns
+    read = *times, *depth, *value, *table.of_the_whole
+    if others := {at: heading for at, heading in enumerate(table.headings) if heading and at not in read}:
+        notes.append(
+            f"these columns are left out: {', '.join(f'`{one:.60}`' for one in others.values()):.600}"
+        )
+    table = table._replace(rows=_of_one_series(table, depth[0], others, path))
     rows, unended = _by_time(table, depth[0], value[0])
     depths = sorted({one for _, _, by_depth in rows for one in by_depth})
     if len(depths) > _DEPTHS_MAX:
@@ -49,6 +58,26 @@ def widened(table: Table, path: Path, has_depths: bool) -> Table:
         [[]] * len(times) + [list(said.stated.values())] * len(depths),
         table.broken,
     )
+
+
+def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path) -> Iterator[Record]:
+    """Words that change at one depth, and are no flag or note, may tell boreholes or quantities apart."""
+    firsts: dict[tuple[int, str], str] = {}
+    telling = [
+        at for at, heading in others.items() if not (is_optional(heading) or _OF_QUALITY.search(heading))
+    ]
+    for line, cells in table.rows:
+        for at in telling if len(cells) >= len(table.headings) else ():
+            if is_missing(cell := cells[at]) or number_in(cell) is not None or begins_as_a_date(cell):
+                continue
+            first = firsts.setdefault((at, cells[depth]), cell)
+            if cell != first and not (at == len(cells) - 1 and line == table.unended):
+                raise UserError(
+                    f"{path}: line {line} has another `{others[at]:.50}`, {cell!r:.30}; give each a file of"
+                    " its own,"
+                    " or if all are one borehole's temperatures, take that column out"
+                )
+        yield Record(line, cells)
 
 
 _Profile = tuple[int, tuple[str, ...], dict[float, str]]  # its first line, its time, and a cell by depth

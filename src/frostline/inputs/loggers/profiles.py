@@ -7,6 +7,7 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, tzinfo
+from functools import cache, partial
 from math import log10
 from pathlib import Path
 from sys import float_info
@@ -28,7 +29,14 @@ from frostline.inputs.loggers.cuts import Decimals, name_lines
 from frostline.inputs.loggers.long_form import widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
 from frostline.inputs.loggers.time_columns import CLOCK, is_past_midnight, passed_over
-from frostline.inputs.loggers.times import UnclearDates, Written, begins_as_a_date, in_zone, read_times
+from frostline.inputs.loggers.times import (
+    ShownOrder,
+    UnclearDates,
+    Written,
+    begins_as_a_date,
+    in_zone,
+    read_times,
+)
 from frostline.inputs.loggers.units import (
     TEMPERATURES,
     doubt_of_a_field,
@@ -41,6 +49,7 @@ from frostline.inputs.loggers.zones import ZONE_EXAMPLES, abbreviation_against, 
 from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
+_ROWS_ALIKE = 3  # that show how a file's rows usually end
 _KELVIN = 200, 340  # of any ground
 _DELTA_TIME = re.compile(r"Delta Time\W*(?![0-5]?\d sec)\d.*")  # GeoPrecision's, of a minute or more
 
@@ -56,6 +65,7 @@ class Told(NamedTuple):
     depths_option: str = "--depths"  # what a message calls those
     field_units: Mapping[str, str] | None = None  # that a site file declares
     trust_units: bool = False  # that the columns are in those, where the file leaves a doubt
+    shown: ShownOrder | None = None  # of dates, by the earlier files of a logger that is followed
 
 
 UNTOLD = Told()
@@ -146,7 +156,9 @@ class _Reader:
         self._cut = ""
         table = read_table(path, text)
         if told.by_heading is None:
-            table = widened(table._replace(rows=self._with_whole_times(table)), path, told.depths is not None)
+            table = widened(
+                table._replace(rows=self._with_whole_times(table)), path, told.depths is not None, self._notes
+            )
             columns = self._with_depths(self._columns_of(table), depths_m)
         else:
             table = table._replace(rows=self._with_whole_times(table))
@@ -293,22 +305,21 @@ class _Reader:
         decimals, places = Decimals(), [one.place for one in columns]
         needed = max(*times, *places) + 1
         last = places.index(needed - 1) if needed - 1 in places else None
-        may_end = all(map(headed.is_optional, table.headings[needed:])) and not (
-            table.is_toa5 and needed < width
-        )
+        may_end = cache(partial(_may_end, table, needed))
         unheaded = [at for at in range(times[0], width) if not table.headings[at] and at not in times]
         grouping = table.grouping() if columns[0].field else ""  # no temperature has thousands
         for line, cells in table.rows:
             own = [cells[place] for place in places] if len(cells) >= needed else []
             is_open = len(cells) <= needed and not (own and last is not None and decimals.fit(cells[-1]))
-            if is_open and line == table.unended:
+            is_short = len(cells) < width and not may_end(len(cells), is_open)
+            if (is_open or is_short) and line == table.unended:
                 self._cut = (
                     f"{self._path}: line {line}: the file may be cut within this line, so it is left out; if"
                     " the line is whole, end it with a line break"
                 )
             elif (
                 not own
-                or (is_open and not may_end)
+                or is_short
                 or any(cells[width:])
                 or any(cells[at] for at in unheaded if at < len(cells))
                 or (len(cells) > width and any(map(begins_as_a_date, cells[needed:])) and times[0] > 0)
@@ -362,7 +373,7 @@ class _Reader:
 
     def _timed(self, lines: list[_Line], table: Table) -> list[tuple[datetime, _Line]]:
         try:
-            times = read_times([line.time for line in lines], self._told.dates)
+            times = read_times([line.time for line in lines], self._told.dates, self._told.shown)
         except UnclearDates as error:
             self._needs.append(str(error))
             if not all(_names_a_zone(line.time) for line in lines):
@@ -469,6 +480,16 @@ class _Reader:
                 f"error codes count as missing, such as {codes[0][0]:g} in line {codes[0][1]} ({len(codes):,}"
                 " in all)"
             )
+
+
+def _may_end(table: Table, needed: int, length: int, is_open: bool) -> bool:
+    """Whether a row may have so few cells, and yet be neither cut nor lacking one in its middle."""
+    alike = table.lengths.count(length)
+    if table.is_toa5 or length < needed:
+        return False
+    if all(map(headed.is_optional, table.headings[length:])):
+        return not is_open or alike > 1 or len(table.lengths) - alike <= _ROWS_ALIKE
+    return alike >= _ROWS_ALIKE and alike == max(Counter(table.lengths).values())
 
 
 def note_of_events(lines: Sequence[int]) -> list[str]:

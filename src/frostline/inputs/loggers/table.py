@@ -24,8 +24,11 @@ HEADER = "`time` and then depths in metres, each deeper than the last, such as t
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
 _EXCERPT_LINES = 2 * TITLE_ROWS_MAX
 _SAMPLED_LINES = 100
+_NO_TIME = re.compile(r"(invalid|bad|unknown) (date|time)\w*|time ?out|(date|time) error", re.IGNORECASE)
 _REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?![\d,]).*")  # as GeoPrecision's put between their rows
-_OF_A_BOREHOLE = re.compile(r"(borehole|site|station|dataset)([ _]?(id|name))?", re.IGNORECASE)
+_OF_A_BOREHOLE = re.compile(
+    r"((bore)?hole|site|station|dataset|location)([ _]?(id|name|code|no|nr|number))?", re.IGNORECASE
+)
 _OF_UNITS_OR_ZONE = re.compile(r"(\w+[ _])?units?|zone", re.IGNORECASE)
 _OF_AN_OFFSET = re.compile(r"(utc|gmt|tz)[ _]?offset|time[ _]?zone|tz", re.IGNORECASE)
 _OF_THE_VALUES_UNIT = re.compile(r"((temp(erature)?|value)[ _]?)?units?", re.IGNORECASE)
@@ -45,6 +48,7 @@ class Table(NamedTuple):
     broken: dict[int, str]  # why each line that is no row is none, once the rows are read
     is_toa5: bool = False
     grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
+    lengths: tuple[int, ...] = ()  # of its first rows, in cells
 
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:
@@ -133,6 +137,7 @@ def read_table(path: Path, lines: list[str] | None = None) -> Table:
         broken,
         is_toa5,
         lambda: grouping_mark(records_of(lines, separator, path), separator),
+        tuple(map(len, firsts)),
     )
 
 
@@ -213,7 +218,10 @@ def _is_a_row_of(header: list[str], cells: list[str], time: int) -> bool:
 def _time_heading_in(cells: list[str]) -> int | None:
     if sum(map(bool, cells)) < 2 or any(map(begins_as_a_date, cells)) or cells[0].startswith("<"):
         return None
-    return next((place for place, cell in enumerate(cells) if OF_TIME.search(cell)), None)
+    headed = (
+        place for place, cell in enumerate(cells) if OF_TIME.search(cell) and not _NO_TIME.fullmatch(cell)
+    )
+    return next(headed, None)
 
 
 def _rows(

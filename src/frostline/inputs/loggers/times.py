@@ -35,11 +35,19 @@ class UnclearDates(Exception):
     """Several orders fit the dates of a file, or another than the one that was given."""
 
 
+class ShownOrder:
+    """The order that one logger's dates were last seen to have."""
+
+    order: str | None = None
+
+
 def begins_as_a_date(cell: str) -> bool:
     return bool(_BEGINS_AS_A_DATE.match(cell))
 
 
-def read_times(cells: Sequence[str], order: str | None) -> list[Written | None]:
+def read_times(
+    cells: Sequence[str], order: str | None, shown: ShownOrder | None = None
+) -> list[Written | None]:
     """None for a cell that is no time. All of a file's dates have one order, so some of them may show it."""
     times: list[Written | None] = []
     others: dict[int, re.Match[str]] = {}
@@ -50,14 +58,14 @@ def read_times(cells: Sequence[str], order: str | None) -> list[Written | None]:
             times.append(None)
             if found := _WRITTEN.fullmatch(cell):
                 others[row] = found
-    days = _days_of(Counter(found["day"] for found in others.values()), order)
+    days = _days_of(Counter(found["day"] for found in others.values()), order, shown or ShownOrder())
     for row, found in others.items():
         if day := days.get(found["day"]):
             times[row] = _time_on(day, found)
     return times
 
 
-def _days_of(written: Counter[str], order: str | None) -> dict[str, datetime]:
+def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dict[str, datetime]:
     """An order is ruled out only by more than slips. A 31 September is always one."""
     ways = {way: {text: day for text in written if (day := _day_in(text, way))} for way in _ORDERS}
     rows = {text: written[text] for days in ways.values() for text in days}
@@ -75,6 +83,10 @@ def _days_of(written: Counter[str], order: str | None) -> dict[str, datetime]:
             unfit = next(text for text in rows if text not in ways[order])
             raise UnclearDates(f"{unfit} is no date in the order {order}, so mend --dates")
         return ways[order]
+    if len(rivals) == 1:
+        [shown.order] = rivals
+    if shown.order in rivals:
+        return rivals[shown.order]
     rivals = rivals or {way: days for way, days in ways.items() if days}
     best = max(rivals.values(), key=len)
     for text in best:

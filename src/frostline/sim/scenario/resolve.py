@@ -14,6 +14,7 @@ import numpy as np
 
 from frostline.errors import UserError
 from frostline.formats.dates import checked_start
+from frostline.formats.marks import PLACES_MAX
 from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S, ids_max
 from frostline.geo.geography import UNKNOWN, Geography
@@ -40,7 +41,7 @@ from frostline.sim.scenario.schema import (
 )
 from frostline.sim.scenario.shadowing import shadowed_basin, shadowed_links
 
-_MOTES_MAX = 100_000  # a round of more would outlast its own time limits (journal/scale.md)
+_MOTES_MAX = PLACES_MAX - ids_max(0)  # as the settings require, which are checked only once a basin is built
 
 
 def load_scenario(path: Path, protocol: str = DEFAULT_PROTOCOL) -> ResolvedScenario:
