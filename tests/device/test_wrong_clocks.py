@@ -89,6 +89,15 @@ def test_a_merge_takes_back_what_the_other_team_has_shown_wrong(field: Field, le
     assert len(undated(field)) == 1 and not field.hold()
 
 
+def test_the_motes_that_a_wrong_clock_has_set_do_not_uphold_it_again(field: Field):
+    field.fly("--trust-clock", lead_hours=2)
+    field.log(3, 0)
+    field.fly("--trust-clock", route=[0, 1])
+    field.log(1, 0)
+    assert "only since a wrong clock has set them" in field.fly(lead_hours=2).stdout
+    field.hold()
+
+
 def test_no_one_mote_undates_a_flight_and_no_power_cut(field: Field):
     field.restart(*field.all, jump_hours=-1)
     field.fly("--trust-clock")
@@ -142,11 +151,11 @@ def test_a_confirmed_clock_from_before_good_flights_undates_them_only_while_it_s
 
 def test_sorties_set_clocks_with_no_word_from_the_operator(tmp_path, monkeypatch):
     field = Field(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 4, "--holders", 3))
-    for _ in range(2):
-        field.log(4, 0, 1)
+    for hours in 0, 4:
+        field.log(hours, 0, 1)
         for number in range(3):
             flown = field.fly("--sortie", f"{number + 1}/3", route=range(3 * number, 3 * number + 3))
-    assert flown.exit_code == 0 and list(field.hold()) == [5, 6, 7, 8]
+    assert flown.exit_code == 0 and list(field.hold()) == [1, 2, 3, 4]
 
 
 def test_a_wrong_clock_at_the_first_flight_after_an_upgrade_does_not_put_the_numbers_off(field: Field):

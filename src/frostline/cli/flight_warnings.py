@@ -101,6 +101,12 @@ def _of_the_clock(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
         yield FlightWarning(
             AGAIN, f"{undated}: no visit lasted until the clocks were compared", "fly nearer to the motes"
         )
+    elif not facts["is_dated"] and clock["misled"]:
+        yield FlightWarning(
+            CLOCK,
+            f"{undated}: {clock['misled']:,} motes agree with it only since a wrong clock has set them",
+            "set this machine's clock right, and fly again with --trust-clock",
+        )
     elif not facts["is_dated"]:
         yield FlightWarning(
             CLOCK,

@@ -334,6 +334,7 @@ def _clock_facts(flight: Flight, orders: Orders) -> dict[str, Any]:
         "confirmed": orders.trust_clock,
         "motes": len(flight.clock.leads_s),
         "agreeing": len(flight.clock.agreeing),
+        "misled": len(flight.clock.agreeing & flight.clock.misled),
         "median_lead_s": flight.clock.median_lead_s,
         "sorties_differ": flight.clock.is_trusted and flight.has_two_clocks,
         "not_set": sorted(flight.without_time),

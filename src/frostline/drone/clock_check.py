@@ -25,6 +25,7 @@ class ClockCheck:
     sorties: int = 1  # among which those motes are shared
     leads_s: dict[int, float] = field(default_factory=dict)  # by mote: of the drone's clock on that mote's
     agreeing: set[int] = field(default_factory=set)
+    misled: set[int] = field(default_factory=set)  # a wrong clock set them, so they can uphold no other
     timeless: set[int] = field(default_factory=set)  # their clocks showed no time of the survey
     # By mote that has a time: when it says that it was last set, and by which sortie if the record has that.
     last_set: dict[int, tuple[int, int | None]] = field(default_factory=dict)
@@ -45,8 +46,9 @@ class ClockCheck:
             self.timeless.add(mote)
         elif abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
             self.agreeing.add(mote)
-        has_its_share = 2 * len(self.agreeing) > max(self.motes / self.sorties, 2) and self.do_most_agree
-        self.is_trusted |= has_its_share or 2 * len(self.agreeing) > self.motes
+        votes = len(self.agreeing - self.misled) if self.misled else len(self.agreeing)
+        share = max(self.motes / self.sorties, len(self.leads_s), 2)
+        self.is_trusted |= 2 * votes > min(self.motes, share)
 
     def note_last_setting(self, mote: int, set_s: int, sortie: int | None) -> None:
         if set_s and mote in self.leads_s and mote not in self.timeless:
@@ -54,7 +56,7 @@ class ClockCheck:
 
     def conclude(self) -> None:
         """The flight will meet no more motes."""
-        self.is_trusted |= self.do_most_agree
+        self.is_trusted |= 2 * len(self.agreeing - self.misled) > len(self.leads_s)
 
     @property
     def do_most_agree(self) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Generator, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
-from math import inf
+from math import floor, inf
 from typing import TypeVar
 
 from frostline.drone.clock_check import ClockCheck
@@ -224,7 +224,8 @@ class VisitClient:
             context.clock.note_last_setting(self.mote, set_s, sortie_at(rosters.in_the_air_s, set_s))
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
-            context.keep_news(rosters.note_missed_flight(visited_s, context.took_off_by_s))
+            by_s = min(context.took_off_by_s, self._by_this_clock_s(visited_s))
+            context.keep_news(rosters.note_missed_flight(visited_s, by_s))
         yield from self._check_record(check)
         is_another = context.backup_check is not None and (yield from self._is_another_board())
         yield from self._hand_roster(self.report.roster_version)
@@ -347,6 +348,12 @@ class VisitClient:
             self._visited_s = told.visited_s
         return self._visited_s
 
+    def _by_this_clock_s(self, visited_s: int) -> int:
+        """That visit may have had a wrong clock, which the mote then keeps."""
+        clock = self._context.clock
+        is_out = clock.is_trusted and self.mote in clock.last_set and self.mote not in clock.agreeing
+        return max(visited_s + floor(clock.leads_s[self.mote]), 0) if is_out else visited_s
+
     def _is_of_another_flight(self, visited_s: int) -> bool:
         """Whether that visit was none of the record's. A recovery allows for those before it."""
         rosters = self._context.rosters
@@ -368,9 +375,12 @@ class VisitClient:
         """A record that was lost or restored does not know when the mote was last set. The mote does."""
         clock, clocks_s = self._context.clock, (self.report.wall_s, *self._bracket_s)
         if self.report.has_health:
-            set_s = 0
-            if clock.agrees_only_by_drift(self.mote, *clocks_s):
+            rosters, set_s = self._context.rosters, 0
+            wrong = {} if clock.is_trusted else rosters.clocks.misdated(rosters.in_the_air_s)
+            if wrong or clock.agrees_only_by_drift(self.mote, *clocks_s):
                 set_s = yield from self._last_visit_s()
+                if sortie_at(rosters.in_the_air_s, set_s) in wrong:
+                    clock.misled.add(self.mote)
             clock.hear(self.mote, *clocks_s, set_s)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:

@@ -100,7 +100,7 @@ class Dates:
         """A dated flight may have had a sortie that was killed before its clock was trusted."""
         if flight in self.undated:
             return flight not in self.without_times and heard_s != self._stored[flight].at_s
-        if flight not in self._sorties or sortie_at(self._sorties[flight], heard_s) is not None:
+        if flight not in self._sorties or _is_within(self._sorties[flight], heard_s):
             return True
         sortie = sortie_at(self._rosters.in_the_air_s, heard_s)  # another team may have taken off in between
         is_a_first = any(sortie == next(iter(some)) for some in self._sorties.values())
@@ -110,23 +110,17 @@ class Dates:
         """Of a mote's last, for which no flight is named."""
         if heard_s in self._filed_s:
             return False
-        is_trusted = (
-            heard_s < self._noted_since_s or sortie_at(self._rosters.in_the_air_s, heard_s) is not None
-        )
-        return is_trusted and sortie_at(self._void, heard_s) is None
+        is_trusted = heard_s < self._noted_since_s or _is_within(self._rosters.in_the_air_s, heard_s)
+        return is_trusted and not _is_within(self._void, heard_s)
 
     def fetched_s(self) -> float:
         """A time by which the record says that nothing was left behind, unless a wrong clock had a part."""
-        rosters = self._rosters
-        return max(
-            at_s
-            for at_s in (0, rosters.claimed_s, rosters.emptied_s)
-            if not at_s
-            or (
-                sortie_at(self._void, at_s) is None
-                and not any(sortie - 1 <= at_s < one.shown_s - 1 for sortie, one in self._wrong.items())
-            )
+        unshown = {sortie: one.shown_s - 2 for sortie, one in self._wrong.items()}
+        times_s = self._rosters.claimed_s, self._rosters.emptied_s
+        sound_s = (
+            at_s for at_s in times_s if not (_is_within(self._void, at_s) or _is_within(unshown, at_s))
         )
+        return max(sound_s, default=0)
 
     def undated_at(self, take_off_s: float) -> int | None:
         """The flight without a date whose clock showed this."""
@@ -134,6 +128,11 @@ class Dates:
         return next(
             (flight for flight, at_s in began_s.items() if at_s and date_of(at_s) == take_off_s), None
         )
+
+
+def _is_within(sorties: dict[int, int], at_s: float) -> bool:
+    """As `sortie_at`, but quick for a recent time."""
+    return any(first_s - 1 <= at_s <= last_s for first_s, last_s in reversed(sorties.items()))
 
 
 def _put_back(stored: Sequence[StoredFlight], standing_s: Container[int]) -> list[StoredFlight]:

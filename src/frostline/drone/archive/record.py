@@ -177,7 +177,9 @@ class Record:
         chain = self.chain()
         last = len(chain.covers) - 1
         rosters = self._rosters()
-        if rosters.upholders is not None and chain.covers and chain.covers[-1].since_s == inf:
+        # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
+        is_upheld = bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.newly_retired
+        if rosters.upholders is not None and not is_upheld:
             # The flights since a missed one may have met only motes that it wrote off.
             covers = doubted(chain.covers, rosters.missed_s, rosters)
             chain = CoverChain(covers, chain.unwatched_s)

@@ -1,0 +1,13 @@
+# A54: `fly` kept quiet about an untold key and an unnamed mote
+
+**Found by** an independent test of the operator's tools, on real daemons.
+
+**How it showed.** `fly` called a new key in use though no mote had been in reach to be told. After `--new-key-for`, each added mote was retired without a word, and the drone landed before it got there.
+
+**Cause.** The line was made from the record alone, and nothing printed `Rosters.unnamed`.
+
+**Mend.** Both are warnings now. A third says when motes have had readings pending for three hours in which none sealed, as a flight over a mesh with S23 saw and did not say.
+
+**Tests.** The last three of `tests/cli/test_flight_warnings.py`.
+
+**Cost.** None. The exit status is as before, and `status` does not know of an untold key.
