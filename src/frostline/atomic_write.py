@@ -3,6 +3,8 @@
 import fcntl
 import os
 import re
+import signal
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -11,6 +13,8 @@ from frostline.errors import UserError
 
 _LOCK = ".frostline-writing"
 _OPENING_BYTES = 4_096
+_STOPPING_SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGHUP
+TORN = "INCOMPLETE.txt"
 
 
 def require_replaceable(path: Path, opening: bytes) -> None:
@@ -62,6 +66,23 @@ def atomic_writes(may_drop: bool = False) -> Iterator[Callable[[Path], Path]]:
     finally:
         for aside in drafts.values():
             aside.unlink(missing_ok=True)
+
+
+@contextmanager
+def publishing(folder: Path, way_on: str) -> Iterator[None]:
+    """While files that belong together take their places. Ctrl-C waits, and a kill leaves a warning."""
+    caught: list[int] = []
+    numbers = _STOPPING_SIGNALS if threading.current_thread() is threading.main_thread() else ()
+    before = {number: signal.signal(number, lambda got, _: caught.append(got)) for number in numbers}
+    try:
+        (folder / TORN).write_text(f"Some of these files are newer than others; {way_on}.\n")
+        yield
+        (folder / TORN).unlink()
+    finally:
+        for number, handler in before.items():
+            signal.signal(number, handler)
+        if caught:
+            signal.raise_signal(caught[0])
 
 
 @contextmanager

@@ -1,6 +1,10 @@
-"""No export deletes a value of which an earlier one has the only copy, whatever either of them selects."""
+"""No export deletes a value of which an earlier one has the only copy, whatever either selects, and none
+leaves files of two instants without a word."""
 
 import shutil
+import signal
+from itertools import count
+from pathlib import Path
 
 import pytest
 
@@ -10,6 +14,7 @@ from frostline.drone.exports.earlier import NOTE
 from frostline.errors import UserError
 from tests.drone.archives import PROBE, SURVEY, add_flight, reading, season, spoil
 from tests.exports.test_selections import at, export, files_in
+from tests.support.commands import frostline
 
 DAY = "--from", "2026-01-01", "--until", "2026-01-02"
 SELECTIONS = {"all": (), "a day": DAY, "its borehole": ("--borehole", 1), "another": ("--borehole", 0)}
@@ -51,3 +56,29 @@ def test_it_is_refused_until_the_archive_has_that_value_again(tmp_path, lose, fi
         assert files_in(out) == before
     merge_archives(path, [whole], SURVEY)
     assert b"7.25" in files_in(export(path, "out", *SELECTIONS[first]))["boreholes/mote-1.csv"]
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_one_that_is_stopped_at_any_rename_is_all_new_or_says_that_it_is_torn(
+    tmp_path, monkeypatch, is_killed
+):
+    def rename_or_stop(draft, file):
+        if file.suffix != ".part" and next(renames) == stop:
+            if is_killed:
+                raise KeyboardInterrupt  # which, like a kill, no handler has seen
+            signal.raise_signal(signal.SIGINT)
+        rename(draft, file)
+
+    path, rename = season(tmp_path / "drone" / "archive.sqlite", 1), Path.replace
+    old = export(path, "old")
+    new = files_in(export(add_flight(path, 24), "new"))
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job ignores it
+    for stop in range(len(new)):
+        out, renames = shutil.copytree(old, tmp_path / f"out-{stop}"), count()
+        with monkeypatch.context() as patch:
+            patch.setattr(Path, "replace", rename_or_stop)
+            assert frostline("export", path, "--out", out).exit_code
+        assert ("INCOMPLETE.txt" in files_in(out)) == is_killed
+        assert is_killed or files_in(out) == new
+        assert files_in(export(path, out.name)) == new
+    signal.signal(signal.SIGINT, before)

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from frostline.atomic_write import TORN
 from frostline.drone.archive import Archive
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
@@ -64,7 +65,9 @@ class Note(NamedTuple):
 
     @classmethod
     def of(cls, folder: Path) -> "Note":
-        """Without the files that have since been touched."""
+        """Without the files that have since been touched. A torn export's may be older than its files."""
+        if (folder / TORN).exists():
+            return cls()
         with suppress(OSError, msgspec.DecodeError):
             note = msgspec.json.decode((folder / NOTE).read_bytes(), type=cls)
             files = {name: one for name, one in note.files.items() if one.stamp == stamp_of(folder / name)}

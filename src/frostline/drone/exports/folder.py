@@ -2,11 +2,12 @@
 
 from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.atomic_write import atomic_writes, sole_writer
+from frostline.atomic_write import atomic_writes, publishing, sole_writer
 from frostline.drone.archive import Archive
 from frostline.drone.exports.boreholes import name_flags, write_flags
 from frostline.drone.exports.by_mote import ByMote
@@ -63,7 +64,7 @@ def write_exports(
     """
     if parquet:
         from frostline.drone.exports.parquet import convert
-    with sole_writer(folder), atomic_writes(may_drop=True) as draft_of, archive.snapshot():
+    with sole_writer(folder), ExitStack() as at_last, atomic_writes(may_drop=True) as draft_of:
         say("checking the archive")
         # The files that this export replaces may be of any motes.
         archive.check(None if has_an_export(folder) else chosen.motes)
@@ -93,9 +94,8 @@ def write_exports(
                 files.renew(f"{name}.parquet", made_of, partial(convert, table))
         also(files.draft_unchecked)
         files.require_no_lost_values()
-        remove_also()
         hours = [one for one in archive.every_hour() if chosen.has_hour(one.hour)]
-        return Exported(
+        exported = Exported(
             readings=counts["readings"],
             motes=len(motes),
             hours=dict(Counter(hour.verdict for hour in hours)),
@@ -112,6 +112,10 @@ def write_exports(
             sources=len(accounts) * has_accounts,
             damage=archive.damage(),
             unchanged=files.finish(),
-            removed=remove_stale(folder, files.places),
+            removed=[],
             flagged=list(name_flags(flags)),
         )
+        archive.tables.require_unchanged()
+        at_last.enter_context(publishing(folder, "run `frostline export` again"))
+        remove_also()
+        return exported._replace(removed=remove_stale(folder, files.places))
