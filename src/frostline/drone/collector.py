@@ -25,6 +25,7 @@ from frostline.drone.page_cover import (
     earlier_frontiers,
     frontier_pages,
     needed_s,
+    stored_after_s,
     undated_s,
 )
 from frostline.drone.rosters import Rosters
@@ -33,6 +34,7 @@ from frostline.drone.streams import Item, Sections, read_listings, read_records,
 from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
 from frostline.drone.visit_client import Dialogue, VisitClient
 from frostline.formats import page_log
+from frostline.formats.batch import BatchName
 from frostline.formats.frames import RoundName
 from frostline.formats.page_log import BEFORE_BITS, COPIES, FLAGGED, HEADS, READINGS, WHOLE
 from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, source_of
@@ -371,6 +373,8 @@ class Collector:
 
         One that nobody knows to have sealed stays among them, whoever later flights meet, until it lies
         between a horizon and its frontier. A quorum that has cast its last vote for it has then failed too.
+        No horizon passes a restart of all, so there the failure of a quorum that was on its rosters will do.
+        Either way this makes no hour `complete`.
         """
         frontier_s = min(map(page_log.tick_in, self._frontier[-1:]), default=-1) * TICK_S
         earlier = [one for one in self._archive.maybe_sealed() if not self._haul.has_heard_of(one.name)]
@@ -379,8 +383,27 @@ class Collector:
             for one in (*earlier, *self._short(cover))
             if one.spoils
             or one.due_in_flights is not None
-            or not cover.since_s <= one.name.start_tick * TICK_S < frontier_s
+            or not (cover.since_s <= one.name.start_tick * TICK_S < frontier_s or self._is_dead(one.name))
         ]
+
+    def _is_dead(self, name: BatchName) -> bool:
+        """Whether a quorum that would hold it, had it sealed, has been met since its round has ended."""
+        began_s = name.start_tick * TICK_S
+        is_held = self._haul.has_heard_of(name) or began_s >= self.window_start_s
+        if not is_held or began_s >= self._at_s - _ROUND_ENDS_WITHIN_S or self._haul.is_called_sealed(name):
+            return False
+        return self._survey.is_quorum(
+            [mote for mote, end in self.heard.items() if end and end.horizon_s <= began_s]
+        )
+
+    def _hours_of(self, name: BatchName) -> range:
+        """Whose readings it may hold. If the motes stored it long after the time in its name, its owner's
+        clock was slow. Then it stands for the hours that were not yet clear at their visits before that."""
+        page = name.pack()[: page_log.PAGE_NAME_BYTES]
+        began_s = stored_after_s(page, self._logs, self._starts.visited_s) - _ROUND_ENDS_WITHIN_S
+        if name.start_tick * TICK_S >= began_s:
+            return name.hours()
+        return range(began_s // HOUR_S, max(one.at_s for one in self._indexes.values()) // HOUR_S + 1)
 
     def _was_owed(self, sealed_by_s: float) -> bool:
         """Whether the motes that were met after that seal cover all time."""
@@ -393,7 +416,7 @@ class Collector:
         window = hours_in_window(self._survey, self._at_s)
         was_owed = cache(self._was_owed)
         for name, rank, sealed_by_s, is_polluted in self._haul.short_batches():
-            hours = name.hours()
+            hours = self._hours_of(name)
             # The quorum's failure then shows neither that it did not seal, nor that it is old.
             if (is_polluted and cover.since_s < inf) or (cover.since_s == 0 and was_owed(sealed_by_s)):
                 affected = hours_affected(name, window)

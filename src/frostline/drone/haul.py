@@ -276,6 +276,11 @@ class Haul:
         page = self._known(_page_of(name))
         return page is not None and bool(page.held >> name.number & 1)
 
+    def is_called_sealed(self, name: BatchName) -> bool:
+        """By any one mote."""
+        page = self._known(_page_of(name))
+        return page is not None and bool(page.said_sealed.once >> name.number & 1)
+
     def count_short(self) -> int:
         return sum((page.held & ~page.rebuilt).bit_count() for page in self._open.values())
 

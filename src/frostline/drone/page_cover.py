@@ -68,11 +68,22 @@ def assigned_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mappin
 
     A mote is in one round at a time. So that is so of the second page that it stores after a visit.
     """
+    return _visited_before_s(page, 1, logs, visited_s)
+
+
+def stored_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:
+    """Likewise, before it was stored."""
+    return _visited_before_s(page, 0, logs, visited_s)
+
+
+def _visited_before_s(
+    page: bytes, pages_between: int, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]
+) -> int:
     times_s = []
     for mote in logs.keys() & visited_s.keys():
         log, at_s = logs[mote], date_of(visited_s[mote])
         series = next((series for series in log.series if page in series), [page])
-        dates_s = [log.dates_s.get(one, inf) for one in series[: series.index(page)]]
+        dates_s = [log.dates_s.get(one, inf) for one in series[: series.index(page) + 1 - pages_between]]
         if any(at_s <= date_s < dates_s[-1] for date_s in dates_s):
             times_s.append(at_s)
     return min(nlargest(WITNESSES_OF_A_SEAL, times_s)) if len(times_s) >= WITNESSES_OF_A_SEAL else 0
@@ -115,6 +126,20 @@ def earlier_frontiers(archive: Archive, flight: int) -> list[Earlier]:
     return [Earlier(covers[number].at_s, covers[number].since_s, pages[number]) for number in sorted(pages)]
 
 
+def _sound_visits_s(archive: Archive, flight: int) -> dict[int, float]:
+    """By mote: its last visit, unless damage may have taken what that fetched.
+
+    Only a report says which flight a visit was of. Its time does not: flights may overlap or be undated.
+    """
+    if (first := archive.first_sound_flight()) >= flight:
+        return {}
+    visits_s = {row.mote: heard_s for row in archive.motes() if (heard_s := row.heard_s) is not None}
+    if not first:
+        return visits_s
+    since = (one for one in archive.last_health().values() if one.flight >= first and one.is_dated)
+    return {one.mote: min(one.heard_s, visits_s[one.mote]) for one in since if one.mote in visits_s}
+
+
 class Starts:
     """From where a flight reads each mote's pages.
 
@@ -129,13 +154,7 @@ class Starts:
         self._pages = set(enough[-1].pages if enough else ())
         self._tick = min(map(page_log.tick_in, self._pages), default=0)
         self._whole = Counter[int]()  # by stripe
-        first = archive.first_sound_flight()
-        sound_s = archive.chain().covers[first].at_s if first < flight else inf
-        self.visited_s = {
-            row.mote: heard_s
-            for row in archive.motes()
-            if (heard_s := row.heard_s) is not None and heard_s >= sound_s
-        }
+        self.visited_s = _sound_visits_s(archive, flight)
 
     def tick_for(self, mote: int) -> int:
         """0 for all that it has."""

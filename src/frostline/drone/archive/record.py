@@ -203,7 +203,7 @@ class Record:
                 until = None
             # What sealed in mid-flight is the next flight's to fetch, and no loss yet.
             is_lacking = hour in due and until != last
-            if until is not None and chain.stands(hour, until) and not is_lacking:
+            if until is not None and chain.stands(hour, until) and (not is_lacking or self.is_all_home(hour)):
                 judged.append(complete(until))
             elif ranks[hour] or is_lacking:  # a flight that was killed has noted no rank
                 judged.append(HourVerdict("undecodable", until, ranks[hour]))
@@ -212,6 +212,10 @@ class Record:
                 is_early &= hour not in due and hour not in since
                 judged.append(HourVerdict("unconfirmed", until, 0, is_early=is_early))
         return judged
+
+    def is_all_home(self, hour: int) -> bool:
+        """Whether the sources themselves have given every reading of that hour. `Archive` can tell."""
+        raise NotImplementedError
 
     def gaps(self) -> list[tuple[int, int]]:
         """The first and last of each run of hours that are not complete, but for the early ones."""

@@ -18,7 +18,7 @@ from frostline.drone.archive import blocks, series
 from frostline.drone.archive.blocks import TIME
 from frostline.drone.archive.dates import DISPLACED
 from frostline.drone.archive.queries import KeptSummary, Queries
-from frostline.drone.archive.record import doubted, fingerprint_of
+from frostline.drone.archive.record import doubted, fingerprint_of, remembered
 from frostline.drone.archive.rows import Health, HealthRow, MissingBatch, MoteState
 from frostline.drone.archive.saves import Saver
 from frostline.drone.archive.series import BATCH, SERIES, STATE, Closer, HourCounts, period_of
@@ -55,6 +55,19 @@ class Archive(Queries):
         self._flight = -1
         self._has_saved = False
         self._has_new_rosters = False
+
+    def is_all_home(self, hour: int) -> bool:
+        return hour in self._hours_all_home()
+
+    @remembered()
+    def _hours_all_home(self) -> set[int]:
+        from frostline.drone.sources import accounts_of, doubts_by_hour  # which stands on the archive
+
+        accounts = accounts_of(self)
+        if not accounts or any(row.mote not in accounts for row in self.motes()):
+            return set()
+        doubts = enumerate(doubts_by_hour(accounts, len(self.chain().hours)))
+        return {hour for hour, one in doubts if not one.silent_sources + one.lacking_sources}
 
     @contextmanager
     def saving(self) -> Iterator[None]:
