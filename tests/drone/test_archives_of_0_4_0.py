@@ -1,5 +1,6 @@
 """Archives that 0.4.0 made open whole. `earlier/make_teams.py` tells their history."""
 
+import shutil
 import sqlite3
 import tarfile
 from contextlib import closing
@@ -14,7 +15,9 @@ from frostline.drone.archive.tables import ARCHIVE_FORMAT
 from frostline.formats.survey_file import read_survey
 from tests.drone.archives import spoil, told
 from tests.drone.flights import EARLIER
+from tests.drone.teams import values_in
 from tests.drone.test_earlier_archives import assert_has, files_in
+from tests.drone.test_merge import in_every_order
 from tests.support.commands import frostline
 
 NAMES = "backup", "paused", "first", "second", "merged"
@@ -68,3 +71,11 @@ def test_damage_to_it_is_not_given_fresh_checksums(kept):
     after = told(path)
     assert after["readings"] == readings[:-1] and after["damage"] and after["rosters"].retired == {7}
     assert path.with_name(f"{ARCHIVE}.damaged-1").exists()
+
+
+@pytest.mark.parametrize("others", [["second"], ["second", "paused", "backup"], ["merged", "second"]])
+def test_its_teams_merge_with_the_roll_call_of_the_one_that_saved_less_often(kept, others):
+    paths = [shutil.copyfile(kept / name / ARCHIVE, kept / "first" / name) for name in ("first", *others)]
+    merged = told(in_every_order(paths, read_survey(kept / "survey.toml")))
+    assert merged["rosters"].standing.version == 1 and not merged["rosters"].is_old
+    assert values_in(merged) == set().union(*(values_in(told(path)) for path in paths))

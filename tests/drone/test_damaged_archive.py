@@ -21,6 +21,7 @@ import pytest
 from frostline import analysis
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive, open_for_flight
+from frostline.drone.archive.merge import merge_archives
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -395,3 +396,23 @@ def test_a_total_that_names_no_table_is_damage_that_costs_nothing(path: Path) ->
     with closing(sqlite3.connect(path, isolation_level=None)) as connection:
         connection.execute("UPDATE totals SET name = 'other' WHERE name = 'readings'")
     assert held(path) == before and exported(path).says_damaged
+
+
+@pytest.mark.parametrize("was_taken_over", [False, True])
+def test_a_flipped_bit_of_a_backup_without_checksums_replaces_nothing(earlier: Path, was_taken_over: bool):
+    backup = shutil.copyfile(earlier, earlier.with_name("backup"))
+    with open_for_flight(earlier, SURVEY):
+        pass
+    before = held(earlier)
+    flip(backup, before[0][0].payload)
+    if was_taken_over:  # without the key, so that the wrong value got a checksum
+        with open_for_flight(backup):
+            pass
+    else:
+        with open_archive(backup, survey=SURVEY) as archive:
+            assert list(archive.readings()) == before[0][1:]
+        with closing(sqlite3.connect(backup)) as connection, connection:
+            connection.execute("UPDATE flights SET since_s = 7200")
+    for others in [backup, earlier], [earlier, backup]:
+        merge_archives(merged := earlier.with_name(f"merged-{others[0].name}"), others, SURVEY)
+        assert held(merged) == before

@@ -147,6 +147,11 @@ def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[st
             f"RETIRED BY ONE TEAM: motes {id_ranges(disputed)} are retired in only some archives, and stay"
             " so; --reinstate any that are in service"
         )
+    if merged.overruled_layout:
+        yield (
+            f"CHECK LAYOUT: one team's was not kept, since {merged.overruled_layout}; give every team the"
+            " right motes.csv, and fly with --trust-layout if this archive's is wrong"
+        )
     if merged.voided:
         yield (
             f"{merged.voided:,} flights may have counted motes that another team's roll call had written off,"

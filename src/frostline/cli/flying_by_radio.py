@@ -47,7 +47,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import DIRECT, Survey, ids_max
 from frostline.formats.survey_file import read_survey
 from frostline.geo.geography import Geography
-from frostline.geo.places import Places, add_layout
+from frostline.geo.places import Places, add_layout, name_differences
 from frostline.inputs.layouts import MOTES_FILE, load_places
 from frostline.mote.settings import most_suited
 from frostline.mote.time.clock import LAST_S
@@ -132,6 +132,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         named = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
         survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
+        rosters.layouts_mended += bool(name_differences(archive.places(), Places(positions_m, geography)))
         link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
         vouched_for = {*orders.give_key, *(paused or orders).changes.vouched_for}

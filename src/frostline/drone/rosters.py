@@ -113,6 +113,7 @@ class Rosters:
     unwatched_s: int | None = None  # the start of the first hour after the survey's first flight
     refusals: dict[int, list[Spell]] = field(default_factory=dict)  # in order
     window_s: int = 0  # the survey's, for whoever reads the archive without its file
+    layouts_mended: int = 0  # how often motes were renamed or moved, so that no merge takes that back
     numbered_s: int | None = None  # readings from this time on have numbers (numbered.py)
     reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed

@@ -41,11 +41,9 @@ def add_layout(known: Places, layout: Places, path: Path, is_trusted: bool = Fal
         _require_every_placed_mote(known, layout, path)
     first, second = (layout, known) if is_trusted else (known, layout)
     origin = first.geography.origin or second.geography.origin
-    if not is_trusted and (differences := list(_differences(known, layout.counted_from(origin)))):
-        named, others = differences[:_DIFFERENCES_NAMED_MAX], len(differences) - _DIFFERENCES_NAMED_MAX
-        more = f"; and {others:,} more" if others > 0 else ""
+    if not is_trusted and (found := name_differences(known, layout)):
         raise UserError(
-            f"{path} disagrees with the archive: {'; '.join(named)}{more}. Mend the file, or give"
+            f"{path} disagrees with the archive: {found}. Mend the file, or give"
             " --trust-layout if it is the archive that is wrong, also for the readings that it has"
         )
     positions_m = zip_longest(first.counted_from(origin).positions_m, second.counted_from(origin).positions_m)
@@ -75,6 +73,13 @@ def _require_every_placed_mote(known: Places, layout: Places, path: Path) -> Non
                 f"{path} is in degrees and lacks mote {mote}, which the archive has only in metres;"
                 " give it a row too"
             )
+
+
+def name_differences(known: Places, layout: Places) -> str:
+    """The first few motes that the layout renames or moves, if there are any."""
+    found = list(_differences(known, layout.counted_from(known.geography.origin or layout.geography.origin)))
+    others = len(found) - _DIFFERENCES_NAMED_MAX
+    return "; ".join(found[:_DIFFERENCES_NAMED_MAX]) + (f"; and {others:,} more" if others > 0 else "")
 
 
 def _differences(known: Places, layout: Places) -> Iterator[str]:

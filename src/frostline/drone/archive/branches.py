@@ -27,13 +27,22 @@ from frostline.drone.coverage import date_of
 from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
+from frostline.geo.places import Places
 from frostline.mote.roster import digest_of, parts_of
 
 _Copies = Mapping[FlightKey, list[FlightRow]]
 
 # By each key:
 _LATEST = "set_s", "replaced_s", "doubted_s", "behind_s", "off_until_s", "given_epochs", "in_the_air_s"
-_HIGHEST = "known_ids", "certain_ids", "strange_version", "strange_epoch", "tells_ids_s", "window_s"
+_HIGHEST = (
+    "known_ids",
+    "certain_ids",
+    "strange_version",
+    "strange_epoch",
+    "tells_ids_s",
+    "window_s",
+    "layouts_mended",
+)
 _OF_ANY = "retired", "added", "speaking", "newly_retired", "reflashed", "too_high", "strange_digests"
 
 
@@ -52,6 +61,10 @@ class Branch(NamedTuple):
     rows: list[FlightRow] = []  # noqa: RUF012
     saves: Saves = {}  # noqa: RUF012
     since_a_loss: Rosters | None = None  # what its flights have noted since damage took `rosters`
+
+    @property
+    def places(self) -> Places:
+        return Places(self.positions_m, self.geography)
 
     def pack(self) -> bytes:
         rosters, since_a_loss = (one and in_order(one) for one in (self.rosters, self.since_a_loss))

@@ -7,7 +7,7 @@ Which flights are the same is in same_flights.py, and what cannot be pooled in b
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from math import inf, nextafter
 from pathlib import Path
@@ -30,14 +30,14 @@ from frostline.drone.archive.checking import is_signed
 from frostline.drone.archive.earlier import lacks_checksums
 from frostline.drone.archive.file import open_archive, replacing, sole_flight
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow, flight_rows, keys_of, one_flight
-from frostline.drone.archive.series import FLIGHT, STATE
+from frostline.drone.archive.series import BATCH, FLIGHT, STATE
 from frostline.drone.archive.tables import STRUCTURE, SUM_MASK, Row, select
 from frostline.drone.archive.updates import Archive
 from frostline.drone.haul import Haul
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN
-from frostline.geo.places import Places, add_layout
+from frostline.geo.places import Places, add_layout, name_differences
 
 _STATES = "unvisited", "current", "behind", "silent"  # of one visit, in the order in which they can follow
 _OF_DECODING = "batches", "awaiting_seal", "missing", "codewords"
@@ -51,6 +51,7 @@ class Merged(NamedTuple):
     orders: Orders
     voided: int  # flights that have lost some of their cover
     has_ended_a_flight: bool  # that waited for another sortie
+    overruled_layout: str  # in words: how one team's differs from the one that counts
 
 
 def merge_archives(
@@ -75,7 +76,8 @@ def merge_archives(
             for archive in archives:
                 archive.tables.require_unchanged()
             stack.close()
-    return Merged(len(flights) - len(before), readings, merge.orders, merge.voided, is_ended)
+    layout = max((name_differences(merge.places, tip.places) for tip in merge.tips), default="")
+    return Merged(len(flights) - len(before), readings, merge.orders, merge.voided, is_ended, layout)
 
 
 class _Input:
@@ -112,6 +114,19 @@ class _Input:
         noted = saves.of_earlier_release(kept.rosters.in_the_air_s if kept.rosters else {})
         return kept._replace(rows=[rows[key] for key in kept.flights], saves=saves.pooled([noted]))
 
+    def has_every_visit_of(self, other: "_Input", flights: Container[FlightKey]) -> bool:
+        """A copy that was made in mid-flight may lack some, though it has every save of the record."""
+        if not self.keys or self.keys[-1] not in flights or self.branch.rows[-1].finished:
+            return True
+        flight, query = other.keys.index(self.keys[-1]), "SELECT mote, heard_s FROM health WHERE flight = ?"
+        own = self.archive.tables.run(query, (len(self.keys) - 1,))
+        return flight == len(other.keys) - 1 and (
+            set(other.archive.tables.run(query, (flight,))) <= set(own)
+            and all(
+                at_s <= self.branch.heard_s.get(mote, -inf) for mote, at_s in other.branch.heard_s.items()
+            )
+        )
+
     @property
     def is_whole(self) -> bool:
         return all(row[1] == STRUCTURE for row in self.tables["damage"])
@@ -137,6 +152,7 @@ class _Merge:
         self.voided = sum(self._one_flight(key, plain[key]) != row for key, row in self._flights.items())
         self.numbers = {key: number for number, key in enumerate(in_order_flown(self.tips, self._flights))}
         self.orders = combined(self.tips, self.numbers, survey)
+        self.places = self._places()
 
     def _one_flight(self, key: FlightKey, copies: list[FlightRow]) -> FlightRow:
         """A backup's copy stands in for one that is lost. `damage` says how far its cover still counts."""
@@ -183,16 +199,17 @@ class _Merge:
             yield *row[:at], self.numbers[one.keys[row[at]]], *row[at + 1 :]
 
     def _readings_of(self, mote: int, decoded: list[Row]) -> list[Row]:
-        """A flipped bit may have got a checksum at an upgrade. Its MAC then tells which copy is true."""
-        rows, values, disputed = list(decoded), dict[str, Row](), set[str]()
-        for is_checked in True, False:
-            sure = {row[0] for row in rows if row[STATE] == "sealed"} if not is_checked else set()
-            for one in (one for one in self._all if one.is_checked == is_checked):
-                known = sure if is_checked or one in self._inputs else {row[0] for row in rows}
-                rows += (row for row in self._series_of(one, "readings", mote) if row[0] not in known)
-        for row in rows:
-            if values.setdefault(row[0], row[:STATE]) != row[:STATE]:
-                disputed.add(row[0])
+        def of(is_checked: bool) -> list[Row]:
+            some = (one for one in self._all if one.is_checked == is_checked)
+            return [row for one in some for row in self._series_of(one, "readings", mote)]
+
+        rows = of(is_checked=True)
+        for more in filter(None, (of(is_checked=False), decoded)):  # which count only where they know more
+            known = {row[0]: _knowledge_of(row) for row in sorted(rows, key=_knowledge_of)}
+            rows += [row for row in more if _knowledge_of(row) > known.get(row[0], ())]
+        # A flipped bit may have got a checksum at an upgrade. The MAC then tells which copy is true.
+        values = {row[0]: row[:STATE] for row in rows}
+        disputed = {row[0] for row in rows if row[:STATE] != values[row[0]]}
         return [row for row in rows if row[0] not in disputed or is_signed(self._survey, row)]
 
     def _reports_of(self, mote: int) -> Iterator[Row]:
@@ -265,7 +282,7 @@ class _Merge:
                     for other in self._inputs
                     if other.is_whole
                     and then.isdisjoint(one.branch.beyond(other.branch))
-                    and all(row.finished for row in other.branch.rows[flight - 1 :][-1:])
+                    and other.has_every_visit_of(one, then)
                 ]
                 is_healed = whole or (ids is not None and ids == self._ids_of(then, first, last))
                 if what != STRUCTURE and not is_healed:
@@ -285,11 +302,21 @@ class _Merge:
                         found.add(row[0])
         return sum(map(series.digest_of_id, found)) & SUM_MASK
 
+    def _places(self) -> Places:
+        """By the branch that has mended its layout most often, or else flew last. Backups fill holes."""
+        is_any_lost = any(row[1] in ("motes", "geography") for row in self._pooled("damage"))
+        backups = sorted((one.branch for one in self._inputs if is_any_lost), key=lambda one: one.flights)
+        places = Places()
+        for one in (
+            *backups,
+            *sorted(self.tips, key=lambda one: one.rosters.layouts_mended if one.rosters else 0),
+        ):
+            places = add_layout(places, one.places, self._all[-1].archive.path, True)
+        return places
+
     def _motes(self) -> dict[str, list[Row]]:
-        """Each as it was last heard, at its place by the branch that flew last."""
-        places, path = Places(), self._all[-1].archive.path
-        for tip in self.tips:
-            places = add_layout(places, Places(tip.positions_m, tip.geography), path, True)
+        """Each as it was last heard."""
+        places = self.places
         links: dict[int, tuple[int, list[Row]]] = {}
         heard = []
         for one in self._inputs:
@@ -312,3 +339,7 @@ class _Merge:
         geography = [(msgspec.json.encode(places.geography).decode(),)] * (places.geography != UNKNOWN)
         told_links = sorted(row for _, rows in links.values() for row in rows)
         return {"motes": list(motes.values()), "links": told_links, "geography": [*geography]}
+
+
+def _knowledge_of(reading: Row) -> tuple[bool, ...]:
+    return reading[STATE] == "sealed", bool(reading[BATCH])

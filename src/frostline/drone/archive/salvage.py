@@ -40,6 +40,7 @@ HEAD_TYPES = int, int, bytes, int, int
 _HEAD_PAGE = 2
 _OF_ONE_ROW = "survey", "start", "geography"
 _TWINS = "rosters", "rosters_copy"
+_IN_ANY_FLOWN_ARCHIVE = {(table, 0) for table in ("survey", "flights", "hours", "summaries", *_TWINS)}
 _BULK = *SERIES, "blocks", "parities"
 
 # Of a row from a page, if its checksum holds: its part, and its values as SQL gives them.
@@ -181,6 +182,8 @@ def _damaged_parts(head: Head | None, found: Totals, recorded: Totals) -> set[Pa
     damaged = found.differing_from(recorded)
     if head and recorded.of_all() == head.total:
         return damaged
+    if not damaged and recorded.keys() >= _IN_ANY_FLOWN_ARCHIVE:  # so only the head itself was hit
+        return {("readings", 0)}  # which has `hours` show that no source is gone with its total
     # A part may be gone with its total, and the flights may be of another commit than the readings.
     return damaged | {EVERY_HOUR} | ({(table, 0) for table in _TWINS} - recorded.keys())
 

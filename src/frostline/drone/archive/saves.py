@@ -64,6 +64,10 @@ def of_earlier_release(in_the_air_s: Mapping[int, int]) -> Saves:
     return {str(from_s): Saved(float(from_s), until_s) for from_s, until_s in in_the_air_s.items()}
 
 
+def exact_take_offs_s(saves: Saves) -> set[float]:
+    return {one.take_off_s for name, one in saves.items() if len(name) == 2 * _NAME_BYTES}
+
+
 def pooled(every: Iterable[Saves]) -> Saves:
     return dict(sorted(pair for saves in every for pair in saves.items()))
 
