@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.drone.archives import spoil
 from tests.support.statements import Field
 
 
@@ -30,3 +31,15 @@ def test_boards_that_were_set_up_again_and_seal_put_no_deadline_off(tmp_path, mo
     assert {field.taken_s[reading][0] for reading in field.sealed_s} == {0, 3}
     assert (facts["next_flight"]["due_at"], facts["awaited"]) == (48, [3])
     assert field.facts("--trust-clock", route=[3])["next_flight"]["due_at"] == 56
+
+
+def test_an_undated_flight_after_damage_puts_no_deadline_off(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch)
+    field.fly("--trust-clock")
+    field.log(1)
+    reading = field.offer(0)
+    field.log(5)
+    field.fly("--trust-clock")
+    spoil(field.path, reading.encode())
+    facts = field.facts(lead_hours=2, route=[5])
+    assert not facts["is_dated"] and facts["next_flight"]["due_at"] == 1 + 48

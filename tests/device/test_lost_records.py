@@ -554,6 +554,9 @@ def test_a_key_that_a_backup_has_declined_does_not_make_the_newest_archive_old(n
     assert "NOT changed" in nine.fly_with_the_backup("--new-key", route=route).stdout
     nine.wait(HOUR_S)
     assert not nine.facts(out="drone")["has_old_record"] and nine.verdicts() == {"complete"}
+    nine.seal(0)  # the key may be another team's, so only a roll call takes it back
+    facts = nine.facts("--roll-call", out="drone")
+    assert facts["roll_call"]["stands"] and not facts["has_old_record"] and nine.verdicts() == {"complete"}
     assert not any(host.mote.keys.next_key for host in nine.hosts.values())
 
 

@@ -100,6 +100,15 @@ def test_a_mote_that_was_never_heard_or_was_wiped_before_the_first_flight_is_sil
     assert silent_hours(field, 1) == [(0, inf)] and silent_hours(field, 2) == [(0, 2), (3, inf)]
 
 
+def test_the_lost_start_of_a_first_boot_is_named_from_hour_0_as_a_least_count(field: Field):
+    field.log(3)
+    field.hosts[2].mote.source.next_number += 280
+    field.log(1, 2)
+    field.restart(2)
+    assert "MISSING: motes 2 took at least 24 readings" in field.fly("--trust-clock").stdout
+    assert field.accounts()[2].holes[0][:2] == (0, 3 * HOUR_S)
+
+
 def test_what_damage_took_is_silent_until_its_source_has_given_it_again(field: Field):
     field.fly("--trust-clock")
     field.apart = {5}

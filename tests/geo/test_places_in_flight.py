@@ -62,7 +62,7 @@ def test_a_real_survey_made_from_a_layout_gives_the_drone_its_places(tmp_path: P
     desk.provision()
     desk.start(1)
     desk.fly(out="survey/drone")
-    assert frostline("health", survey).output.splitlines()[1].split() == [
+    assert frostline("health", survey).stdout.splitlines()[1].split() == [
         "0",
         "HEF-1",
         "10.75",

@@ -158,7 +158,10 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s, orders.sortie.of or _SORTIES_MIN)
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
         setup = setup._replace(
-            expect=link.expect, is_recovery=orders.recover is not None and not paused, vouched_for=vouched_for
+            expect=link.expect,
+            is_recovery=orders.recover is not None and not paused,
+            vouched_for=vouched_for,
+            calls_roll=orders.roll_call,
         )
         encounters = Encounters(
             link.call,

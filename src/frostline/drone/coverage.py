@@ -8,7 +8,7 @@ That stays true whatever happens afterwards, and is the hour's verdict.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from functools import cached_property
 from itertools import groupby
 from math import ceil, floor, inf
@@ -80,7 +80,14 @@ def _passed_s(horizons_s: Sequence[float], count: int) -> float:
 class CoverChain:
     """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
 
-    def __init__(self, covers: Sequence[Cover], unwatched_s: int = 0, fetched_s: float = 0) -> None:
+    def __init__(
+        self,
+        covers: Sequence[Cover],
+        unwatched_s: int = 0,
+        fetched_s: float = 0,
+        undated: Container[int] = (),
+    ) -> None:
+        self.undated = undated  # flights. Each was at some time after that at which it is filed
         self.covers = covers
         self.unwatched_s = unwatched_s  # no flight can cover the hours before a real survey's first
         self.fetched_s = fetched_s  # a take-off that left nothing behind, though no cover shows it

@@ -71,6 +71,7 @@ class FlightSetup(NamedTuple):
     expect: Expect = lambda _mote, _exchange: None
     is_recovery: bool = False  # `rosters` was recovered for this very sortie, so no copy of it has flown
     vouched_for: Collection[int] = ()  # the operator's word that these may be given the key in use
+    calls_roll: bool = True  # as in a `VisitContext`
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -186,6 +187,7 @@ class Flight:
             expect=setup.expect,
             take_off_s=date_of(self.at_s),
             flight=self.number,
+            calls_roll=setup.calls_roll,
         )
         if paused:
             self._resume(paused)
@@ -238,8 +240,8 @@ class Flight:
         return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.retired
 
     @property
-    def _given_next_key(self) -> set[int]:
-        return self.rosters.given_next_key & (self.answered - self._without_key) - self.rosters.retired
+    def _with_unwanted_key(self) -> set[int]:
+        return self.rosters.with_unwanted_key & (self.answered - self._without_key) - self.rosters.retired
 
     @property
     def keyless(self) -> set[int]:
@@ -302,9 +304,11 @@ class Flight:
             return
         if not self._uphold():  # its roster would spread, and hide the one that it may have missed
             return
-        if self.rosters.may_lack_retirements and self._given_next_key:
-            yield from meet(sorted(self._given_next_key), partial(self._brief, set()))  # which takes it back
-            self.with_declined_key = self._given_next_key
+        if self._with_unwanted_key:
+            yield from meet(
+                sorted(self._with_unwanted_key), partial(self._brief, set())
+            )  # which takes it back
+            self.with_declined_key = self._with_unwanted_key
             if self.with_declined_key:  # a new roster would not reach them, and neither might then seal
                 return
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.

@@ -130,8 +130,10 @@ def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int,
     chains = {flight: flights.without_those_before(flight) for flight in set(damaged_hours.values())}
     for hour, flight in damaged_hours.items():
         if not any(
-            cover.at_s <= flights.fetched_s or leaves_nothing(survey, cover.at_s, back_s, hour * HOUR_S)
-            for cover, back_s in zip(flights.covers[flight:], chains[flight].backs_s[flight:], strict=True)
+            cover.at_s <= flights.fetched_s
+            or leaves_nothing(survey, cover.at_s, chains[flight].backs_s[later], hour * HOUR_S)
+            for later, cover in enumerate(flights.covers[flight:], flight)
+            if later not in flights.undated
         ):
             yield hour * HOUR_S
 

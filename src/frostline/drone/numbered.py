@@ -32,6 +32,11 @@ class Hole(NamedTuple):
     readings: int
     first_number: int
 
+    @property
+    def is_least(self) -> bool:
+        """Whether there may be more, since the first number of a boot is known only to 256."""
+        return not numbers.surely_before(self.first_number)
+
 
 class Proof(NamedTuple):
     """Each list is in order of time."""

@@ -143,6 +143,7 @@ class Rosters:
     given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
     newly_retired: set[int] = field(default_factory=set)  # by name, since a flight last landed
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
+    stray_epochs: dict[int, int] = field(default_factory=dict)  # by mote: likewise, of another record's key
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made
     strange_epoch: int = 0  # likewise, of keys
     strange_digests: set[bytes] = field(default_factory=set)  # of such rosters, for a merge to account for
@@ -230,6 +231,7 @@ class Rosters:
 
     def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int, has_told_when: bool) -> None:
         """Its maker may know of a theft, unless the operator has named the motes since."""
+        self.stray_epochs[mote] = told.epoch
         if told.epoch > self.named_epoch and not self.is_recovering:
             self.may_lack_retirements = True
             if not (has_told_when or self._has_missed_a_roll_call(told)):  # it flew since the mote was met
@@ -237,6 +239,16 @@ class Rosters:
                 landings_s = (end_s for start_s, end_s in self.in_the_air_s.items() if start_s <= met_s + 1)
                 self.note_missed_flight(max(landings_s, default=0), take_off_s)
             self.missed_visits_s.add(UNKNOWN_VISIT_S)
+
+    def may_leave_key(self, told: KeyReport) -> bool:
+        """Whether a stray key may be another team's, whose roll call counts on the mote's having it."""
+        return self.next_key_epoch == self.key_epoch and not self._has_missed_a_roll_call(told)
+
+    @property
+    def with_unwanted_key(self) -> set[int]:
+        """Their next keys will not be put to use, and keep them from taking a roster from neighbours."""
+        stray = {mote for mote, epoch in self.stray_epochs.items() if epoch not in self.key_epochs}
+        return stray | self.given_next_key if self.may_lack_retirements else stray
 
     def _has_missed_a_roll_call(self, told: KeyReport) -> bool:
         """Then so had the maker of its key, who can call none without meeting a mote that knows better."""

@@ -125,9 +125,8 @@ def _account_of(summary: Summary, spells: Sequence[Spell], jumps: Sequence[Jump]
             silences += without([(interval.from_s, until_s)], interval.surely_whole(boots))
     silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
     first_s = _first_s(summary, dated)
-    holes = [one._replace(from_s=max(one.from_s, min(first_s, one.until_s))) for one in proof.holes]
     refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched)
-    account = Account(first_s, dated[-1].heard_s if dated else None, refusals, silences, holes)
+    account = Account(first_s, dated[-1].heard_s if dated else None, refusals, silences, proof.holes)
     # The source has told its last visit of no later number, so its last run reaches to there.
     if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):
         proved = [*proved[:-1], (proved[-1][0], max(proved[-1][1], account.heard_s))]
@@ -239,8 +238,9 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
     if lacking:
         motes, when = name(lacking)
         readings = sum(one.readings for some in lacking.values() for one in some)
+        least = "at least " * any(one.is_least for some in lacking.values() for one in some)
         lines.append(
-            f"MISSING: motes {motes} took {readings:,} readings within {when} that the archive lacks;"
+            f"MISSING: motes {motes} took {least}{readings:,} readings within {when} that the archive lacks;"
             " a visit brings those that they still keep"
         )
     if refused:

@@ -122,6 +122,7 @@ class VisitContext:
     take_off_s: int = 0
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
+    calls_roll: bool = True  # as far as it knows yet
 
     @property
     def valid_s(self) -> float:
@@ -388,12 +389,17 @@ class VisitClient:
         may_have_declined_key = rosters.may_lack_retirements and self.mote in rosters.given_next_key
         if check and (self.mote not in check.sound or may_have_declined_key):
             told = yield from self._ask(_WHICH_KEY, KeyReport)
-            if is_stray := rosters.is_stray_key(told):
+            is_stray = rosters.is_stray_key(told)
+            if is_stray and rosters.stray_epochs.get(self.mote) != told.epoch:
                 has_told_when = self._is_of_another_flight((yield from self._last_visit_s()))
                 rosters.note_stray_key(self.mote, told, context.took_off_by_s, has_told_when)
                 context.keep_news(True)
-            if is_stray or rosters.is_declined_key(told):
-                told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
+            if is_stray and not context.calls_roll and rosters.may_leave_key(told):
+                told = told._replace(epoch=told.epoch_in_use)
+            else:
+                if is_stray or rosters.is_declined_key(told):
+                    told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
+                rosters.stray_epochs.pop(self.mote, None)
             rosters.given_next_key.discard(self.mote)
             check.hear(self.mote, told)
 

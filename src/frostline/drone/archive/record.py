@@ -249,7 +249,7 @@ class Record:
         rosters, covers = self._rosters(), self.dates().covers
         if rosters.reopened_s is not None:  # as a merge leaves it, for the next flight to write
             covers = doubted(covers, rosters.reopened_s, rosters)
-        return CoverChain(covers, rosters.unwatched_s or 0, self.dates().fetched_s())
+        return CoverChain(covers, rosters.unwatched_s or 0, self.dates().fetched_s(), self.undated_flights())
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
