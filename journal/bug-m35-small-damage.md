@@ -13,4 +13,4 @@ An upgrade goes on without up to eight bad blocks, and puts nothing in them. The
 **The test.** `tests/store/test_damage.py`, `tests/device/test_failing_flash.py` and `tests/device/test_worn_flash.py`.
 
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. What an upgrade could not read stays lost, even if it can be read later.
-A block that takes no writes still stops an upgrade or a first start, which says so and loses nothing.
+A bad block can still stop a new mote's very first start, which says so and loses nothing.

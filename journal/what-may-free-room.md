@@ -45,4 +45,4 @@ These were weighed on paper.
 - A bare board that the drone never meets gets back the room of thick shares and backlogs only by the count, which is slow under a light load. It would take the drone's time by gossip to do better.
 - A bare board that is cut off keeps pages whose age nothing has shown, and so expires its old pending readings sooner than a daemon would.
 - A daemon whose crystal is fast has two clocks that agree.
-- A slow clock only puts erasure off, and readings are refused meanwhile.
+- A slow clock only puts erasure off, and readings are refused meanwhile. So does an outage across which the hardware clock stood still.

@@ -55,11 +55,12 @@ def test_an_unreadable_byte_hides_two_readings_at_most(board, monkeypatch):
 
 
 @pytest.mark.parametrize("block", [0, 1, 2, 40])
-def test_an_unreadable_byte_stops_no_upgrade(tmp_path, monkeypatch, block):
+@pytest.mark.parametrize("call", ["pread", "pwrite"])
+def test_a_bad_byte_stops_no_upgrade(tmp_path, monkeypatch, block, call):
     folder = mote_of("0.3.0-coded", 3, tmp_path)
     config, former = read_settings(folder.settings).config, FormerMote(folder.flash.read_bytes())
     pending = {reading_id(one.raw) for one in former.readings.values() if one.fate == PENDING}
-    fail_at(monkeypatch, "pread", block * BLOCK_BYTES + 20)
+    fail_at(monkeypatch, call, block * BLOCK_BYTES + 20)
     with closing(open_flash(folder.flash)) as flash:
         flash.skip_bad_blocks()
         prepare_flash(flash, config, folder.first_image)

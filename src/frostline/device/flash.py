@@ -30,7 +30,7 @@ _MTD_BIT_WRITEABLE = 0x800
 
 _COMPLAIN_EVERY_S = 60.0
 _READS_MAX = 3  # of a block at the start, before the mote goes without it
-_UPGRADED_BAD_MAX = 8  # blocks. More are a fault of the whole chip, which may pass
+UPGRADED_BAD_MAX = 8  # blocks. More are a fault of the whole chip, which may pass
 
 _log = logging.getLogger("frostline.mote")
 
@@ -62,7 +62,7 @@ class _Device:
             return
         if not has_ring(image):
             raise OSError(errno.EIO, self.last_error)
-        if len(self.bad_blocks) > _UPGRADED_BAD_MAX:
+        if len(self.bad_blocks) > UPGRADED_BAD_MAX:
             with self._doing("upgrade"):
                 raise OSError(
                     errno.EIO,

@@ -5,11 +5,12 @@ mote's folder. The flash is rewritten from that, from the beginning if need be, 
 """
 
 import logging
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 
 from frostline.device.files import sync_folder, write_private
-from frostline.device.flash import DeviceFlash
+from frostline.device.flash import UPGRADED_BAD_MAX, DeviceFlash
 from frostline.device.flash_contents import has_store, records_in
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
@@ -64,14 +65,23 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
         return held
     write_settings(folder.settings, read_settings(folder.settings))  # no former release starts from now on
     if new:
-        write_private(folder.upgrade, old + new + _mac_of(old + new, config))
+        _keep_images(folder, config, old, new)
     if is_former(first):
         write_private(folder.first_image, upgraded(first, config))
     if new:
-        held = held if _has_more(held, new) else _rewrite(flash, new)
+        held = held if _has_more(held, new) else _rewrite(flash, new, partial(_redo, folder, config, old))
         folder.upgrade.unlink()
         sync_folder(folder.path)
     return held
+
+
+def _keep_images(folder: MoteFolder, config: MoteConfig, old: bytes, new: bytes) -> None:
+    write_private(folder.upgrade, old + new + _mac_of(old + new, config))
+
+
+def _redo(folder: MoteFolder, config: MoteConfig, old: bytes, bad_blocks: Collection[int]) -> bytes:
+    _keep_images(folder, config, old, new := upgraded(old, config, bad_blocks))
+    return new
 
 
 def _read_images(folder: MoteFolder, config: MoteConfig) -> tuple[bytes, bytes]:
@@ -98,13 +108,27 @@ def _has_more(held: bytes, new: bytes) -> bool:
     )
 
 
-def _rewrite(flash: DeviceFlash, image: bytes) -> bytes:
-    for index, at in enumerate(range(0, FLASH_BYTES, BLOCK_BYTES)):
-        block = image[at : at + BLOCK_BYTES].rstrip(ERASED)
-        if block or index not in flash.bad_blocks:
-            flash.erase(index)  # also one that reads as blank, since an erase that was cut short may
-        if block:
-            flash.program(at, block)
+def _block_of(image: bytes, block: int) -> bytes:
+    return image[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES].rstrip(ERASED)
+
+
+def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int]], bytes]) -> bytes:
+    """`without` makes the image again, with nothing in the blocks that turn out to be worn."""
+    blocks, worn = range(FLASH_BYTES // BLOCK_BYTES), set()
+    for block in blocks:
+        try:
+            if _block_of(image, block) or block not in flash.bad_blocks:
+                flash.erase(block)  # also one that reads as blank, since an erase that was cut short may
+                flash.sync()
+        except OSError:
+            worn.add(block)
+            if len(worn) > UPGRADED_BAD_MAX:
+                raise
+    if any(_block_of(image, block) for block in worn):
+        image = without(flash.bad_blocks | worn)
+    for block in blocks:
+        if data := _block_of(image, block):
+            flash.program(block * BLOCK_BYTES, data)
     flash.sync()
     _log.info("the flash %s was of an earlier release, and has been upgraded", flash.path)
     return image

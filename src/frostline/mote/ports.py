@@ -26,6 +26,10 @@ class Flash(Protocol):
     def sync(self) -> None: ...
 
 
+class BadBlock(OSError):
+    """One block cannot be read or written, while others can. It is here since mypyc cannot compile it."""
+
+
 class Refused(Exception):
     """The mote did not take a reading. The message says why."""
 

@@ -9,15 +9,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from struct import pack, unpack
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
+from frostline.mote.ports import BadBlock, Flash
 from frostline.mote.retry import succeeds
 from frostline.mote.store import entry
-
-if TYPE_CHECKING:
-    from frostline.mote.ports import Flash
 
 SEGMENTS = 64
 _STAMP_BYTES = 4 + entry.OVERHEAD_BYTES
@@ -37,10 +35,6 @@ _STAMP_S_MAX = (1 << 30) - 1  # 34 years
 
 
 _Result = TypeVar("_Result")
-
-
-class BadBlock(OSError):
-    """One block cannot be read or written, while others can."""
 
 
 def past_bad_blocks(work: Callable[[], _Result]) -> _Result:
@@ -122,7 +116,7 @@ def _header_in(data: bytes, address: int) -> Header | None:
 class Chip:
     """Its calls raise `OSError` once every try has failed. `on_failure` is told of each try that does."""
 
-    def __init__(self, flash: "Flash", flash_bytes: int, on_failure: Callable[[str], None]) -> None:
+    def __init__(self, flash: Flash, flash_bytes: int, on_failure: Callable[[str], None]) -> None:
         self.blocks_each = flash_bytes // BLOCK_BYTES // SEGMENTS  # in a segment
         self.free: list[int] = []  # the places of segments, longest free first, which spreads the wear
         self.worn: list[int] = []  # those that would be free, but take no writes

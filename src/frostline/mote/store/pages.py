@@ -60,7 +60,11 @@ class Pages:
         for number, share in enumerate(shares):
             marks = OPENS_SHARE * (number == 0) | CLOSES_SHARE * (is_vote and number == len(shares) - 1)
             record = page_log.share_record(name, share, marks | CANNOT_SEAL * (not can_seal))
-            positions.append(self._add(record, now_s))
+            try:
+                positions.append(self._add(record, now_s))
+            except OSError:
+                self.watch.note_loss()
+                raise
         return positions
 
     def reads_back(self, positions: list[int]) -> bool:

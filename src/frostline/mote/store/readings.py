@@ -13,7 +13,8 @@ from contextlib import suppress
 
 from frostline.coding.primitives import crc32
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
-from frostline.mote.store.chip import BadBlock, Chip
+from frostline.mote.ports import BadBlock
+from frostline.mote.store.chip import Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.registers import SEALS, Registers
 from frostline.mote.store.stream import NAME_BYTES, POSITION_BYTES, Entry, Segment, Stream

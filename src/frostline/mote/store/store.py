@@ -12,9 +12,10 @@ from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
+from frostline.mote.ports import BadBlock
 from frostline.mote.store import registers
 from frostline.mote.store.ages import Ages
-from frostline.mote.store.chip import SEGMENTS, BadBlock, Chip, past_bad_blocks
+from frostline.mote.store.chip import SEGMENTS, Chip, past_bad_blocks
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.readings import READING_FOOTPRINT, Readings, record_of
 from frostline.mote.store.registers import Registers

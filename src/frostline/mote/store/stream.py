@@ -15,8 +15,9 @@ from struct import pack
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import FLAGGED, UNSURE
+from frostline.mote.ports import BadBlock
 from frostline.mote.store import entry
-from frostline.mote.store.chip import ROOM_END, ROOM_START, BadBlock, Chip, Header
+from frostline.mote.store.chip import ROOM_END, ROOM_START, Chip, Header
 from frostline.mote.store.entry import CHECK_BYTES, ENTRY_BYTES_MAX, OVERHEAD_BYTES
 
 # What stands before an entry, from best to worst.

@@ -20,6 +20,10 @@ class Watch:
     def note_entry(self) -> None:
         self._added += 1
 
+    def note_loss(self) -> None:
+        """Of an entry that the flash would not take. The next scrub tells of it."""
+        self._has_changed = True
+
     def set_flags(self, positions: list[int]) -> None:
         is_watched = bool(positions) and positions[0] < self._end
         self._has_changed |= is_watched and self._is_changed()
