@@ -302,7 +302,8 @@ class Chip:
         """The first block goes last, so that what a power cut leaves is still the start of its segment."""
         for block in range(self.blocks_each - 1, -1, -1):
             address = self.address_of(place, block)
+            is_blank = False
             with suppress(BadBlock):  # an erase may mend it
-                if self.written_end(address, address + BLOCK_BYTES) == address:
-                    continue
-            self._erase(address)
+                is_blank = self.written_end(address, address + BLOCK_BYTES) == address
+            if not is_blank:
+                self._erase(address)
