@@ -27,3 +27,4 @@ Rests of 2, 4, 4, 8 and so on sent one reading eight times among neighbours that
 **What it costs.** More copies while nothing seals, from the spare room only. A source that has offered a full page may offer only 128 more until that page is decided or given up.
 
 **What is left** is M21: [holders that never stay for two rounds, or a flash with nothing to spare](spreading-again.md#what-no-mend-can-reach). Beyond 49 motes a replacement that keeps their number is seen only in a sample of the ids, and with stripes not at all.
+Nor can pages repeat any backlog within three hours. Of 36 drawn histories of cuts, crashes and fog, 35 brought home all that was owed. In the other, three motes joined after twelve hours, every hurried page was full from then on, and 263 of 346 came home. That one is a test that is expected to fail.

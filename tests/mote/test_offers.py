@@ -1,6 +1,7 @@
 """No reading starves at its source while pages have room for it, whatever else that source has."""
 
 from math import inf
+from random import Random
 
 import pytest
 
@@ -9,6 +10,7 @@ from frostline.formats.limits import HOUR_S
 from frostline.mote.store.spreading import Spreading
 from tests.mote.test_schedules import one_source, traffic
 from tests.store.test_thin_mote import accepted, home
+from tests.support.known import known_bug, promised
 from tests.support.small_mesh import play_mesh
 
 AMPLE = {"flash_bytes": 1 << 22, "loss": 0.0, "holders": 2}
@@ -119,3 +121,35 @@ def test_a_hub_that_joins_several_camps_has_frames_enough(tmp_path, camps):
     }
     run = play_mesh(tmp_path / "run", k=240, quorum=20, holders=13, hours=6, **files)
     assert max(waits_of(run, 0, 4.5)) < 1.5
+
+
+def drawn_history(folder, seed: int):
+    """Half of the motes are dead. The others are parted, down or in fog by turns, until three hours before
+    the busiest source dies. All but a quorum die with it."""
+    rng = Random(seed)
+    motes = rng.choice([12, 20, 36, 48, 70, 100])
+    living = [0, *rng.sample(range(1, motes), motes // 2 - 1)]
+    quorum, k = rng.randint(max(3, motes // 8), len(living) - 2), rng.choice([10, 30, 60])
+    offers = [(n / k, rng.choice([0, rng.choice(living)])) for n in range(k, 15 * k)]
+    faults = [destroy(0, set(range(motes)).difference(living))]
+    for _ in range(rng.randint(1, 6)):
+        at, until = sorted(rng.uniform(0.5, 11.8) for _ in range(2))
+        hit = rng.sample(living, rng.randint(1, len(living) // 2))
+        kind = rng.choice([{"kind": "partition"}, {"kind": "crash"}, {"kind": "loss", "loss": 0.9}])
+        faults.append({"at": at, "until": until, "motes": hit} | kind)
+    faults.append(destroy(14.9, rng.sample(living[1:], rng.randint(0, len(living) - 1 - quorum)) or [0]))
+    keys = {"motes": motes, "neighbours": min(motes - 1, 24), "k": k, "quorum": quorum, "seed": seed}
+    return outliving(folder, offers, faults, 15, loss=0.1, **keys)
+
+
+@pytest.mark.parametrize("seed", range(7, 15))
+def test_pending_readings_outlive_their_source_in_drawn_histories(tmp_path, seed):
+    assert_all_home(drawn_history(tmp_path, seed), 25)
+
+
+@known_bug("M21")
+def test_also_if_so_many_wait_for_the_motes_that_join_that_three_hours_of_pages_cannot_carry_them(tmp_path):
+    finding = drawn_history(tmp_path, 15)
+    assert finding.figures["owed_of_dead_sources"] > 300
+    with promised():
+        assert not finding.breaches

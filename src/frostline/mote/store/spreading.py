@@ -54,7 +54,9 @@ class Span:
 
     def joined(self, other: "Span", start: int) -> "Span":
         """Both companies have stored the readings from there on."""
-        spared = min(self.spared, other.spared) if self.motes and other.motes else self.spared + other.spared
+        spared = min(self.spared, other.spared) if other.motes else self.spared
+        if other.motes >= self.motes and not self.sample & ~other.sample:  # so its page alone will do
+            spared = other.spared
         return Span(start, max(self.motes, other.motes), self.sample | other.sample, spared)
 
     def merged(self, later: "Span") -> "Span":
