@@ -125,7 +125,15 @@ def test_a_cut_line_gives_no_wrong_value_is_named_and_costs_no_other(tmp_path, m
             for name in ("T_F", "SoilTempF_1", "temp_f", "T_K_Avg", "T (mV)", "T (0.1 °C)", "T [°R]")
         ),
         *(f"{title}\ntime,T" for title in ("Temperatures in Fahrenheit", "Unit: F", "All in °F", "Temp (K)")),
-        *("time,T\n,Grad", "time,T (°C)\n,°F", "time,T\n,°C*100", "time (°F),T"),
+        *(
+            "time,T\n,Grad",
+            "time,T\n,cm",
+            "time,#1:kOhm",
+            "time,T °R",
+            "time,T (°C)\n,°F",
+            "time,T\n,°C*100",
+            "time (°F),T",
+        ),
     ],
 )
 def test_a_unit_that_is_only_hinted_at_unknown_or_stated_twice_is_asked_for(tmp_path, header) -> None:

@@ -42,9 +42,9 @@ def test_a_take_off_may_be_further_off_than_a_small_site_is_broad(tmp_path) -> N
     rows = (f"{10.76 + n // 2 * 0.0008:.4f},{46.8 + n % 2 * 0.0006:.4f}\n" for n in range(6))
     (path := tmp_path / "site.csv").write_text("lon,lat\n" + "".join(rows))
     site = read_proposal(path, Options(readings_per_hour=6, range_m=200)).site
-    assert _place("--take-off", "10.756,46.8", site)
+    assert _place("--take-off", "10.745,46.8", site)
     with pytest.raises(UserError, match="longitude then latitude"):
-        _place("--take-off", "46.8,10.756", site)
+        _place("--take-off", "46.8,10.745", site)
 
 
 def test_more_motes_than_a_survey_can_have_are_refused_as_an_option_is_read(tmp_path) -> None:

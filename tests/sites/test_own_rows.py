@@ -133,3 +133,11 @@ def test_a_new_name_makes_no_row_new(camp):
     camp.fly()
     camp.export()
     assert len(camp.rows("raw/Crest.csv")) == 2
+
+
+def test_a_gap_of_withdrawn_records_is_not_put_down_to_the_logger(camp):
+    camp.submit(0, table("0", {1: 9}), hour=2)
+    camp.submit(0, table("0", {0: 1, 2: 1}), hour=3)
+    camp.fly()
+    camp.site.write_text(f'{ONE}[[borehole.correction]]\nname = "a"\ndiscard = true\ntaken_until = {iso(3)}')
+    assert camp.gaps()[0] == (1, 2, 1, "flagged")

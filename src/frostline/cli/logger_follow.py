@@ -95,6 +95,14 @@ class Follower:
             self._expired = []
         return bool(fates)
 
+    def _fate_of(self, reading: str) -> str:
+        try:
+            return self._source.wait(reading, 0)
+        except self._source.failures:
+            raise
+        except UserError:  # its mote cannot tell now, as while its flash fails, so it is asked again
+            return "pending"
+
     def _forget(self, payload: bytes) -> None:
         self._counts[part := self._unsealed.pop(payload)] -= 1
         if not self._counts[part]:
@@ -107,7 +115,7 @@ class Follower:
                 self._source.require_the_same()
             while self._due:
                 payload, ends_a_row = next(iter(self._due.items()))
-                self._taken.check([payload], lambda one: self._source.wait(one, 0))
+                self._taken.check([payload], self._fate_of)
                 if not (known := self._taken.get(payload)):
                     self._offers.offer(payload, inf)
                     new += ends_a_row

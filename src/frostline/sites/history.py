@@ -135,7 +135,18 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     arrivals["fault"][whole[(flags != Flag.good).all(axis=1)]] = FAULTS.index("flagged")
     have_slots = ~arrivals["in_doubt"] & (arrivals["deployment"] >= 0)
     have_slots[whole] = has_a_slot(raw, flags)
-    return History(station, series, raw, flags, _gaps(station, arrivals[have_slots], readings, holdings))
+    gaps = _gaps(station, arrivals[have_slots], readings, holdings)
+    set_aside_s = np.unique(times_s[~have_slots[whole] & (deployments >= 0)])
+    return History(station, series, raw, flags, [_with_flagged(gap, set_aside_s) for gap in gaps])
+
+
+def _with_flagged(gap: Gap, set_aside_s: NDArray[np.int64]) -> Gap:
+    """Records that are withdrawn or in doubt have no slot, but they were offered."""
+    first, end = set_aside_s.searchsorted([gap.from_s, gap.until_s])
+    if first == end or "flagged" in gap.cause:
+        return gap
+    is_all = end - first >= gap.records and gap.cause == "not_offered_then"
+    return gap._replace(cause="flagged" if is_all else f"{gap.cause} flagged")
 
 
 def _records(

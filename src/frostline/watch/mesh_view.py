@@ -101,6 +101,8 @@ class MeshView:
         self.unsealed_only = Counter[int]()
         self.missing = Counter[int]()  # lost or in doubt
         for entry, fate in self.ledger:
+            if fate is Fate.ORPHANED and entry.offer.mote not in dead:  # so its mote has lost it
+                self.pending_by_mote[entry.offer.mote] -= 1
             if fate is not Fate.HOME:
                 waiting = self.sealed_only if entry.state == "sealed" else self.unsealed_only
                 counts = waiting if fate.whereabouts == "basin" else self.missing

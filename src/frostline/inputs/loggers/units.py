@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 # A line for each quantity. The first word of a unit is its name here.
 _SPELLINGS = (
-    "C celsius celcius centigrade oc с; F fahrenheit of; K kelvin",
+    "C celsius celcius centigrade oc с; F fahrenheit fahr of; K kelvin",
     "mm millimetre millimeter; cm centimetre centimeter; m metre meter; km; um μm micron; in inch inches;"
     " ft foot feet",
     "Pa; hPa mbar mb millibar; kPa; MPa; bar; dbar; psi; mmHg; inHg; mH2O; cmH2O; mmH2O; ftH2O; inH2O",
@@ -41,7 +41,7 @@ _LETTER_IN_A_NAME = re.compile(r"(?:temp(?:erature)?|tmp|deg|(?<![a-z])t)([cfk])
 _WORD_OF_A_NAME = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _BRACKETS = re.compile(r"[(\[]([^()\[\]]*)[)\]]")
 _PROCESSING = re.compile(
-    r"\b(avg|average|mean|smp|sample|min|max|tot|total|std|raw)\b\.?|#\d+", re.IGNORECASE
+    r"(?<!/)\b(avg|average|mean|smp|sample|min|max|tot|total|std|raw)\b\.?|#\d+", re.IGNORECASE
 )
 _MEASURE = re.compile(r"(?<![\d.,])[-+]?[\d.,]+[ _]?([cm]?m|ft|feet|in(ch(es)?)?)(?![a-z])", re.IGNORECASE)
 
@@ -94,10 +94,18 @@ def said_of(columns: Sequence[tuple[str, Sequence[str]]], titles: Iterable[str] 
 
 
 def _set_apart(heading: str) -> list[str]:
-    """Brackets with a colon hold a serial number or a label, as HOBO's do."""
+    """Brackets with a colon hold a serial number or a label, as HOBO's do. GeoPrecision writes #1:oC."""
     inside = (one for found in _BRACKETS.findall(heading) if ":" not in found for one in _phrases(found))
-    pieces = (*inside, *_phrases(_BRACKETS.sub("", heading.partition("(LGR")[0]))[1:])
-    return [one for piece in pieces if (one := _PROCESSING.sub("", piece).strip())]
+    pieces = (
+        *inside,
+        *re.findall(r"^#\d+:(.+)", heading),
+        *_phrases(_BRACKETS.sub("", heading.partition("(LGR")[0]))[1:],
+    )
+    return [one for piece in pieces if (one := _without_processing(piece))]
+
+
+def _without_processing(text: str) -> str:
+    return text if text == "min" else _PROCESSING.sub("", text).strip()  # which may be minutes
 
 
 def _phrases(text: str) -> list[str]:
@@ -107,11 +115,11 @@ def _phrases(text: str) -> list[str]:
 def _stated(heading: str, cells: Sequence[str], labels: set[str]) -> dict[str, str]:
     """Unknown words in a heading count only if nothing else is stated, since they may be a label."""
     pieces = [one for one in _set_apart(heading) if one not in labels and re.search(r"[^\W\d]|[%°]", one)]
-    written = [one for cell in cells if (one := _PROCESSING.sub("", cell).strip()).strip("-–()[]")]
+    written = [one for cell in cells if (one := _without_processing(cell)).strip("-–()[]")]
     for piece in pieces:  # a factor, as in 0.1 °C, makes it another unit
         if is_a_unit(piece) or (_DEGREES.search(piece) and re.search(r"\b0[.,]0*1|(\b|x)10+\b", piece)):
             written.append(piece)
-    written += _DEGREES.findall(heading)
+    written += _DEGREES.findall(heading) or re.findall("°[A-Za-z]+", heading)
     return {unit_spelt(one): one for one in written or pieces}
 
 
@@ -128,11 +136,22 @@ def _hints_in_a_title(title: str) -> set[str]:
     return {unit_spelt(one) for one in found if one == "oF" or one.lower() not in ("of", "in")}
 
 
+def _is_of_its_depth(words: str, heading: str) -> bool:
+    """A `cm` below `25` is. Below `Snow` it is the unit of the values."""
+    is_of_values = unit_spelt(words) in LENGTHS and not re.search(
+        r"^[-+\d.,]+$|\d ?[(\[][a-z]+[)\]]", heading
+    )
+    return is_of_a_depth(words) and not is_of_values
+
+
 def temperature_units(
     headings: Sequence[str], said: Sequence[Said], told: str | None
 ) -> tuple[list[str], list[str]]:
     """C, F or K for each column, and what the user must settle first."""
-    stated = [{unit: words for unit, words in one.stated.items() if not is_of_a_depth(words)} for one in said]
+    stated = [
+        {unit: words for unit, words in one.stated.items() if not _is_of_its_depth(words, heading)}
+        for one, heading in zip(said, headings, strict=True)
+    ]
     clear = [min(one) if len(one) == 1 and one.keys() <= TEMPERATURES else None for one in stated]
     units = [one or told or "C" for one in clear]
     others = {unit: heading for unit, heading in zip(clear, headings, strict=True) if unit}

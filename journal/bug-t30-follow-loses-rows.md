@@ -1,0 +1,17 @@
+# T30: `--follow` lost rows without a word
+
+**Found by** an independent test of the clients.
+
+**How it showed.** Rows were lost at each rotation, while the daemon was down, and after a wipe. One line that was cut within its quotes stopped it for good, and a later file's bad row went unnamed.
+
+**Cause.** It knew the file only by its name, and did not look at it while it waited for the mote. It took any fate for `taken`, and kept one list of what it had said for all files.
+
+**Fix.** `inputs/loggers/followed.py` holds each file open and reads it to its end, with a list of messages for each. `cli/logger_follow.py` never waits for room or for a daemon, and keeps each payload until it has sealed.
+A note on disk has a digest of each unfinished file. By that a later run finds a rotated file, as this one finds the copy of a file that was emptied in place. Both cases are told as a possible loss, since nothing proves that no rows came between.
+A line with an open quote is one bad row.
+
+**Wrong guesses, and what is left.** To offer an expired row again at once would fill a cut-off mote with copies, and hold new rows up. It waits until another seals. A file that is begun and deleted within ten seconds, while `--follow` is held up, leaves no sign.
+
+**Cost.** Unsealed rows stay in memory, and up to four files stay open. The oldest pending reading's fate is asked every five seconds. The note is synced once for each change of the file.
+
+**Tests.** `tests/inputs/test_follow_histories.py` draws 100 histories. With plain rotations every whole row must come home once, each other must be named, and no loss may be told.

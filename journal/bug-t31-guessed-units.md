@@ -1,0 +1,17 @@
+# T31: units were guessed from loose text
+
+**Found by** an independent test of the files that people bring.
+
+**How it showed.** 41 °F went in as 41 °C, `Therm_F` was converted though it was in `Deg C`, and 10 ftH2O became 10 kPa. A unit with two digits, in any column, lost all units.
+
+**Cause.** One pattern ran over a heading joined with the rows below it, and its first hit won. A sensor's unit could differ from its field's only if both were known.
+
+**Fix.** `inputs/loggers/units.py` tells statements from hints. A statement is a whole cell of units, a word for degrees, or what a heading sets apart. Only a statement or an option converts. A hint, an unknown unit or two that differ make the command ask.
+A sensor's field cannot change its unit without leaving its past unread, so its deployment answers with `trust_units`.
+
+**Wrong guesses, and what is left.** Campbell's manual bears out TOA5's four lines, and spells the unit `C`. No specification of HOBO's, GeoPrecision's or RBR's was found, so the files that come with `tsp` were read before and after. Those of these makes gave the same rows. Files of makes that were never supported now ask for a unit.
+At first a lone letter did not count towards a row of units, and the drawn files lost `,K,K,1`.
+
+**Cost.** `T_0m_F` and a title that speaks of Fahrenheit now need `--unit F`. With the checks of T32 and T33, reading 87,600 rows took 2.9 to 3.0 s of processor for 1.9 to 2.5, on a loaded machine.
+
+**Tests.** `tests/inputs/test_drawn_files.py` writes known values into eight layouts, 150 files each.

@@ -1,0 +1,16 @@
+# T32: times were guessed
+
+**Found by** an independent test of the files that people bring.
+
+**How it showed.** 08.01.2025 was always 8 January. A time of day in a column of its own was dropped. Rows with no zone counted as UTC.
+
+**Cause.** One order was ruled out as nobody's custom. Only the first row's next cell was looked at for a clock. UTC was a documented default.
+
+**Fix.** All three are gone. `time_columns.py` finds the date, the clock and AM or PM in any order of columns. If no row has a time of day and another column may, the file is refused. So is a table with any time that names no zone.
+A heading's `AKST` with a zone that is in summer time is asked about, and a title's `z` or `+1200` is no zone.
+
+**Wrong guesses, and what is left.** GeoPrecision seems always to write the day first, but no specification says so, and so it is asked too. Its `Delta Time` is only named, for the same reason.
+
+**Cost.** Tables with no zone need `--zone`. Dates with points need `--dates` until a day passes the 12th.
+
+**Tests.** `tests/inputs/test_drawn_files.py`.

@@ -1,0 +1,16 @@
+# T33: rows and digits vanished
+
+**Found by** an independent test of the files that people bring, and one of the clients.
+
+**How it showed.** A row whose time was `#VALUE!` was a remark. `-1` of `-12.73` was taken though zero bytes followed it. 3.2e-16 came home as 0. A layout that was cut in its last number was taken with a warning.
+
+**Cause.** Remarks were told by their first letter. Zero bytes were stripped and forgotten. A record rounds to 15 decimals.
+
+**Fix.** A line with a value or a date is no remark. `inputs/loggers/cuts.py` has the signs of a cut: zero bytes, an open quote, and a last number with fewer decimals than eight rows before it all had. Rows that only note an event are named, and so is the line of every bad row.
+A value that would lose over a billionth is a bad row, and lesser rounding is told. A layout's last number needs a line break, unless it has as many decimals as each earlier one.
+
+**Wrong guesses, and what is left.** A row that is cut within its last cell, and then ended, cannot be told from a whole one if the logger writes no trailing zeros. The bytes are the same.
+
+**Cost.** A typed layout that ends in a whole number needs its line break. A program that packs 1e-17 gets a `ValueError`.
+
+**Tests.** `tests/inputs/test_drawn_files.py` cuts 2,400 files. Also `tests/sites/test_own_rows.py` and `tests/inputs/test_tables.py`.

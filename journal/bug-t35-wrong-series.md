@@ -1,0 +1,16 @@
+# T35: a borehole's series was wrong
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A new logger's rows from the camp passed as the old one's. A day with three values in four had a mean. The manual's way to mend a file emptied the series.
+
+**Cause.** `--for` was asked only of loggers that overlap. Each end of a period was judged apart, so jitter hid a slot between two. A mote rounds its stamps down to 20 s.
+
+**Fix.** Any two labels on one mote need `--for`. A mean needs a value for each slot, and no gap may begin in its period. `submit` waits until the mote's stamps have passed each `taken_until`, and refuses if that is over ten minutes off.
+Profiles that name no borehole stay unread if their mote's name or its other records are of another.
+
+**Wrong guesses, and what is left.** To round `taken_until` in the reader would keep wrong rows of that same tick as good, which is worse. Where nothing but the site file says whose a bare profile is, a wrong mote in it cannot be found out. Nor can two loggers that have the same label, or none.
+
+**Cost.** A day from which jitter has moved a record has no mean. A mended file may wait 20 s, and as long as the mote's clock is slow.
+
+**Tests.** `tests/sites/test_own_rows.py`.

@@ -1,0 +1,16 @@
+# T36: the report was green where the page warned
+
+**Found by** an independent test of the pages in a browser.
+
+**How it showed.** With 13 loggers stopped the report said "No gap". After a landslide it named a flight in two days. A borehole that had lost its first rows "has no gap".
+
+**Cause.** The page's template, `troubles` and the run's report each judged for themselves.
+
+**Fix.** `watch/risks.py` gives one list to the page, both reports, `status` and the metric `at_risk`. It has stations with no data, and unread payloads, too. Losses before a deployment's first record are a gap of unknown length. A rehearsal's lost rows that are home again are no risk.
+The chart follows the mote that is picked, names the boreholes that it leaves out, and gives the keyboard every depth.
+
+**Wrong guesses, and what is left.** `status` still exits 1 only for the troubles that it always did, since a refusal stays in an archive for good. Of a real survey nobody knows what a lost reading held, so its headline stays, with a word that the series are whole.
+
+**Cost.** `status` of a live mesh now reads its whole log, as the page does.
+
+**Tests.** `tests/sites/test_risks.py` and `tests/watch/test_one_answer.py`.

@@ -1,0 +1,13 @@
+# T40: ordinary input was refused, and vast input late
+
+**Found by** an independent test of the files that people bring, and one under stress.
+
+**How it showed.** Refused were an error code of −2147483648, a column `Depth` of snow, a take-off 300 m off and the unit `masl`. A colon in a folder's name crashed Parquet. Ten million ids took 1.5 GB to refuse.
+
+**Cause.** Each check was narrower than its purpose, pyarrow took a relative path for a URI, and limits were checked after the work.
+
+**Fix.** A code that no record holds is missing. A table with depths in its headings is never a long one. A take-off may be 10 km off. Metres may name the sea. Parquet gets an absolute path. Counts of motes are checked as they are read.
+
+**Cost.** Such a code is not kept among the raw values.
+
+**Tests.** `tests/plan/test_ordinary_input.py`, `tests/inputs/test_drawn_files.py`, `tests/sites/test_own_rows.py` and `tests/sites/test_every_format_agrees.py`.

@@ -1,0 +1,13 @@
+# T45: a later deployment's bad rows passed as not deployed
+
+**Found by** an independent test of the clients.
+
+**How it showed.** All of a deployment's rows had `OPEN`, and none was named.
+
+**Cause.** Faults were reported only for a deployment that had a good row.
+
+**Fix.** Each line that is not taken is judged by every deployment that it may be of, and by no other.
+
+**Cost.** None.
+
+**Tests.** `tests/sites/test_own_rows.py`.

@@ -1,0 +1,15 @@
+# T51: a short row was taken with its cut number
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A row with three cells of five gave −1 for −12.73.
+
+**Cause.** Only the cells up to the last wanted one were required.
+
+**Fix.** A row may end early only before columns that loggers leave out, or where most rows do. TOA5's never may.
+
+**Wrong guesses, and what is left.** The first mend doubted only a row that ended at a wanted cell, and so missed one that lacks a cell in its middle.
+
+**Cost.** A typed row that alone lacks its last comma is named.
+
+**Tests.** `tests/inputs/test_drawn_files.py`.

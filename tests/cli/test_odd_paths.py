@@ -1,0 +1,64 @@
+"""Commands work on the paths that were named, whatever a library would make of their letters."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from frostline.analysis import load
+from tests.plan.made_up_terrain import ridge, write_model
+from tests.plan.test_terrain import HERE, QUICKLY, two_rows
+from tests.sites.camp import ONE, Camp, table
+from tests.support.commands import frostline
+from tests.watch.watching import Watched
+
+ODD = ["a:b !c#d?e=f%20;é", "!b", "file:b"]
+
+
+@pytest.fixture(params=ODD)
+def odd(request, tmp_path, monkeypatch):
+    (tmp_path / "work").mkdir()
+    monkeypatch.chdir(tmp_path / "work")
+    Path(request.param).mkdir()
+    yield Path(request.param)
+    assert [one.name for one in Path().iterdir()] == [request.param]
+
+
+def works(*words) -> None:
+    done = frostline(*words)
+    assert done.exit_code == 0, done.output
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_survey_teams_commands(odd, monkeypatch) -> None:
+    camp = Camp(odd, monkeypatch, (0, 0.5, 2))
+    camp.site.write_text(ONE)
+    camp.submit(0, table("0", {0: 1}))
+    camp.submit(1, table("0", {0: 2}), site=False)
+    camp.fly()
+    camp.out = odd / odd
+    camp.export("--netcdf", "--parquet", "--gtnp")
+    assert {".nc", ".parquet", ".csv"} <= {one.suffix for one in (camp.out / "site").rglob("*")}
+    assert load(odd).site.series("Ridge")[0].tolist() == [1] and "Ridge" in Watched(odd).words("site")
+    shutil.copy(odd / "drone/archive.sqlite", other := odd / f"{odd}.sqlite")
+    for words in (
+        ("site", camp.site),
+        ("health", odd),
+        ("report", odd),
+        ("report", other),
+        ("archive", "merge", odd, other),
+    ):
+        works(*words)
+    assert "2 readings" in frostline("status", odd).stdout
+
+
+def test_a_plan_its_survey_and_its_rehearsal(odd) -> None:
+    model = write_model(odd.absolute() / "dem.tif", HERE, ridge(250, 20, 45), 900).rename(odd / f"{odd}.tif")
+    site = two_rows(odd), "--origin", "10.75,46.8", "-k", 6, "--range-m", 150, "--terrain", model
+    frostline("plan", *site, *QUICKLY, "--out", odd / odd)
+    layout = next((odd / odd).glob("*.gpkg")).rename(odd / f"{odd}.gpkg")
+    works("survey", "new", odd / "survey", "--layout", layout, "-k", 6)
+    works("provision", odd / "survey/survey.toml", "--out", odd / "motes")
+    works("sim", odd / odd / "scenario.toml", "--out", odd / "run", "--pcap", odd / f"{odd}.pcap")
+    for words in ("check", "--jobs", 1), ("report", "--jobs", 1), ("fly",), ("export", "--out", odd / "out"):
+        works(words[0], odd / "run", *words[1:])
