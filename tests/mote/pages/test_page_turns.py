@@ -5,7 +5,9 @@ import pytest
 from frostline.formats.hops import is_hop
 from frostline.formats.limits import HOUR_S
 from frostline.formats.survey import Survey
+from frostline.formats.waves import Forecast, Wave
 from frostline.mote.events import RoundDecided
+from frostline.mote.pages.callers import Callers
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.mote.pages import test_page_links
 from tests.mote.pages.test_page_links import Seven
@@ -90,3 +92,10 @@ def test_the_two_groups_share_their_rounds_again_once_the_link_is_sound(monkeypa
     mesh.passes = lambda sender, receiver, _: (sender < 6) == (receiver < 6) or {sender, receiver} == {0, 10}
     mesh.wait(1.5 * HOUR_S)
     assert readings <= mesh.sealed()
+
+
+def test_a_doubted_caller_is_asked_once_for_each_wave_and_so_again_for_a_repeat():
+    callers, forecast = Callers(), Forecast(1, 7, 0, 0, 0, 0)
+    first, same, repeat = (Wave(bytes(7), 5, 0, number, forecast) for number in (0, 0, 1))
+    assert [callers.hold(3, wave, 100) for wave in (first, same, repeat)] == [True, False, True]
+    assert callers.release(3, 101) is repeat and callers.release(4, 101) is None

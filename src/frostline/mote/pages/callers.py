@@ -48,7 +48,7 @@ class Callers:
     def hold(self, caller: int, wave: "Wave", now_s: int) -> bool:
         """Return whether to ask that caller now."""
         for one, asked_s, held in self._asked:
-            if one == caller and held.name == wave.name and now_s < asked_s + _AGAIN_S:
+            if one == caller and held.rank() == wave.rank() and now_s < asked_s + _AGAIN_S:
                 return False
         self._asked = [one for one in self._asked if one[0] != caller][1 - ASKED_MAX :]
         self._asked.append((caller, now_s, wave))
