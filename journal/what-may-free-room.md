@@ -40,6 +40,17 @@ These were weighed on paper.
 | notes of the uptime in a register | 128 notes do not fit, and fewer put each erasure off by hours. To hold the store's own time back to the uptime takes no notes |
 | spare room by the clock, erasure by evidence | A bare board would fill its flash with pages that it may not erase |
 
+## What it costs
+This is of all the store's mends of format 9 together, against 0.4.0.
+
+| | 0.4.0 | now |
+| --- | --: | --: |
+| longest window at 3,000 motes and k = 800, hours | 830 | 830 |
+| blocks written by a mote in 48 simulated hours, with 12 motes at k = 12 | 19.8 | 21.0 |
+| its programs, erases and syncs | 2,737 | 3,232 |
+
+The new tables add about 500 bytes to the RAM at its caps.
+
 ## What is left
 - A bare board with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it. A page with one reading counts for 48 bytes, which at the very lowest k is a little more than its share of an hour.
 - A bare board that the drone never meets gets back the room of thick shares and backlogs only by the count, which is slow under a light load. It would take the drone's time by gossip to do better.

@@ -217,8 +217,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Chip.free": SmallTable(SEGMENTS, 6),
         "Chip.worn": SmallTable(SEGMENTS, 1),
         "Chip.unread": SmallTable(SEGMENTS, 1),
-        "Ages._visits": SmallTable(ages._VISITS_MAX, 0),  # they are the value of their register
-        "Readings._moves": SmallTable(2, 27 + 40),
+        "Ages._visits": SmallTable(ages._VISITS_MAX, 29 + 48 + 31 + 2 * 27),
+        "Readings._moves": SmallTable(SEGMENTS, 24),  # a place on a flash of up to 16 MB
         "Chip._is_blank": SmallTable(SEGMENTS, 1),
         "Stream.segments": SmallTable(SEGMENTS, 2 + 27 + 6 + 30 + 29),  # stream, number, place, time and note
         "Readings._pending": SmallTable(SEGMENTS, 16),
