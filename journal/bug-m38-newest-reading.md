@@ -6,9 +6,11 @@
 
 **The cause.** An unreadable entry with a blank flag was always taken for a torn write.
 
-**The fix.** A running mote knows its last entry, and tells when that is gone. Each heartbeat saves the newest reading's position, for the next boot. Unreadable bytes that the next entry follows with no gap are damage too.
+**The fix.** A running mote knows its last entry, and looks for it at each heartbeat and visit. Each heartbeat saves the newest reading's position, for the next boot. Unreadable bytes that the next entry follows with no gap are damage too.
 
-**The test.** `test_damage_to_the_newest_reading_…` in `tests/store/test_damage.py`.
+**The test.** `test_damage_to_the_newest_reading_…` in `tests/store/test_damage.py`, and `test_each_loss_…` in `tests/mote/test_told_fates.py`.
+
+**A wrong guess.** At first only a reader of the stream noticed. But the drone asks for a mote's health before it lists its readings, so the case still failed on daemons.
 
 **What is left.** A reading of the last two minutes before a power cut, damaged before the next boot, is just what a torn write leaves.
 

@@ -1,4 +1,4 @@
-"""A kill or a failing flash makes no fate unknown, and no number missing (M15, M44)."""
+"""A kill or a failing flash makes no fate unknown, and no number missing (M15, M38, M44)."""
 
 from random import Random
 
@@ -7,11 +7,12 @@ import pytest
 from frostline.formats.limits import HOUR_S, WINDOW_S
 from frostline.formats.numbers import number_in
 from frostline.formats.reading import salt_of
+from frostline.mote.events import DamageFound
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MARGIN_S, SEGMENT_READINGS
 from tests.support.small_mesh import fail
-from tests.support.stored import held, pending_on
+from tests.support.stored import address_of, held, overwrite, pending_on
 
 
 @pytest.mark.parametrize(("pending", "sealed"), [(15 * SEGMENT_READINGS, 100), (0, 1_200)])
@@ -35,6 +36,15 @@ def test_readings_stay_pending_if_the_flash_will_not_take_their_expiry(host):
     with pytest.raises(Refused):
         host.offer()
     assert host.mote.source.is_pending(first)
+
+
+def test_each_loss_of_the_newest_reading_is_told_with_no_reader(host):
+    for losses in 1, 2:
+        host.offer()
+        stream = host.mote.state.store.readings.stream
+        overwrite(host.flash, address_of(stream, stream.end) - 30, b"ab")
+        host.mote._view.health()
+        assert host.mote.telemetry.count(DamageFound) == losses
 
 
 def test_a_write_that_failed_and_was_struck_out_uses_up_no_number(host, monkeypatch):

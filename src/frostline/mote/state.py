@@ -166,7 +166,10 @@ class State:
             self._copied = lasting
 
     def tell_of_damage(self, is_at_boot: bool = False) -> None:
-        """Once in a boot, since every reader finds it again."""
+        """Once in a boot, since every reader finds it again. But each loss of its newest reading is told."""
+        with suppress(OSError):
+            if not self.is_failing and self.store.has_just_lost_newest():
+                self._telemetry.report(DamageFound(is_at_boot))
         is_damaged = self._registers.is_damaged or self.store.chip.is_damaged
         if is_damaged and not self._telemetry.count(DamageFound):
             self._telemetry.report(DamageFound(is_at_boot))

@@ -92,20 +92,17 @@ class Store:
             own.skip(len(chip.unread) * chip.blocks_each * (own.has_lost_newest or not own.segments))
         settled, expired, fetched, note, self._last_reading, self._own_segments = self._recall_marks()
         chip.is_damaged |= len(own.segments) < self._own_segments
-        chip.is_damaged |= self._lacks_last_reading(own, settled)
+        chip.is_damaged |= self._last_reading >= settled and own.has_lost(self._last_reading)
         self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
         visits = b"" if self.registers.is_damaged else self.registers.get(registers.VISITS)
         self.ages = Ages(room, self.pages, own, self.copies, note, visits)
         self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
         self._streams = streams
         self._newest_reading = self._last_reading  # its position, which the next `tidy` saves
+        self._missed_reading = self._last_reading  # the last whose loss is no news
         self._copied_bytes = 0  # in a refill that has yet to end
         self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
-
-    def _lacks_last_reading(self, own: Stream, settled: int) -> bool:
-        is_owed = self._own_segments > 0 and self._last_reading >= max(settled, 1)
-        return is_owed and not own.entry_at(self._last_reading)
 
     def _recall_marks(self) -> tuple[int, ...]:
         """Marks that may be of another history than the readings would hide pending ones."""
@@ -136,6 +133,14 @@ class Store:
         if not (self.has_expired or self.readings.half_moved()):
             self._own_segments = len(self.readings.stream.segments)
         self.save_marks()
+
+    def has_just_lost_newest(self) -> bool:
+        """Once for each. No later reading's number would show the drone that loss."""
+        newest = self._newest_reading
+        if newest == self._missed_reading or not self.readings.stream.has_lost(newest):
+            return False
+        self._missed_reading = newest
+        return True
 
     def note_visit(self, earliest_s: int, latest_s: int, hardware_s: int, now_s: int) -> None:
         """The drone says that true time is between those two."""

@@ -209,6 +209,10 @@ class Stream:
         except BadBlock:
             return self._read(self._chip.salvage(address), address, position, True)
 
+    def has_lost(self, position: int) -> bool:
+        """Whether the entry there is gone, and not with its segment. None is ever at 0."""
+        return position > 0 and self._address_of(position // BLOCK_BYTES) >= 0 and not self.entry_at(position)
+
     def _read(
         self, chip: Chip, address: int, position: int, may_mend: bool, follows_entry: bool = False
     ) -> Entry | None:
