@@ -14,6 +14,8 @@
 
 A mote that 0.4.0 dismissed is bound to its own radio by that very dismissal, and needs only a restart.
 
+**A wrong guess.** At first a radio from the ledger counted as the operator's word. An independent test of the mend showed that it then undid a correction made from a copy of the folder. It now yields to `bound.toml`.
+
 **Weighed and dropped.** To print `--eui64s` in the advice mends only those who still have the table, and the table is wrong after a move. A binding on the flash would go with a wipe.
 
 **The tests.** `tests/device/test_new_settings.py` tries local and makers' addresses, with and without a move, a table and the ledger.

@@ -8,12 +8,16 @@
 
 **The fix.** A request that gives an uptime is dated by it, or is refused and counted. To date it however old it is was weighed, and dropped: an uptime from before a reboot cannot be told from a recent one.
 
-The daemon notes every ten minutes, and at each visit, which boot of the system it runs in and how the clock stands to the uptime (`device/outage.py`). At its start it doubts the clock if that lead has changed within one boot, or if a new boot began under an hour after the last note. The existing marks and corrections do the rest.
+The daemon notes at its start, and at each visit, which boot of the system it runs in and how the clock stands to the uptime (`device/outage.py`). At its next start it doubts the clock if that lead has changed within one boot. After a reboot, or with no note, it doubts the clock unless a real-time clock agrees with it. The existing marks and corrections do the rest.
 
-**A wrong guess.** The first plan was to let the drone alone correct any run that it finds out. That leaves unmarked the readings of a mote that is never visited again, and of every boot but the last.
+**Wrong guesses.**
 
-**What cannot be told apart.** A prompt reboot with a sound clock, and a long power cut with a resumed one. Both are marked, which is never false.
+- The first plan was to let the drone alone correct any run that it finds out. That leaves unmarked the readings of a mote that is never visited again, and of every boot but the last.
+- The first mend doubted a reboot that showed under an hour off. An independent test of it broke that three ways: a daemon that was stopped long before its system, a full disk, and an upgrade. The hour was a guess, and the real-time clock is evidence.
+- The same test showed that a correction moved right times by the drift that came after them. So a step of over a minute that drift can explain now corrects nothing, and those readings stay marked.
 
-**The tests.** `tests/device/test_outages.py`, with drawn histories of five kinds of outage.
+**What cannot be told apart.** With no real-time clock, a prompt reboot and a long power cut. Both are marked, which is never false. And a crystal that is out by over 100 ppm passes for an outage, so a marked run is then corrected by its drift.
 
-**What it cost.** One unsynced line every ten minutes. After two prompt reboots between visits, the readings between them stay `time_in_doubt`, though a clock with a battery dated them rightly.
+**The tests.** `tests/device/test_outages.py`, with drawn histories of five kinds of outage, and `test_a_step_that_may_be_later_drift_moves_no_reading` in `tests/device/test_lost_setting.py`. The real-time clock is a file in those; no board has been tried.
+
+**What it cost.** One unsynced line at each start and visit. On a board with no real-time clock, readings between two reboots with no visit between them stay `time_in_doubt`, even if a network set the clock.

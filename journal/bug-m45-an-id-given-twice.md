@@ -6,7 +6,7 @@
 
 **The cause.** One use of `--first-id` made the copy's ledger an original, while the true original stayed one. And `--add` never asked the archive.
 
-**The fix.** A copy stays a copy. `--add` refuses an id that the survey's archive has, where that archive is at hand.
+**The fix.** A copy stays a copy. `--add` refuses an id that the survey's archive has, where that archive is at hand. And an added id gets its first image only from `--add`: an independent test of the mend had made a second with the team's `survey.toml` and `--motes 6`.
 
 **What no mend can reach.** The original folder cannot know of an id that no flight of its own archive has met. `--add` in a copy says so.
 

@@ -41,6 +41,7 @@ class Board:
         patch.setattr("frostline.device.host.gc", SimpleNamespace(collect=int))  # the tests' heap is large
         patch.setattr(time, "time", lambda: self._clock_s)
         patch.setattr(time, "clock_gettime", lambda _: self.up_s)
+        patch.setattr("frostline.device.outage._has_battery", lambda: True)
         self.restart()
 
     def restart(self, image: bytes = b"") -> None:

@@ -146,6 +146,19 @@ def test_a_time_that_cannot_be_corrected_is_marked_in_every_export(tmp_path, mon
     assert any("TIME IN DOUBT" in str(one.message) for one in warned)
 
 
+def test_a_step_that_may_be_later_drift_moves_no_reading(tmp_path, monkeypatch) -> None:
+    desk = begun(tmp_path, monkeypatch, 0)
+    desk.wait(100)
+    desk.fly("--trust-clock")
+    desk.awake()[2].mote.doubt_clock()
+    taken = offer(desk)
+    desk.frozen = {0, 1, 3, 4, 5}
+    for _ in range(20):
+        desk.wait(24 * HOUR_S)
+        desk._leads_s[2] += 6
+    assert dating_of(desk, taken) == dating_of(desk, taken) == ["in doubt"]
+
+
 def test_a_time_is_in_doubt_until_its_own_mote_is_visited(tmp_path, monkeypatch) -> None:
     desk = after_a_loss(tmp_path, monkeypatch)
     taken = offer(desk)

@@ -272,7 +272,16 @@ def test_a_backup_gives_no_id_a_second_time(desk: Desk, back_up) -> None:
     assert images_in(desk.folder / "again") == [20, 21]
 
 
-def test_nor_does_the_original_once_its_drone_has_met_a_mote_that_a_copy_added(desk: Desk) -> None:
+def test_the_original_makes_no_second_image_for_a_mote_that_a_copy_added(desk: Desk) -> None:
+    desk.provision("--add", 1, "--first-id", 6, survey=(copy := copy_the_folder(desk)))
+    shutil.copy(copy, desk.survey)
+    with pytest.raises(UserError, match="--again"):
+        desk.provision("--motes", 6, out="again")
+    desk.provision("--motes", 6, "--again", out="again")
+    assert not images_in(desk.folder / "again")
+
+
+def test_the_original_adds_no_such_id_once_its_drone_has_met_a_mote_that_a_copy_added(desk: Desk) -> None:
     desk.provision("--add", 1, "--first-id", 6, survey=copy_the_folder(desk))
     desk.start(6)
     desk.fly("--trust-clock")

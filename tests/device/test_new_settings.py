@@ -70,6 +70,17 @@ def test_settings_for_a_new_radio_replace_the_binding(tmp_path):
     assert_runs_only_on(folder, LOCAL[1], LOCAL)
 
 
+@pytest.mark.parametrize("survey", ["survey", "copy"])
+def test_a_radio_that_was_corrected_from_a_copy_does_not_come_back(tmp_path, survey):
+    folder = provision(tmp_path, "motes", LOCAL[0])
+    shutil.copytree(tmp_path / "survey", tmp_path / "copy")
+    (tmp_path / "radios.csv").write_text(f"mote,eui64\n0,{LOCAL[1]}\n")
+    for home, out, table in ("copy", "mended", ("--eui64s", tmp_path / "radios.csv")), (survey, "new", ()):
+        frostline("provision", tmp_path / home, "--motes", 0, "--again", "--out", tmp_path / out, *table)
+        shutil.copy(tmp_path / out / "0/mote.toml", folder)
+        assert_runs_only_on(folder, LOCAL[1], LOCAL)
+
+
 def test_new_settings_do_not_undo_a_dismissal(tmp_path):
     folder = provision(tmp_path, "motes", "")
     assert is_dismissed(started(folder, MAKERS[1]), MAKERS[0])

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from frostline.device.outage import _has_battery
 from frostline.formats.reading import is_marked_in_doubt, stamp_s_of
 from frostline.formats.survey import HOUR_S
 from tests.device.board import dated_s
@@ -25,6 +26,9 @@ class Field:
     def __init__(self, board, patch):
         self.board, self.true_s, self._boots = board, time.time(), 0
         patch.setattr("frostline.device.outage._boot_id", lambda: self._boots)
+        patch.setattr("frostline.device.outage._has_battery", _has_battery)
+        patch.setattr("frostline.device.outage._REAL_TIME_CLOCKS", board.folder.path)
+        (board.folder.path / "rtc0").mkdir()
         self.visit()
 
     def run(self, minutes):
@@ -44,6 +48,7 @@ class Field:
         board.up_s = 0.0 if reboots else board.up_s + seconds
         self._boots += reboots
         board.pause(20)
+        (board.folder.path / "rtc0/since_epoch").write_text(f"{time.time() if counted else 20:.0f}\n")
         board.restart()
         self.true_s += seconds + 80
 
@@ -65,7 +70,12 @@ def test_no_history_of_outages_leaves_a_wrong_time_unmarked(board, monkeypatch, 
     field, rng = Field(board, monkeypatch), random.Random(seed)
     for _ in range(12):
         field.run(rng.choice([0, 1, 15, 70]))
-        field.go_down(rng.choice([*OUTAGES]), rng.choice([90, 900, 2 * HOUR_S, 500 * HOUR_S]))
+        kind, idle_s = rng.choice([*OUTAGES]), rng.choice([0, 2 * HOUR_S])
+        board.pause(idle_s)  # the daemon was stopped long before the system
+        field.true_s += idle_s
+        if "power cut" in kind and rng.random() < 0.3:  # as on a full disk, or at an upgrade
+            board.folder.system_clock.unlink()
+        field.go_down(kind, rng.choice([90, 900, 2 * HOUR_S, 500 * HOUR_S]))
         reading = board.offer()
         assert is_marked_in_doubt(reading) or abs(stamp_s_of(reading) - field.true_s) < 60
         if rng.random() < 0.5:

@@ -184,8 +184,9 @@ def _read_earlier(path: Path, settings: MoteSettings) -> MoteSettings | None:
 
 
 def _bound_as(earlier: MoteSettings | None, settings: MoteSettings) -> MoteSettings:
-    """New settings replace a binding only by naming a radio that the mote has never had."""
-    if not earlier or settings.eui64 not in ("", earlier.eui64, *earlier.moved_between):
+    """New settings replace a binding only if the operator has named a radio that the mote never had."""
+    named = "" if settings.is_recalled else settings.eui64
+    if not earlier or named not in ("", earlier.eui64, *earlier.moved_between):
         return settings
     return replace(
         settings,

@@ -161,8 +161,9 @@ class Daemon:
         ages.hold_to(lambda: uptime_s() * settings.clock.speed, self._mote.state.now_s)
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
+        has_run_before = bool(self._mote.state.owner and self._mote.state.owner.life)
         has_system_time = not coprocessor or coprocessor.has_system_time
-        if self._has_lost_time() or (has_system_time and self._outages.may_have_slipped()):
+        if self._has_lost_time() or (has_system_time and self._outages.may_have_slipped(has_run_before)):
             self._mote.doubt_clock()
             self._setting.note()
         binding.attach(self._mote.state)

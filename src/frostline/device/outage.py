@@ -2,14 +2,14 @@
 
 While the system stays up, its clock keeps one lead on its uptime, and any other shows a step.
 
-Across a reboot only the clock itself can show that it ran, by having passed time while the board was off. One
-with no battery resumes from the time of its shutdown, so any outage looks like a prompt reboot. A prompt
-reboot therefore puts the time in doubt, whatever the clock.
+Across a reboot only a clock with a battery keeps time. Without one the system resumes from the time of its
+shutdown, which nothing on the board can tell from the true time. So after a reboot, or where the file cannot
+rule one out, the system's clock is believed only if a real-time clock shows the same.
 """
 
 import time
 from contextlib import suppress
-from math import ceil, floor, inf
+from math import ceil, floor
 from pathlib import Path
 from uuid import UUID
 
@@ -18,8 +18,7 @@ from frostline.device.files import jot, jotted
 from frostline.mote.time.clock import Clock
 
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
-_NOTE_EVERY_REAL_S = 10 * 60
-_PROMPT_REAL_S = 60 * 60  # from the last note to the system's start, with ample time for a shutdown
+_REAL_TIME_CLOCKS = Path("/sys/class/rtc")
 _STEP_S_MAX = 10  # that leaves a reading's time good to a minute
 
 
@@ -30,25 +29,33 @@ class OutageWatch:
         self._path = path
         self._step_ms_max = 1000 * _STEP_S_MAX / system.speed
         self._clock = clock
-        self._due_s = -inf  # by the uptime
-        self._visited_s = clock.visited_s  # at the last note
+        self._visited_s: int | None = None  # at the last note
 
-    def may_have_slipped(self) -> bool:
+    def may_have_slipped(self, has_run_before: bool) -> bool:
         match jotted(self._path):
-            case [boot, noted_s, least_ms, most_ms]:
+            case [boot, noted_s, least_ms, most_ms] if boot == _boot_id() and noted_s <= uptime_s():
                 least_now_ms, most_now_ms = _started_ms()
-                if boot != _boot_id() or noted_s > uptime_s():
-                    return least_now_ms < most_ms + 1000 * (noted_s + _PROMPT_REAL_S)
                 # Before any visit, a step forward is how a clock is set. After one it spoils the correction.
                 has_gained = bool(self._clock.visited_s) and least_now_ms > most_ms + self._step_ms_max
                 return has_gained or most_now_ms < least_ms - self._step_ms_max
-        return False
+            case [] if not has_run_before:
+                return False
+        return not _has_battery()
 
     def note(self) -> None:
-        """Call it now and then, and at a visit."""
-        if (now_s := uptime_s()) >= self._due_s or self._clock.visited_s != self._visited_s:
-            self._due_s, self._visited_s = now_s + _NOTE_EVERY_REAL_S, self._clock.visited_s
-            jot(self._path, _boot_id(), int(now_s), *_started_ms())
+        """Call it after the boot, and after each visit."""
+        if self._clock.visited_s != self._visited_s:
+            self._visited_s = self._clock.visited_s
+            jot(self._path, _boot_id(), int(uptime_s()), *_started_ms())
+
+
+def _has_battery() -> bool:
+    """A real-time clock that has lost power starts again from long ago, and the system passes it over."""
+    for path in _REAL_TIME_CLOCKS.glob("*/since_epoch"):
+        with suppress(OSError, ValueError):
+            if abs(int(path.read_text()) - time.time()) <= _STEP_S_MAX:
+                return True
+    return False
 
 
 def _started_ms() -> tuple[int, int]:

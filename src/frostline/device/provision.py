@@ -107,7 +107,8 @@ def provision_motes(
             raise UserError(
                 f"there is no mote {unknown[0]}; this survey's are 0 to {survey.motes - 1}, or use --add"
             )
-        new = set(motes) - ledger.motes if ledger.is_original else set()
+        # An added id was given when it was added, if not from this folder.
+        new = set(range(survey.deployed)).intersection(motes) - ledger.motes if ledger.is_original else set()
         given = sorted(set(motes) - new)
         _check_folders(survey, motes, out, eui64s)
         if given and not again:
@@ -121,8 +122,8 @@ def provision_motes(
         ledger.eui64s |= radios
         try:
             with writing(out), atomic_writes() as draft:
-                _draft_folders(survey, motes, new, out, draft, ledger.eui64s)
-                if new or (radios and ledger.is_original):
+                _draft_folders(survey, motes, new, out, draft, ledger.eui64s, is_recalled=not eui64s)
+                if new or radios:
                     ledger.write(ledger.motes | new)
         except (UserError, KeyboardInterrupt):
             with suppress(UserError, OSError):
@@ -197,6 +198,7 @@ def _draft_folders(
     out: Path,
     draft: Callable[[Path], Path],
     eui64s: Mapping[int, str],
+    is_recalled: bool = False,
 ) -> None:
     """All that takes room is written before the ledger, and no file has its name until after it.
 
@@ -210,8 +212,9 @@ def _draft_folders(
         make_private_folder(folder.path)
         if mote in new:
             write_private(draft(folder.first_image), first_image(config))
+        eui64 = eui64s.get(mote, "")
         settings = MoteSettings(
-            survey.name, survey.protocol, *clock, config, survey.depths_m, eui64s.get(mote, "")
+            survey.name, survey.protocol, *clock, config, survey.depths_m, eui64, is_recalled and bool(eui64)
         )
         write_settings(draft(folder.settings), settings)
 

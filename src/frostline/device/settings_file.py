@@ -30,6 +30,7 @@ class MoteSettings:
     config: MoteConfig
     depths_m: tuple[float, ...] = ()  # only for its sensor to ask: to a mote a payload is just bytes
     eui64: str = ""  # of the radio that its id is bound to, if any (binding.py)
+    is_recalled: bool = False  # from an earlier provisioning, so the mote may know better
     moved_between: tuple[str, ...] = ()  # the radios that the operator's word has moved it from and to
     # That word is given until a drone has heard it, and stale if a drone has dismissed the board despite it.
     word: Literal["none", "given", "stale"] = "none"

@@ -26,6 +26,10 @@ class Correction(NamedTuple):
         allowed_s = 2 * _OPENING_S_MAX + DRIFT_MAX * (later.made_s - self.made_s)
         return abs(later.step_s - self.step_s) > allowed_s
 
+    def may_be_drift(self, set_s: int) -> bool:
+        """Whether the step matters, and may have grown since that setting, and so after the readings."""
+        return _OPENING_S_MAX < abs(self.step_s) <= DRIFT_MAX * (self.made_s - set_s)
+
     def covers(self, found: Recovered) -> bool:
         is_of_the_run = (salt_of(found.reading) - self.first_salt) % SALTS < self.readings
         is_possible = -TICK_S <= found.at_s + self.step_s <= self.made_s + _OPENING_S_MAX

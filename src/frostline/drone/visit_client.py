@@ -334,7 +334,11 @@ class VisitClient:
         context, rosters = self._context, self._context.rosters
         was_set_in_ram = self.mote in rosters.set_in_ram_s
         has_missed_a_visit = self._has_missed_a_visit(told.visited_s)
-        if found := correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram):
+        found = correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram)
+        has_its_setting = told.visited_s and not (has_missed_a_visit or was_set_in_ram)
+        if found and has_its_setting and found.may_be_drift(told.visited_s):
+            found = found._replace(readings=0)  # which leaves the run in doubt, whatever later visits find
+        if found:
             context.keep_news(rosters.note_correction(self.mote, found))
         # A mote that knows of its loss marks its own readings.
         is_unaware = was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT)
