@@ -8,8 +8,10 @@ import pytest
 from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.collector import Collector
 from frostline.errors import UserError
+from frostline.formats.survey import BLOCK_BYTES
 from tests.drone.archives import spoil
 from tests.drone.teams import Teams, blank, page_of, reports_in
+from tests.support.bench import blocks_of_stream
 from tests.support.commands import frostline, told_in_json
 
 NEAR, FAR = range(4), range(4, 7)
@@ -137,13 +139,14 @@ def test_a_retirement_outlasts_a_merge_though_the_record_had_been_lost(teams):
     assert record.retired == {7} and not record.is_lost
 
 
-def test_a_mote_that_one_team_reinstated_is_not_presumed_silent(teams):
+@pytest.mark.parametrize("is_retired_again", [False, True])
+def test_a_mote_that_one_team_reinstated_is_not_presumed_silent(teams, is_retired_again):
     teams.fly("a", "--retire", 7, over=range(7))
     teams.copy("a", "b")
     teams.fly("b", "--reinstate", 7, over=NEAR)
-    teams.fly("a", over=FAR)
+    teams.fly("a", *("--retire", 7) * is_retired_again, over=FAR)
     record = teams.merge("a", "b").orders.rosters
-    assert record.retired == record.speaking == {7}
+    assert record.retired == record.speaking == ({7} if is_retired_again else set())
 
 
 def test_a_mended_layout_stays_whoever_flew_last(teams):
@@ -215,6 +218,73 @@ def test_the_first_visit_after_damage_fetches_again_what_that_took(teams, then):
     assert not home(teams, "a") >= pending
     teams.fly("a")
     assert home(teams, "a") >= pending
+
+
+def test_damage_takes_the_verdict_of_the_hour_to_which_a_reading_was_corrected(teams):
+    teams.desk.kill(5)
+    teams.desk.start(5, lead_hours=-2)
+    [reading] = teams.log(1, [5])
+    teams.fly("a")
+    assert teams.told("a")["judged"][teams.hours[reading]].verdict == "complete"
+    spoil(teams.path("a"), reading.encode())
+    assert reading in teams.sealed_by_s.keys() - home(teams, "a")
+    teams.assert_true("a")
+    teams.fly("a")
+    assert reading in home(teams, "a") and not any(one.is_gap for one in teams.told("a")["judged"][1:])
+
+
+@pytest.mark.parametrize("orders", [(), ("--new-key",)])
+def test_a_lost_archive_that_turns_up_after_a_recovery_only_adds_its_readings(teams, orders):
+    teams.desk.kill(7)
+    teams.fly("a", "--retire", 7, "--roll-call")
+    teams.fly("new", "--recover", "0-6")
+    teams.log(6)
+    teams.fly("new", *orders)
+    lasting = teams.lasting("new")
+    assert not teams.merge("new", "a").orders.rosters.is_old
+    assert lasting and teams.lasting("new") >= lasting and "OLD ARCHIVE" not in teams.fly("new").stdout
+
+
+def test_a_read_error_after_a_restore_hides_no_reading_from_later_flights(teams, monkeypatch):
+    def read_but_for_that_block(address, size):
+        if address // BLOCK_BYTES == block:
+            raise OSError("it cannot be read")
+        return read(address, size)
+
+    teams.copy("a", "backup")
+    teams.desk.apart = {3}
+    pending = set().union(*(teams.log(0.01, [3]) for _ in range(5)))
+    teams.fly("a")
+    flash = teams.desk.hosts[3].flash
+    read, block = flash.read, blocks_of_stream(bytes(flash.image), "readings")[0]
+    with monkeypatch.context() as patch:
+        patch.setattr(flash, "read", read_but_for_that_block)
+        teams.fly("backup")
+    assert not pending & home(teams, "backup")
+    teams.fly("backup")
+    assert pending <= home(teams, "backup")
+
+
+def test_a_copy_from_between_two_sorties_does_not_pass_for_the_newest_archive(teams):
+    teams.fly("a", "--sortie", "1/2", over=NEAR)
+    teams.copy("a", "backup")
+    teams.fly("a", "--sortie", "2/2", "--roll-call", over=FAR)
+    with pytest.raises(UserError, match="lacks the last flight"):
+        teams.desk.fly("--trust-clock", "--sortie", "2/2", out="backup")
+
+
+def test_a_damaged_backup_brings_no_damage_into_an_archive_that_has_all_of_it(teams):
+    teams.copy("a", "b")
+    for team in "bab":
+        [*_, reading] = sorted(teams.log(2))
+        teams.fly(team)
+    teams.copy("b", "backup")
+    teams.merge("a", "b")
+    before = teams.told("a")
+    spoil(teams.path("backup"), reading.encode())
+    lose(teams, "backup", "flights")
+    teams.merge("a", "backup")
+    assert teams.told("a") == before
 
 
 # Shares add up. It takes four of these motes to decode a page.

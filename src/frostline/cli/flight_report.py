@@ -134,7 +134,7 @@ def _health_of(archive: Archive, flight: int) -> dict[str, Any]:
         "motes": len(rows),
         "lowest_battery_mv": lowest_mv,
         "lowest_battery_mote": lowest_mote,
-        "most_erase_cycles": max((row.erase_cycles for row in rows), default=None),
+        "most_erase_cycles": max((row.erase_cycles(archive.flash_bytes()) for row in rows), default=None),
         "with_flash_faults": [row.mote for row in rows if row.vitals.flash_errors or row.vitals.damage_found],
     }
 

@@ -43,7 +43,7 @@ def health(path: Path, as_json: bool) -> None:
 
 def _last_health(archive: Archive, accounts: Mapping[int, Account]) -> Iterator[dict[str, Any]]:
     reports = archive.last_health()
-    geography = archive.geography()
+    geography, flash_bytes = archive.geography(), archive.flash_bytes()
     links = defaultdict(list)
     for mote, link in archive.links():
         links[mote].append(link._asdict())
@@ -53,7 +53,7 @@ def _last_health(archive: Archive, accounts: Mapping[int, Account]) -> Iterator[
         told |= dict(zip(geography.columns(), geography.cells(row.mote, place_m), strict=True))
         if report := reports.get(row.mote):
             heard_at = round(report.heard_s / HOUR_S, 5) if report.is_dated else None
-            told |= {"heard_at": heard_at, "erase_cycles": report.erase_cycles}
+            told |= {"heard_at": heard_at, "erase_cycles": report.erase_cycles(flash_bytes)}
             told |= report.battery._asdict() | report.vitals._asdict() | {"links": links[row.mote]}
             told["refused"] = sum(one.readings for one in accounts[row.mote].refusals)
         yield told

@@ -87,6 +87,7 @@ class Collector:
         self._flight = flight
         self._at_s = at_s
         self._haul = Haul(survey, archive)
+        self._with_failed_flash = archive.with_failed_flash()
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._indexes: dict[int, _Read] = {}
@@ -177,6 +178,7 @@ class Collector:
         """Whether its last visit was a whole one for this archive. Pages tell what has sealed since."""
         visited_s = self._starts.visited_s.get(client.mote, -inf)
         is_recent = visited_s >= self._at_s - self._survey.window_s and client.was_told_time
+        is_recent &= client.mote not in self._with_failed_flash  # which ignore a notice, and keep any earlier
         return is_recent and 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
     def _own_in_archive(self, mote: int) -> dict[bytes, bool]:

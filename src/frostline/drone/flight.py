@@ -133,6 +133,7 @@ class Flight:
         self.hours = hours_in_window(survey, self.at_s)
         self.rosters = setup.rosters
         self.rosters.window_s = survey.window_s
+        self.rosters.quorum, self.rosters.flash_bytes = survey.quorum, survey.flash_bytes
         self.roll_call: RollCall | None = None
         self.briefed: set[int] | None = None  # the motes that were told a roll call's news, if it had any
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
@@ -316,6 +317,7 @@ class Flight:
         heard = answered - self.twins - self.newcomers
         if not self._survey.is_quorum(heard - self._without_key - self.rosters.retired):
             heard &= self.rosters.in_service(self._survey)  # too few were told of new ids to show a backup so
+        self.rosters.called_s = date_of(self.at_s)
         self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s())
         if self.rosters.news == news:
             return

@@ -113,6 +113,9 @@ class Rosters:
     unwatched_s: int | None = None  # the start of the first hour after the survey's first flight
     refusals: dict[int, list[Spell]] = field(default_factory=dict)  # in order
     window_s: int = 0  # the survey's, for whoever reads the archive without its file
+    quorum: int = 0  # likewise
+    flash_bytes: int = 0  # likewise
+    called_s: int = 0  # the take-off of the last flight that called the roll, whether or not that stood
     layouts_mended: int = 0  # how often motes were renamed or moved, so that no merge takes that back
     numbered_s: int | None = None  # readings from this time on have numbers (numbered.py)
     reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
@@ -125,7 +128,8 @@ class Rosters:
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)  # which follows from that
     # What the retired have shown:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
-    reinstated: set[int] = field(default_factory=set)  # another team's record may still presume them silent
+    retirements: dict[int, int] = field(default_factory=dict)  # by mote: how often it was named so
+    reinstated: dict[int, int] = field(default_factory=dict)  # by mote: how many of those were taken back
     presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
     reopened_s: int | None = None  # covers since then are void. Whoever has them voids them, and clears this
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this
@@ -507,7 +511,9 @@ class Rosters:
         self._lose_witnesses(named - self.retired)
         self.retired |= named
         self.newly_retired |= named
-        self.reinstated -= named
+        for mote in sorted(named):
+            self.retirements[mote] = self.retirements.get(mote, 0) + 1
+            self.reinstated.pop(mote, None)
         self.speaking -= named
         self.unnamed -= named
         self.holders = self.holders and self.holders - named
@@ -567,7 +573,7 @@ class Rosters:
         _require_ids(survey, named, "reinstate")
         for mote in named & self.retired:
             self.note_speaking(survey, mote)
-            self.reinstated.add(mote)
+            self.reinstated[mote] = self.retirements.get(mote, 0)
         self.retired -= named
         self.speaking -= named
         if self.named is not None:

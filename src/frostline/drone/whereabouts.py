@@ -17,6 +17,7 @@ from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.archive.file import seems_flown
 from frostline.drone.archive.images import stamp_of
 from frostline.drone.archive.record import fingerprint_of
+from frostline.drone.archive.same_flights import flight_rows
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
@@ -163,7 +164,7 @@ def _survey_in(path: Path) -> Survey:
 def _is_left_behind(folder: Path, latest: Path, survey: Survey) -> bool:
     with suppress(UserError):  # a backup may be given since the latest is damaged beyond reading
         if folder.resolve() != latest and _has_flights(folder, survey) and _has_flights(latest, survey):
-            return not _is_old(latest) and not set(_take_offs_s(latest)[-1:]) <= set(_take_offs_s(folder))
+            return not _is_old(latest) and not _has_all_of_the_last_flight(folder, latest)
     return False
 
 
@@ -172,9 +173,12 @@ def _is_old(folder: Path) -> bool:
         return (rosters := archive.rosters()) is not None and bool(rosters.outdated_by)
 
 
-def _take_offs_s(folder: Path) -> list[float]:
-    with open_archive(folder / ARCHIVE) as archive:
-        return [cover.at_s for cover in archive.chain().covers]
+def _has_all_of_the_last_flight(folder: Path, latest: Path) -> bool:
+    with open_archive(folder / ARCHIVE) as archive, open_archive(latest / ARCHIVE) as newest:
+        return all(
+            any(one.at_s == last.at_s and one.steps >= last.steps for one in flight_rows(archive))
+            for last in flight_rows(newest)[-1:]
+        )
 
 
 def _has_flights(folder: Path, survey: Survey | None) -> bool:

@@ -14,6 +14,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.seal_bound import fewest_holders, most_silent
 from frostline.report.states import Cause, Waiting
 from frostline.watch.batteries import flat_at
+from frostline.watch.off_route import motes_as_shown
 from frostline.watch.profiles import is_ahead, may_be_latest
 
 _LATE_S = 3 * HOUR_S  # the longest that promise 7 lets a reading wait
@@ -74,7 +75,7 @@ class ArchiveView:
         self.refused = sum(one.readings for account in self.accounts.values() for one in account.refusals)
         self.chain = archive.chain()
         self.damaged_hours = archive.damaged_hours()
-        self.motes = archive.motes()
+        self.motes = motes_as_shown(archive)
         self.visits = Counter(row.state for row in self.motes)
         self.reading_counts = archive.reading_counts()
         metadata = metadata.or_else(self.start, self.depths_m)

@@ -33,7 +33,17 @@ from frostline.mote.roster import digest_of, parts_of
 _Copies = Mapping[FlightKey, list[FlightRow]]
 
 # By each key:
-_LATEST = "set_s", "replaced_s", "doubted_s", "behind_s", "off_until_s", "given_epochs", "in_the_air_s"
+_LATEST = (
+    "set_s",
+    "replaced_s",
+    "doubted_s",
+    "behind_s",
+    "off_until_s",
+    "given_epochs",
+    "in_the_air_s",
+    "retirements",
+    "reinstated",
+)
 _HIGHEST = (
     "known_ids",
     "certain_ids",
@@ -42,6 +52,9 @@ _HIGHEST = (
     "tells_ids_s",
     "window_s",
     "layouts_mended",
+    "quorum",
+    "flash_bytes",
+    "called_s",
 )
 _OF_ANY = "retired", "added", "speaking", "newly_retired", "reflashed", "too_high", "strange_digests"
 
@@ -247,6 +260,8 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     disputed = set.union(*(one.retired for one in every)) - set.intersection(
         *(one.retired for one in records)
     )
+    taken_back = {mote for mote in disputed if _is_taken_back(mote, every)}
+    disputed -= taken_back
     for one, record in *kept, *partial:
         for mote in sorted(record.retired - record.speaking):
             if any(_doubts_silence(other, one, mote) for other in tips):
@@ -259,8 +274,12 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
         _pool_by_last_visit(merged, [*kept, *partial])
         _pool_doubts(merged, records)
         merged.unwatched_s = min(kept, key=lambda pair: pair[0].flights[0])[1].unwatched_s
+    ids = max([survey.motes, *(mote + 1 for mote in taken_back)])  # the survey's file may be an old one
+    merged.reinstate(replace(survey, added=ids - survey.deployed), taken_back)
+    merged.reinstated = {
+        mote: count for mote, count in merged.reinstated.items() if mote not in merged.retired
+    }
     merged.newly_retired |= disputed
-    merged.reinstated = {mote for one in every for mote in one.reinstated} - merged.retired
     merged.may_lack_retirements |= bool(disputed) and merged.next_key_epoch > merged.key_epoch
     for one in tips:  # damage took its record, and with it the orders of these flights
         if unknown := set.intersection(*(set(one.beyond(other)) for other, _ in kept)):
@@ -303,9 +322,23 @@ def _has_recovered_from(own: Rosters, other: Branch) -> bool:
     return (
         theirs is not None
         and theirs.standing.version < own.recovered_version
-        and theirs.next_key_epoch < own.recovered_epoch == own.key_epoch
+        and theirs.next_key_epoch < own.recovered_epoch <= own.key_epoch
         and max(theirs.added, default=0) < own.known_ids
         and max([other.flights[-1][0], *theirs.in_the_air_s]) <= own.upheld_s
+    )
+
+
+def _is_taken_back(mote: int, records: Sequence[Rosters]) -> bool:
+    """Whether one has reinstated it, and no other has since named it again or made a key without it."""
+    retiring = [one for one in records if mote in one.retired]
+    return any(
+        all(
+            one.retirements.get(mote, 0) <= own.reinstated[mote]
+            and set(one.key_epochs) <= set(own.key_epochs)
+            for one in retiring
+        )
+        for own in records
+        if mote in own.reinstated and mote not in own.retired
     )
 
 
@@ -316,7 +349,9 @@ def _doubts_silence(other: Branch, own: Branch, mote: int) -> bool:
     if not (record := other.rosters or other.since_a_loss):
         return False
     has_reopened = any(one.closed_s is not None for one in record.open)  # 0.4.0 noted no reinstatement
-    return mote in record.speaking | record.reinstated or (has_reopened and mote not in record.retired)
+    return (
+        mote in record.speaking or mote in record.reinstated or (has_reopened and mote not in record.retired)
+    )
 
 
 def _renumbered(branch: Branch, record: Rosters, numbers: Mapping[FlightKey, int]) -> Rosters:

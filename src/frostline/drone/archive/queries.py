@@ -298,14 +298,20 @@ class Queries(Record):
     def emptied_s(self) -> dict[int, float]:
         """By mote: when it last gave a flight all that it held. A report comes at the end of a visit."""
         finished = {one.flight for one in self.flights() if one.finished}
-        emptied_s = {}
-        for before, row in with_the_one_before(
-            row for one in self.summaries().values() for row in one.reports
-        ):
+        sound = (row for row, has_failed in self._with_failures() if not has_failed)
+        return {row.mote: row.heard_s for row in sound if row.is_dated and row.flight in finished}
+
+    def with_failed_flash(self) -> set[int]:
+        """The motes whose flash may have kept something from their last visit."""
+        last = {row.mote: has_failed for row, has_failed in self._with_failures()}
+        return set(filter(last.get, last))
+
+    def _with_failures(self) -> Iterator[tuple[HealthRow, bool]]:
+        """Each report, and whether its mote's flash had failed since the one before."""
+        reports = (row for one in self.summaries().values() for row in one.reports)
+        for before, row in with_the_one_before(reports):
             errors = before.vitals.flash_errors if before and (row.is_bridged or row.continues(before)) else 0
-            if row.is_dated and row.flight in finished and row.vitals.flash_errors == errors:
-                emptied_s[row.mote] = row.heard_s
-        return emptied_s
+            yield row, row.vitals.flash_errors != errors
 
     def motes(self) -> list[MoteRow]:
         """By id, up to the last that has a reading, even if no flight was told of that one."""

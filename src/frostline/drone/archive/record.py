@@ -22,7 +22,8 @@ from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
 from frostline.formats.frames import RoundName
 from frostline.formats.health import Link
-from frostline.formats.survey import HOUR_S, Survey, mac
+from frostline.formats.reading import TICK_S
+from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.geo.geography import UNKNOWN, Geography
 
 _SURELY_LATER_S = 2  # than a time that is rounded to seconds
@@ -88,7 +89,13 @@ class Record:
         lost = [f"some of its {', '.join(tables)}"] if tables else []
         if any(last == LAST_HOUR for *_, last in rows):
             lost.append("perhaps readings of any hour")
-        elif spans := [span for _, what, *span in rows if what == "readings"]:
+        elif any(what == "readings" for _, what, *_ in rows):
+            lately = (
+                range(first, last + 1)
+                for flight, first, last in self._damaged_spans()
+                if flight >= rows[0][0]
+            )
+            spans = spans_of(sorted(set[int]().union(*lately)))
             lost.append(f"readings of {name_spans(spans, Calendar(self.start()))}")
         has_flown = self._run(
             "SELECT 1 FROM flights WHERE finished AND flight >= ?", (rows[-1][0],)
@@ -163,6 +170,10 @@ class Record:
     def links(self) -> Iterator[tuple[int, Link]]:
         """Each mote's, as it last told them."""
         return ((mote, Link(*link)) for mote, *link, _ in self._ask("links", "*", "ORDER BY 1, 2"))
+
+    def flash_bytes(self) -> int:
+        """Of each mote. An earlier release did not note it, so until the next flight it is the usual."""
+        return self._rosters().flash_bytes or FLASH_BYTES
 
     def window_s(self) -> float:
         """An earlier release noted only where a flight's window began, once that was after hour 0."""
@@ -260,7 +271,7 @@ class Record:
         chain = self.chain()
         from_s = max(self.given_up_s(), chain.unwatched_s)
         needed_s = [chain.covered_until_s(from_s)]
-        for flight, first_hour, last_hour in self._run("SELECT flight, first_hour, last_hour FROM damage"):
+        for flight, first_hour, last_hour in self._damaged_spans():
             if max(first_hour * HOUR_S, from_s) < (last_hour + 1) * HOUR_S:
                 later = chain.without_those_before(flight)
                 needed_s.append(later.covered_until_s(max(first_hour * HOUR_S, from_s)))
@@ -346,9 +357,19 @@ class Record:
 
     def damaged_hours(self) -> dict[int, int]:
         """By hour that may have lost readings to damage: the first flight after that."""
-        hours = self.chain().hours
-        rows = self._run("SELECT flight, first_hour, last_hour FROM damage ORDER BY flight")
+        hours, rows = self.chain().hours, self._damaged_spans()
         return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
+
+    @remembered("damage", "rosters")
+    def _damaged_spans(self) -> list[tuple[int, int, int]]:
+        """As in `damage`, which goes by stamps, and with the hours in which a wrong clock gave those."""
+        spans, rosters = set(), self._rosters()
+        for flight, from_s, until_s in self.damaged_times_s():
+            for first_s, last_s, lead_s in (-inf, inf, 0), *_leads_s(rosters):
+                first_s, last_s = max(first_s, from_s - lead_s), min(last_s, until_s - lead_s - 1)
+                if first_s <= last_s:
+                    spans.add((flight, int(first_s // HOUR_S), int(last_s // HOUR_S)))
+        return sorted(spans)
 
     @remembered("damage")
     def damaged_times_s(self) -> list[tuple[int, float, float]]:
@@ -364,6 +385,15 @@ class Record:
     @remembered("rosters")
     def _rosters(self) -> Rosters:
         return self.rosters() or Rosters.at_deployment(0)
+
+
+def _leads_s(rosters: Rosters) -> Iterator[tuple[float, float, float]]:
+    """From and until when some mote's stamps may have led the true time, and by how much."""
+    for mote in {*rosters.jumps, *rosters.corrections}:
+        yield from (jumps := rosters.jumps.get(mote, []))
+        for one in rosters.sound_corrections(mote):
+            set_s = (before_s for before_s, at_s, _ in jumps if before_s < one.made_s <= at_s + HOUR_S)
+            yield min(set_s, default=0), one.made_s + TICK_S, -one.step_s
 
 
 def doubted(covers: Sequence[Cover], from_s: float, rosters: Rosters) -> list[Cover]:

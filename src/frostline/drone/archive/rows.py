@@ -10,7 +10,7 @@ from frostline.drone.verdicts import Verdict
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.reading import is_marked_in_doubt
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
+from frostline.formats.survey import BLOCK_BYTES
 
 
 class Readings(NamedTuple):
@@ -92,13 +92,12 @@ class HealthRow(NamedTuple):
     is_bridged: bool = False  # in a summary: nothing happened since the one before (summaries.py)
 
     @property
-    def erase_cycles(self) -> float:
-        return erase_cycles_of(self.vitals.blocks_written)
-
-    @property
     def booted_s(self) -> float:
         """At the latest, since its uptime leaves out any gap of its clock."""
         return self.heard_s - self.vitals.up_s
+
+    def erase_cycles(self, flash_bytes: int) -> float:
+        return erase_cycles_of(self.vitals.blocks_written, flash_bytes)
 
     def continues(self, before: "HealthRow") -> bool:
         """Whether both are of one boot of one mote, so that their counts can be compared."""
@@ -144,9 +143,9 @@ class HourVerdict(NamedTuple):
 
 
 @cache
-def erase_cycles_of(blocks_written: int) -> float:
+def erase_cycles_of(blocks_written: int, flash_bytes: int) -> float:
     """Of each block of a mote's flash."""
-    return round(blocks_written * BLOCK_BYTES / FLASH_BYTES, 2)
+    return round(blocks_written * BLOCK_BYTES / flash_bytes, 2)
 
 
 def with_the_one_before(rows: Iterable[HealthRow]) -> Iterator[tuple[HealthRow | None, HealthRow]]:

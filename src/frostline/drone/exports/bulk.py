@@ -166,7 +166,8 @@ def write_health(
             start = file.tell()
             if kept and earlier and (span := kept.head.spans.get(mote)):
                 file.write(os.pread(earlier.fileno(), span[1] - span[0], span[0]))
-            flights, lines = _health_lines(archive.health_columns_of(mote, from_s), metadata, chosen)
+            columns = archive.health_columns_of(mote, from_s)
+            flights, lines = _health_lines(columns, metadata, chosen, archive.flash_bytes())
             stop = bisect_left(flights, head.flights)
             file.write(text_of(lines[bisect_left(flights, first) : stop]))
             head.spans[mote] = start, file.tell()
@@ -175,11 +176,12 @@ def write_health(
 
 
 def _health_lines(
-    columns: list[list[Any]], metadata: SurveyMetadata, chosen: Selection
+    columns: list[list[Any]], metadata: SurveyMetadata, chosen: Selection, flash_bytes: int
 ) -> tuple[list[int], Piece]:
     """With the flight of each."""
     motes, flights, heard_s, mv, percent, *vitals = columns
-    figures = map(cells.numbers, [mv, percent, list(map(erase_cycles_of, vitals[0])), *vitals])
+    cycles = [erase_cycles_of(written, flash_bytes) for written in vitals[0]]
+    figures = map(cells.numbers, [mv, percent, cycles, *vitals])
     ats_s = np.array(heard_s, float)
     is_undated = np.isnan(ats_s)
     times = (cells.unless(is_undated, one) for one in _time_cells(np.where(is_undated, 0, ats_s), metadata))

@@ -68,7 +68,7 @@ class Drafts:
         self.head_s = max(len(archive.chain().hours) - 1 - _OPEN_HOURS, 0) * HOUR_S
         self._made: dict[str, Made] = {}
         self._draft_of, self._archive, self._motes = draft_of, archive, chosen.among(archive.sources())
-        self._options = digest_of(version("frostline"), metadata, chosen)
+        self._options = digest_of(version("frostline"), metadata, chosen, archive.flash_bytes())
         self._is_of_all_times, self._is_of_everything = chosen[:2] == EVERYTHING[:2], chosen == EVERYTHING
         self._has_only_grown = self.earlier.lineage == archive.lineage(self.earlier.flights)
         self._require_no_loss()

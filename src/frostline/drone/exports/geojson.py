@@ -16,12 +16,14 @@ _LOCAL_METRES = {"type": "name", "properties": {"name": 'LOCAL_CS["basin",UNIT["
 def write_motes(archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMetadata, path: Path) -> None:
     counts = archive.reading_counts()
     in_doubt = archive.counts_in_doubt()
-    reports = archive.last_health()
+    reports, flash_bytes = archive.last_health(), archive.flash_bytes()
     layer = {
         "type": "FeatureCollection",
         **({} if metadata.origin else {"crs": _LOCAL_METRES}),
         "features": [
-            _feature(row, counts.get(row.mote, 0), in_doubt[row.mote], reports.get(row.mote), metadata)
+            _feature(
+                row, counts.get(row.mote, 0), in_doubt[row.mote], reports.get(row.mote), metadata, flash_bytes
+            )
             for row in motes
         ],
     }
@@ -29,7 +31,12 @@ def write_motes(archive: Archive, motes: Iterable[MoteRow], metadata: SurveyMeta
 
 
 def _feature(
-    row: MoteRow, readings: int, in_doubt: int, report: HealthRow | None, metadata: SurveyMetadata
+    row: MoteRow,
+    readings: int,
+    in_doubt: int,
+    report: HealthRow | None,
+    metadata: SurveyMetadata,
+    flash_bytes: int,
 ) -> dict[str, object]:
     mote, x_m, y_m, state, health, is_dated = row
     told = health._asdict() if health else dict.fromkeys(Health._fields)
@@ -46,7 +53,7 @@ def _feature(
         "heard_time": None if row.heard_s is None else iso(metadata.time_of(row.heard_s)),
         **told,
         **(report.battery if report else Battery())._asdict(),
-        "erase_cycles": report.erase_cycles if report else None,
+        "erase_cycles": report.erase_cycles(flash_bytes) if report else None,
         "x": x_m,
         "y": y_m,
     }

@@ -1,0 +1,44 @@
+"""Which of the motes that a flight did not meet were only off its route.
+
+A routine flight passes a quorum and a few more, and the drone does not know its route. So a mote that it has
+not met counts as silent only if something else speaks against it.
+"""
+
+from collections import defaultdict
+
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow
+
+
+def motes_as_shown(archive: Archive) -> list[MoteRow]:
+    """As `Archive.motes`, with those `unvisited`."""
+    rows = archive.motes()
+    spared = _off_route(archive, rows) if any(row.state == "silent" for row in rows) else ()
+    return [row._replace(state="unvisited") if row.mote in spared else row for row in rows]
+
+
+def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
+    """They have missed no roll call, no neighbour has lost them, and links join them to the route."""
+    rosters = archive.rosters()
+    met = {row.mote for row in rows if row.state in ("current", "behind")}
+    if not rosters or not 0 < rosters.quorum <= len(met):
+        return set()
+    joined, heard, good = defaultdict[int, set[int]](set), set[int](), defaultdict[int, set[int]](set)
+    for mote, link in archive.links():
+        joined[mote].add(link.neighbour)
+        joined[link.neighbour].add(mote)
+        if mote in met:
+            heard.add(link.neighbour)
+        if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT:
+            good[mote].add(link.neighbour)
+    may_live = {
+        row.mote
+        for row in rows
+        if row.state == "silent"
+        and row.mote in rosters.standing
+        and (row.health.heard_s + 1 if row.health else 0) >= rosters.called_s
+        and (row.mote in heard or met.isdisjoint(good[row.mote]))
+    }
+    reached, newest = set[int](), met
+    while newest := {other for mote in newest for other in joined[mote] if other in may_live} - reached:
+        reached |= newest
+    return reached

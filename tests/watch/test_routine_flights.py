@@ -1,0 +1,47 @@
+"""`status` says of a mote only what a flight has shown."""
+
+import pytest
+
+from frostline.csv_files import rows_of
+from tests.drone.teams import Teams
+from tests.support.bench import SIX
+from tests.support.commands import told_in_json
+from tests.support.seasons_on_a_desk import started
+
+ROUTE, OTHERS = range(6), range(6, 12)
+
+
+@pytest.fixture
+def teams(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch, 12, 4)
+    teams.log()
+    teams.fly("a")
+    return teams
+
+
+def test_motes_off_a_routine_route_are_not_dead(teams):
+    for _ in range(2):
+        teams.log(9)
+        teams.fly("a", over=ROUTE)
+        said = told_in_json("status", teams.desk.survey.parent)
+        assert not said["troubles"] and not said["to_replace"] and said["motes"]["unvisited"] == 6
+
+
+@pytest.mark.parametrize("shown_by", ["their neighbours", "a roll call", "too few others"])
+def test_but_dead_ones_are(teams, shown_by):
+    teams.desk.kill(*OTHERS)
+    teams.log(9 * (shown_by == "their neighbours"))
+    teams.fly(
+        "a", *["--roll-call"] * (shown_by == "a roll call"), over=ROUTE[: 3 if "few" in shown_by else 6]
+    )
+    said = told_in_json("status", teams.desk.survey.parent)
+    assert set(map(int, said["to_replace"])) >= set(OTHERS) and "NOT SEALING" in str(said["troubles"])
+
+
+def test_wear_is_of_the_surveys_own_flash(tmp_path, monkeypatch):
+    desk = started(tmp_path, monkeypatch, *SIX, "--flash-bytes", 1 << 20)
+    desk.seal(0)
+    desk.fly("--trust-clock")
+    desk.export()
+    for row in *rows_of(tmp_path / "exports/health.csv"), *told_in_json("health", tmp_path / "drone"):
+        assert float(row["erase_cycles"]) == round(int(row["blocks_written"]) / 256, 2) > 0
