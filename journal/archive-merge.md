@@ -33,3 +33,5 @@ Teams that take turns see each other as a missed flight. To drop that doubt at a
 - A team that began with no archive doubts every mote up to its first flight, since it cannot tell which rosters it missed. The merge keeps that doubt (A30), because `doubted_s` does not say what caused it, and the other line may not explain it. Taking the earliest first meeting with each flash changed nothing by itself. `behind_s` was suspected too, and is empty in that history.
 
 `tests/drone/test_merge.py` merges every case in every order, one at a time and all at once. Four random seasons of two teams add partitions, restarts and roll calls. No model was checked, and nobody else has yet tried to break the rules.
+
+**Since 0.4.0.** Others have tried, and [broke several](bug-a41-merge-picks-a-side.md). That page has the rules that replace them, and the mend of A30.

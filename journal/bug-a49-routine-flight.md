@@ -1,0 +1,16 @@
+# A49: after a routine flight, `status` said that nothing seals
+
+**Found by** independent tests that followed the tutorial, and of the drone.
+
+**How it showed.** The plan's routine route passes a quorum and a few more. `status` took all the others for dead, said `NOT SEALING`, and listed them to be replaced. Apart from that, the wear of a 4 MB flash was 16 times too high.
+
+**Cause.** The drone does not know its route, and notes as silent each mote that it has not met. The page took that for death. Wear was divided by the usual flash's size.
+
+**Mend.** `watch/off_route.py` asks what else speaks against such a mote. It stays silent if the flight met no quorum, if it has missed a roll call, if its neighbours on the route have lost it, or if no links join it to the route. Otherwise it is `unvisited`.
+Each flight notes the survey's quorum and flash in the record.
+
+**Options.** To spare every mote of a flight that called no roll would never show a death to a team that seldom calls one. Fresh seals alone say nothing of a mote that logs once a day.
+
+**Tests.** `tests/watch/test_routine_flights.py`.
+
+**Cost.** Neighbours report a dead link for seven hours, so without a roll call a death shows that much later. An archive of 0.4.0 is judged as before until its next flight.

@@ -1,0 +1,32 @@
+"""A bare quorum should decode a batch though a few of its motes give false shares of it."""
+
+from random import Random
+
+from benchmarks.pages import Page
+from frostline.coding.basis import combine
+from frostline.drone.pages import PageDecoder
+from frostline.formats.survey import Survey
+from tests.support.known import known_bug, promised
+
+K = 800
+
+
+def false_share(page, mote, rng):
+    """Its first batch is out by multiples of one error, as when one false frame is mixed again."""
+    first, *others = page.parts(mote)
+    error = b"".join(combine(bytes([factor]), bytes(range(1, 7))) for factor in rng.sample(range(1, 256), 2))
+    return page.share(mote, [combine(b"\1\1", first + error), *others])
+
+
+@known_bug("K21")
+def test_sixteen_of_920_motes_with_related_errors_spoil_no_batch():
+    survey, rng = Survey("polluted", 3_000, K, "guided", bytes(32)), Random(0)
+    page, motes = Page(survey, K, rng), rng.sample(range(3_000), survey.quorum)
+    decoder = PageDecoder(survey, page.name)
+    for place, mote in enumerate(motes):
+        decoder.add(mote, false_share(page, mote, rng) if place < 16 else page.share(mote))
+    decoder.solve(at_any_cost=True)
+    assert decoder.batches()[1].readings == page.batches[1]
+    assert set(decoder.batches()[0].readings) <= set(page.batches[0])
+    with promised():
+        assert decoder.batches()[0].readings == page.batches[0]
