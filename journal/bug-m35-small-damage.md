@@ -12,5 +12,13 @@ An upgrade goes on without up to eight bad blocks, and puts nothing in them. The
 
 **The test.** `tests/store/test_damage.py`, `tests/device/test_failing_flash.py` and `tests/device/test_worn_flash.py`.
 
+**Faults of the first fix.** An independent test of it found six, of which three were new losses.
+- A boot took unreadable blocks at a stream's end for unused, and erased them once the error had passed. They are now skipped.
+- A visit moved `fetched` past a segment that could not be read, so no flight got it when it came back.
+- A block whose opening had failed halfway shared its number with the sound one, and won the tie at the next boot. One with no entries now loses.
+- Two worn blocks could leave the registers no segment, and all making of room wrote to them first.
+- The register of seals held eleven readings, and never emptied beside an unreadable byte. It now holds rows.
+- A file reports a bad block at its sync, and not at its write.
+
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. What an upgrade could not read stays lost, even if it can be read later.
 A bad block can still stop a new mote's very first start, which says so and loses nothing.

@@ -10,7 +10,7 @@
 
 **The test.** `test_damage_to_the_newest_reading_…` in `tests/store/test_damage.py`, and `test_each_loss_…` in `tests/mote/test_told_fates.py`.
 
-**A wrong guess.** At first only a reader of the stream noticed. But the drone asks for a mote's health before it lists its readings, so the case still failed on daemons.
+**A wrong guess.** At first only a reader of the stream noticed. But the drone asks for a mote's health before it lists its readings, so the case still failed on daemons. An independent test then showed that a second restart forgot the damage. It is now kept on flash until a visit.
 
 **What is left.** A reading of the last two minutes before a power cut, damaged before the next boot, is just what a torn write leaves.
 

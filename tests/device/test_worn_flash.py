@@ -43,6 +43,24 @@ def test_it_logs_and_seals_past_a_block_that_takes_no_writes(board, monkeypatch,
     assert for_the_drone(board) == set(readings) and not board.mote.source.pending_count
 
 
+def test_or_that_fails_only_at_the_sync(board, monkeypatch):
+    def write(descriptor, data, offset, real=os.pwrite):
+        lost.append(offset == bad)
+        return len(data) if lost[-1] else real(descriptor, data, offset)
+
+    def sync(_):
+        has_lost, lost[:] = any(lost), []
+        if has_lost:
+            raise OSError(errno.EIO, "Input/output error")
+
+    lost, bad = [], board.mote.state.store.chip.free[1] * BLOCK_BYTES
+    monkeypatch.setattr(os, "pwrite", write)
+    monkeypatch.setattr(os, "fdatasync", sync)
+    readings = {board.offer() for _ in range(150)}
+    board.restart()
+    assert for_the_drone(board) == readings
+
+
 def test_an_unreadable_byte_hides_two_readings_at_most(board, monkeypatch):
     readings = {board.offer() for _ in range(40)}
     fail_at(

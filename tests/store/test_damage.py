@@ -135,6 +135,50 @@ def test_a_young_segment_of_a_large_chip_outlasts_its_first_two_blocks(fault, se
     logger.check(hit)
 
 
+@pytest.mark.parametrize("times", [1, 8])
+@pytest.mark.parametrize("blocks", [1, 2, 4])
+@pytest.mark.parametrize("passes_at_once", [False, True])
+def test_a_read_error_at_a_boot_loses_nothing_once_it_has_passed(times, blocks, passes_at_once):
+    sound = Logger(blank(times * FLASH_BYTES))
+    for _ in range(500):
+        sound.log()
+    for first in [block for block, held in enumerate(sound.flash.snapshot()) if held]:
+        logger = sound.copy()
+        logger.flash.unreadable = range(first * BLOCK_BYTES, (first + blocks) * BLOCK_BYTES)
+        logger.boot()
+        for _ in range(150):
+            logger.flash.unreadable = range(0) if passes_at_once else logger.flash.unreadable
+            logger.log()
+        seal_all(logger)
+        logger.flash.unreadable = range(0)
+        logger.boot()
+        logger.check()
+
+
+@pytest.mark.parametrize("fault", ["unreadable", "unwritable"])
+def test_a_whole_block_whose_flags_cannot_be_set_seals_behind_a_reading_that_stays_pending(fault):
+    logger = Logger(blank(FLASH_BYTES))
+    positions = [logger.log() for _ in range(100)]
+    address = address_of(logger.store.readings.stream, positions[60]) + 40
+    logger.flash.unwritable = range(start := address - address % BLOCK_BYTES, start + BLOCK_BYTES)
+    logger.flash.unreadable = range(address, address + 1) if fault == "unreadable" else range(0)
+    for position in reversed(positions[1:]):
+        logger.store.readings.seal(position)
+    logger.flash.unreadable = range(0)
+    left = {one.position for one in logger.boot().readings.pending()} - {positions[0]}
+    assert left <= set(positions[59:62]) and (positions[60] in left) == (fault == "unreadable")
+
+
+def test_a_block_whose_opening_failed_halfway_does_not_displace_the_sound_one():
+    logger = Logger(blank(FLASH_BYTES))
+    logger.log()
+    end = (logger.store.chip.free[0] + 1) * BLOCK_BYTES
+    logger.flash.unwritable = range(end - SECTOR_BYTES, end)
+    logger.log_segments(3)
+    logger.boot()
+    logger.check()
+
+
 def test_a_worn_segment_is_used_again_once_it_works():
     logger = Logger(blank(FLASH_BYTES))
     logger.flash.unwritable = range(2 * BLOCK_BYTES, 5 * BLOCK_BYTES)

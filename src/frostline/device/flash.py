@@ -30,6 +30,7 @@ _MTD_BIT_WRITEABLE = 0x800
 
 _COMPLAIN_EVERY_S = 60.0
 _READS_MAX = 3  # of a block at the start, before the mote goes without it
+_SYNCS_MAX = 5  # fewer than the store's tries, each of which programs its bytes again
 UPGRADED_BAD_MAX = 8  # blocks. More are a fault of the whole chip, which may pass
 
 _log = logging.getLogger("frostline.mote")
@@ -178,8 +179,8 @@ class FileFlash(_Device):
     """A file. Blocks that were written stay in memory until a `sync` has succeeded.
 
     After a failed fsync Linux forgets which pages it has yet to write, and the next one succeeds without
-    them. So every `sync` writes those blocks again. One whose own write fails is given up, so that it holds
-    up no other.
+    them. So every `sync` writes those blocks again. One whose own write fails, or whose syncs keep failing,
+    is given up, so that it holds up no other.
 
     Others can get at a file. It fails like a chip once it is not the one that the next start would open, or
     has records that this process did not write, as a restored backup may. To lose records is only damage.
@@ -188,6 +189,7 @@ class FileFlash(_Device):
     def __init__(self, path: Path, descriptor: int, size: int = FLASH_BYTES) -> None:
         super().__init__(path, descriptor, size)
         self._unsynced: dict[int, bytes] = {}  # by block
+        self._failed_syncs = 0  # in a row
         self._known: dict[int, bytes] = {}  # each block, as `check` first read it or it was last written
         self._half_written: set[int] = set()  # by a `sync` that failed, so they may hold the old or the new
         self._changed_ns: int | None = None  # the file's time, when it was last found to have nothing else
@@ -242,10 +244,20 @@ class FileFlash(_Device):
                 self._write(number * BLOCK_BYTES, block)
                 self._known[number] = self._unsynced[number] = block
             self._changed_ns = os.fstat(self._descriptor).st_mtime_ns
-            os.fdatasync(self._descriptor)
+            self._make_durable()
         self._half_written -= self._unsynced.keys()
         self.check()
         self._unsynced.clear()
+
+    def _make_durable(self) -> None:
+        try:
+            os.fdatasync(self._descriptor)
+            self._failed_syncs = 0
+        except OSError:
+            self._failed_syncs += 1
+            if self._failed_syncs >= _SYNCS_MAX:
+                self._unsynced.clear()
+            raise
 
     def _keep_private(self) -> None:
         if is_private(os.fstat(self._descriptor)):

@@ -169,10 +169,14 @@ class State:
         """Once in a boot, since every reader finds it again. But each loss of its newest reading is told."""
         with suppress(OSError):
             if not self.is_failing and self.store.has_just_lost_newest():
-                self._telemetry.report(DamageFound(is_at_boot))
+                self._tell_of_damage(is_at_boot)
         is_damaged = self._registers.is_damaged or self.store.chip.is_damaged
         if is_damaged and not self._telemetry.count(DamageFound):
-            self._telemetry.report(DamageFound(is_at_boot))
+            self._tell_of_damage(is_at_boot)
+
+    def _tell_of_damage(self, is_at_boot: bool) -> None:
+        self._telemetry.report(DamageFound(is_at_boot))
+        self.store.is_damage_untold = True
 
     def room_bytes(self) -> int:
         return self.store.page_room_bytes(self.now_s)
@@ -180,6 +184,8 @@ class State:
     def works(self) -> bool:
         """Whether the flash can be written and read. It is put to the test only after a failure."""
         if self.is_failing or self.store.chip.failures > self._failures_tested:
+            with suppress(OSError):
+                self.store.rescue_registers(self.now_s)
             self.is_failing = not succeeds(self.save_state, tries=1)
         self._failures_tested = self.store.chip.failures
         return not self.is_failing

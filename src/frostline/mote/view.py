@@ -170,7 +170,7 @@ class MoteView:
     def take_archived(self, position: int) -> None:
         """Not after a failure, which may have kept some of them from the drone."""
         store = self._state.store
-        if store.chip.failures == self._failures_before:
+        if store.chip.failures == self._failures_before and not store.chip.unread:
             store.readings.fetched = min(position, store.readings.stream.end)
             with suppress(OSError):
                 store.save_marks()

@@ -228,6 +228,14 @@ class Chip:
             raise BadBlock("a block's header cannot be read")
         return None
 
+    def has_entries(self, place: int) -> bool:
+        """In its first block, as far as can be told."""
+        start = self.address_of(place, 0) + ROOM_START
+        try:
+            return self.written_end(start, start + ROOM_END - ROOM_START) > start
+        except BadBlock:
+            return True
+
     def has_first_header(self, address: int) -> bool:
         return (
             _header_in(self.read(address + _STAMP_BYTES, _HEADER_BYTES), address + _STAMP_BYTES) is not None
@@ -240,12 +248,12 @@ class Chip:
             try:
                 header = self.header_at(self.address_of(place, block), 2 if is_thorough or not block else 1)
             except BadBlock:
-                is_unread |= block == 0
+                is_unread = True
                 continue
             if header and header.block % each == block and header.is_plausible():
                 return header
         if is_unread:
-            raise BadBlock("a segment's first block cannot be read")
+            raise BadBlock("a segment may be in use, and cannot be read")
         return None
 
     def open_block(self, address: int, header: Header) -> None:

@@ -12,17 +12,18 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from frostline.coding.primitives import crc32
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
 from frostline.mote.ports import BadBlock
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.registers import SEALS, Registers
-from frostline.mote.store.stream import NAME_BYTES, POSITION_BYTES, Entry, Segment, Stream
+from frostline.mote.store.stream import Entry, Segment, Stream, spans_in
 
 MINUTE_BYTES = 2
 _MINUTES = 1 << 8 * MINUTE_BYTES
 READING_FOOTPRINT = MINUTE_BYTES + CUT_READING_BYTES_MAX + OVERHEAD_BYTES  # at most
-_SEALS_MAX = 11  # in their register. More wait until those have settled
+_SPANS_MAX = 8  # of seals in their register. More wait until those have joined up or settled
 
 
 def record_of(raw: bytes, now_s: int) -> bytes:
@@ -50,6 +51,15 @@ def _next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
     return None
 
 
+def _spans_on(stream: Stream, packed: bytes) -> bytes:
+    """Those that it still has."""
+    kept = b""
+    for first, last, span in spans_in(packed):
+        if (one := stream.entry_at(last)) and stream.span_of(first, one) == span:
+            kept += span
+    return kept
+
+
 class Readings:
     """Three positions divide the stream. The store keeps them in a register."""
 
@@ -57,7 +67,7 @@ class Readings:
         self, chip: Chip, stream: Stream, saved: Registers, settled: int, expired: int, fetched: int
     ) -> None:
         self.stream = stream
-        stream.flagged_elsewhere = saved.get(SEALS)
+        stream.flagged_elsewhere = _spans_on(stream, saved.get(SEALS))
         self.before_drop: Callable[[Segment], None] | None = None
         self.newest = b""  # the last record that the boot found pending
         self._chip = chip
@@ -135,17 +145,31 @@ class Readings:
         return False
 
     def _flag_elsewhere(self, one: Entry) -> bool:
-        stream, kept = self.stream, b""
-        for at in range(0, len(stream.flagged_elsewhere), NAME_BYTES):
-            name = stream.flagged_elsewhere[at : at + NAME_BYTES]
-            position = int.from_bytes(name[:POSITION_BYTES], "big")
-            if position >= self.settled and stream.entry_at(position):
-                kept += name
-        if len(kept) >= _SEALS_MAX * NAME_BYTES:
+        """With all the sealed readings next to it, so that a whole block takes one span."""
+        stream = self.stream
+        first, last = self._sealed_around(one)
+        spans = spans_in(_spans_on(stream, stream.flagged_elsewhere))
+        kept = [(end, span) for _, end, span in spans if not first <= end <= last.position]
+        if len(kept) >= _SPANS_MAX:
+            kept = [(end, span) for end, span in kept if end >= self.settled]
+        if len(kept) >= _SPANS_MAX:
             return False
-        self._saved.put(SEALS, kept + stream.name_of(one))
+        self._saved.put(SEALS, b"".join([span for _, span in kept]) + stream.span_of(first, last))
         stream.flagged_elsewhere = self._saved.get(SEALS)
         return True
+
+    def _sealed_around(self, one: Entry) -> tuple[int, Entry]:
+        """The first position and the last entry of its row, in which no byte is unread."""
+        start = one.position - one.position % BLOCK_BYTES
+        first, last, end = one.position, one, -1
+        for other in self.stream.entries(start, start + BLOCK_BYTES):
+            if other.record and (other.is_flagged or other.position == one.position):
+                if other.position != end:
+                    if other.position > one.position:
+                        break
+                    first = other.position
+                last, end = other, other.position + len(other.record) + OVERHEAD_BYTES
+        return (first, last) if first <= one.position <= last.position else (one.position, one)
 
     def _may_have_pending(self, number: int) -> bool:
         """A segment with none is skipped and erased, so only the flash may say so, and no count."""

@@ -6,6 +6,7 @@ is set once it is durable, which tells damage from a torn write.
 
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.mote.store.chip import Chip, past_bad_blocks
+from frostline.mote.store.entry import RECORD_BYTES_MAX
 from frostline.mote.store.stream import LOSS, Stream
 
 # The kinds. A value's record is that byte and then the value.
@@ -86,6 +87,10 @@ class Registers:
         if not self._chip.free:
             self._give_up_older()
         self._stream.open_block(0)
+
+    def is_cornered(self) -> bool:
+        """Whether they may need a new segment, and have none to give up for it."""
+        return len(self._stream.segments) < SEGMENTS_KEPT and self._stream.needs_segment(RECORD_BYTES_MAX)
 
     def has_lost_a_copy(self) -> bool:
         return self._newest > 0 and not self._stream.has_block(self._newest - 1)

@@ -26,7 +26,7 @@ if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
 REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES = range(5)
-_MARKS = ">QQQIQB"
+_MARKS = ">QQQIQBB"
 _MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
 PAGES_STREAM = _PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
@@ -88,9 +88,12 @@ class Store:
         self.roster = streams[_ROSTER]
         self.copies = streams[_COPIES]
         own = streams[_READINGS]
-        if chip.unread:  # they may be its newest, and be read again one day
-            own.skip(len(chip.unread) * chip.blocks_each * (own.has_lost_newest or not own.segments))
-        settled, expired, fetched, note, self._last_reading, self._own_segments = self._recall_marks()
+        settled, expired, fetched, note, self._last_reading, self._own_segments, untold = self._recall_marks()
+        if chip.unread and (own.has_lost_newest or not own.segments):  # they may be read again one day
+            reached = max(settled, fetched, self._last_reading, own.end)
+            own.skip(-(-(reached - own.end) // BLOCK_BYTES) + len(chip.unread) * chip.blocks_each)
+        self.is_damage_untold = bool(untold)  # to the drone. Each boot tells it again until a visit
+        chip.is_damaged |= self.is_damage_untold
         chip.is_damaged |= len(own.segments) < self._own_segments
         chip.is_damaged |= self._last_reading >= settled and own.has_lost(self._last_reading)
         self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
@@ -108,7 +111,7 @@ class Store:
         """Marks that may be of another history than the readings would hide pending ones."""
         marks, size, chip = self.registers.get(registers.MARKS), calcsize(_MARKS), self.chip
         if len(marks) < _MARKS_BYTES_MIN or self.registers.is_damaged:
-            return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0, 0, 0
+            return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0, 0, 0, 0
         chip.worn = [place for place in chip.free if place in list(marks[size:])]
         chip.free = [place for place in chip.free if place not in chip.worn]
         return unpack(_MARKS, (marks + bytes(size))[:size])
@@ -121,7 +124,7 @@ class Store:
     def save_marks(self) -> None:
         readings = self.readings
         marks = readings.settled, readings.expired, readings.fetched, self.pages.note
-        packed = pack(_MARKS, *(marks + (self._last_reading, self._own_segments)))
+        packed = pack(_MARKS, *(marks + (self._last_reading, self._own_segments, self.is_damage_untold)))
         self.registers.update(registers.MARKS, packed + bytes(self.chip.worn))
         self.registers.update(registers.VISITS, self.ages.pack())
 
@@ -146,6 +149,7 @@ class Store:
         """The drone says that true time is between those two."""
         self.ages.advance(now_s)
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
+        self.is_damage_untold = False
         self.save_marks()
 
     # Writing. Each may raise `NoRoom`.
@@ -310,6 +314,19 @@ class Store:
             self._expire(old[0])
             return True
         return not old and self._drop_sealed(self._live(self.readings.stream.segments[:-1]), now_s)
+
+    def rescue_registers(self, now_s: int) -> None:
+        """Worn blocks can leave them no segment to go to. Then room is made with no write to them."""
+        if self.chip.free or self.has_expired or not (self.chip.worn and self.registers.is_cornered()):
+            return
+        self.ages.advance(now_s)
+        if self._drop_codewords(now_s, 0):
+            return
+        readings, self._own_segments = self.readings, 0
+        if sealed := [one for one in readings.stream.segments[:-1] if not readings.pending_in(one)]:
+            readings.drop(sealed[0])
+        elif old := self.ages.old(readings.stream):
+            readings.expire(old[0])
 
     def _allow_erasure(self) -> None:
         if self._own_segments:

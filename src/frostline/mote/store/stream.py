@@ -10,7 +10,7 @@ No checksum covers a flag. So one that follows damage, which may have reached it
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from struct import pack
+from struct import pack, unpack
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES
@@ -26,7 +26,8 @@ UNFLAGGED = 1  # unreadable bytes whose flag is not set, as a torn write leaves,
 LOSS = 2
 
 POSITION_BYTES = 5
-NAME_BYTES = POSITION_BYTES + CHECK_BYTES
+_SPAN = ">IHH4s"  # its block, the offsets of its first and last entries, and the checksum of the last
+SPAN_BYTES = 12
 
 _GAP_BYTES = CHECK_BYTES  # after torn bytes, so that the next entry cannot supply the end of their checksum
 _GAP = b"\xff" * _GAP_BYTES
@@ -34,6 +35,15 @@ _STRUCK = bytes(_GAP_BYTES)  # the end of a write that failed
 _READ_BYTES_MAX = 512
 _LAST_FORMAT_OF_ZEROS = 8  # in which those were a flag
 _WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
+
+
+def spans_in(packed: bytes) -> list[tuple[int, int, bytes]]:
+    """The positions of each one's first and last entries, and its own bytes."""
+    spans = []
+    for at in range(0, len(packed) - SPAN_BYTES + 1, SPAN_BYTES):
+        block, first, last, _ = unpack(_SPAN, packed[at : at + SPAN_BYTES])
+        spans.append((block * BLOCK_BYTES + first, block * BLOCK_BYTES + last, packed[at : at + SPAN_BYTES]))
+    return spans
 
 
 def _before(chip: Chip, address: int, offset: int) -> bytes:
@@ -81,7 +91,7 @@ class Stream:
         self.lag_s = 0  # of its stamps behind monotonic time
         self.segment_bytes = chip.blocks_each * BLOCK_BYTES
         self.note = 0  # for the headers of new blocks
-        self.flagged_elsewhere = b""  # the `name_of` each entry whose own flag cannot be set
+        self.flagged_elsewhere = b""  # the `span_of` each row of entries whose own flags cannot be set
         self.has_lost_newest = False  # blocks, as the boot found
         self._chip = chip
         self._kind = kind
@@ -94,12 +104,17 @@ class Stream:
     # At a boot
 
     def claim(self, place: int, header: Header) -> None:
-        """A block that went back may repeat a segment's number. The one that was opened later then stays."""
+        """A block that went back may repeat a segment's number. The one that was opened later then stays.
+
+        So may one whose opening failed, which has no entries and never stays.
+        """
         new = Segment(header.block // self._chip.blocks_each, place, header)
         old = self._segment(new.number)
         if old:
             self.segments.remove(old)
-            new, old = (new, old) if new.stamp_s > old.stamp_s else (old, new)
+            has_entries = self._chip.has_entries
+            if (has_entries(new.place), new.stamp_s) <= (has_entries(old.place), old.stamp_s):
+                new, old = old, new
             self._chip.free.append(old.place)
         self.segments.append(new)
         self.segments.sort(key=lambda one: one.number)
@@ -109,18 +124,22 @@ class Stream:
             return
         each = self._chip.blocks_each
         first = self.segments[-1].number * each
+        unread = -1  # the last block that may be in use, and so is never opened again
         for block in range(first + each - 1, first - 1, -1):
+            failures = self._chip.failures
             self._block, header = block, self._header_of(block)
             if header:
                 self._link, self.has_lost_newest = header.checksum(), header.has_successor
                 break
+            if self._chip.failures > failures:
+                unread = max(unread, block)
         try:
             self._find_end(self._chip)
         except BadBlock:
             self._find_end(self._chip.salvage(self._address_of(self._block)))
             self._head = ROOM_END
-        if self.has_lost_newest:  # no position is given twice, and the evidence stays
-            self.skip(1)
+        if self.has_lost_newest or unread >= 0:  # no position is given twice, and the evidence stays
+            self.skip(max(unread - self._block, 1))
 
     def skip(self, blocks: int) -> None:
         """Close the newest block, and leave out so many after it."""
@@ -194,9 +213,10 @@ class Stream:
     def _checksum_of(self, one: Entry) -> bytes:
         return entry.pack(one.record, self._seed_of(one.position))[-CHECK_BYTES:]
 
-    def name_of(self, one: Entry) -> bytes:
-        """Its position and its checksum, which no entry of another history has."""
-        return one.position.to_bytes(POSITION_BYTES, "big") + self._checksum_of(one)
+    def span_of(self, first: int, last: Entry) -> bytes:
+        """Of one block. No other history has the same, since it ends with a checksum."""
+        offsets = first % BLOCK_BYTES, last.position % BLOCK_BYTES
+        return pack(_SPAN, first // BLOCK_BYTES, offsets[0], offsets[1], self._checksum_of(last))
 
     # Reading
 
@@ -230,8 +250,10 @@ class Stream:
             one.is_sure = False
         if data[0] != 0xFF:
             one.is_flagged = self._is_flag(chip, address, position, data[0], follows_entry)
-        if self.flagged_elsewhere and self.name_of(one) in self.flagged_elsewhere:
-            one.is_flagged = True
+        if self.flagged_elsewhere:
+            one.is_flagged |= any(
+                first <= position <= last for first, last, _ in spans_in(self.flagged_elsewhere)
+            )
         return one
 
     def _is_flag(self, chip: Chip, address: int, position: int, flag: int, follows_entry: bool) -> bool:

@@ -1,0 +1,64 @@
+"""A whole mote on a chip with bad blocks (M35, M38)."""
+
+from contextlib import suppress
+
+from frostline.formats.limits import BLOCK_BYTES, HOUR_S, WINDOW_S
+from frostline.mote.events import DamageFound
+from frostline.mote.ports import Refused
+from frostline.sim.flash import MemoryFlash, deployed
+from tests.store.chips import BadFlash
+from tests.support.mote_host import MARGIN_S, MoteHost
+from tests.support.small_mesh import fail
+from tests.support.stored import address_of, blocks_of, held, overwrite, registers_of, write_blocks
+
+
+class Worn(MemoryFlash):
+    worn = ()
+
+    def program(self, offset, data):
+        (fail if offset // BLOCK_BYTES in self.worn else super().program)(offset, data)
+
+    def erase(self, block):
+        (fail if block in self.worn else super().erase)(block)
+
+
+def test_it_logs_on_though_the_last_free_block_and_one_of_the_registers_wear_out():
+    host = MoteHost(Worn(deployed()))
+    readings = {host.offer() for _ in range(600)}
+    write_blocks(host, 2)
+    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    free = host.mote.state.store.chip.free
+    del free[1:]
+    host.flash.worn = free[0], blocks_of(registers_of(host))[0]
+    with suppress(OSError):
+        write_blocks(host, 1)
+    for _ in range(200):
+        host.wait(120)
+        with suppress(Refused):
+            readings.add(host.offer())
+    assert len(readings) >= 798 and readings == held(host).keys() | {one for one, _ in host.notices}
+
+
+def test_the_drone_has_not_fetched_what_could_not_be_read():
+    host = MoteHost(BadFlash(deployed()))
+    for _ in range(120):
+        host.offer()
+    start = blocks_of(host.mote.state.store.readings.stream)[1] * BLOCK_BYTES
+    host.flash.unreadable = range(start, start + BLOCK_BYTES)
+    mote = host.reboot().mote
+    mote._view.begin_visit()
+    mote._view.take_archived(mote.state.store.readings.stream.end)
+    assert mote.state.store.readings.fetched <= BLOCK_BYTES
+
+
+def test_each_boot_tells_of_damage_again_until_a_visit(host):
+    host.offer()
+    host.wait(300)
+    stream = host.mote.state.store.readings.stream
+    overwrite(host.flash, address_of(stream, stream.end) - 30, b"ab")
+    for _ in range(3):
+        (host := host.reboot()).offer()
+        host.wait(300)
+        assert host.mote.telemetry.count(DamageFound)
+    host.visit()
+    assert not host.reboot().mote.telemetry.count(DamageFound)
