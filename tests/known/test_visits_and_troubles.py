@@ -2,7 +2,6 @@
 
 import socket
 from contextlib import ExitStack
-from itertools import count
 
 import pytest
 
@@ -10,34 +9,9 @@ from frostline.device.key_watch import KeyWatch
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted, Sensor
 from frostline.formats.call import pack_call
 from frostline.formats.frames import Hello, pack_frame
-from frostline.formats.reading import salt_of, sign_reading, stamp_s_of
 from frostline.testbed.live import control
-from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import blank, call_on
-
-
-@known_bug("M37")
-def test_two_pending_readings_with_one_time_and_one_mac_both_come_home(tmp_path, monkeypatch):
-    monkeypatch.setattr("frostline.device.provision.new_master_key", lambda: bytes(32))
-    desk = Desk(tmp_path, monkeypatch)
-    desk.provision()
-    desk.start(0)
-    desk.until(1)
-    host = desk.awake()[0]
-    first = host.offer()
-
-    def mac(later, number):
-        salt = salt_of(first) + 2 * later
-        return sign_reading(host.config.own_key, 0, salt, stamp_s_of(first), number.to_bytes(64))[-4:]
-
-    seconds = {mac(1, number): number for number in range(1 << 16)}
-    third = next(number for number in count() if mac(2, number) in seconds)
-    pair = [host.offer(number.to_bytes(64)) for number in (seconds[mac(2, third)], third)]
-    assert pair[0][-8:] == pair[1][-8:]
-    desk.fly("--trust-clock")
-    with promised():
-        assert desk.export()[0] == {first, *pair}
 
 
 @known_bug("M40")

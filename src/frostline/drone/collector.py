@@ -4,6 +4,7 @@ A visit fetches each share that adds rank, so a mote that has ended its visit ha
 """
 
 import zlib
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import cache, partial
@@ -150,28 +151,28 @@ class Collector:
     def pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
         """The mote's own readings that the archive lacks, or does not know to have sealed."""
         mote = client.mote
-        is_recent = self._sent_its_last_notice(client)
+        is_recent = self._sent_its_last_notice(client) and not self._knows_of_older_seals(client)
         # One with an earlier stamp is at worst fetched again.
         self._listed_since_s[mote] = self._starts.visited_s[mote] - HOUR_S if is_recent else -inf
         request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * is_recent)
         listings, end = yield from read_listings(client, request, self._survey.flash_bytes)
-        has_any = any(short_id for listing in listings for short_id, _ in listing.heads)
-        are_sealed = self._own_in_archive(mote) if has_any else {}
+        listed = Counter(short_id for listing in listings for short_id, _ in listing.heads if short_id)
+        are_sealed = self._own_in_archive(mote) if listed else {}
         left = set()
         for listing in listings:
             places = []
             for place, (short_id, marks) in enumerate(listing.heads):
                 is_sealed = bool(marks & FLAGGED)
-                if short_id and are_sealed.get(short_id, -1) < is_sealed:
+                # Two readings may share a short id. So all but a plain match is fetched.
+                if short_id and (listed[short_id] > 1 or are_sealed.get(short_id) != is_sealed):
                     if is_sealed and not sealed_too:
                         left.add(short_id)
                     else:
                         places.append(place)
-                        are_sealed[short_id] = is_sealed
             yield from read_records(client, listing, places, partial(self._take_own, mote))
         self._left[mote] = left
         # Its next visit can tell whose notice this was only if this one has a date.
-        if has_any and not left and client.was_told_time:
+        if listed and not left and client.was_told_time:
             yield from client.fetch(ArchivedNotice(end))
 
     def _sent_its_last_notice(self, client: VisitClient) -> bool:
@@ -181,12 +182,24 @@ class Collector:
         is_recent &= client.mote not in self._with_failed_flash  # which ignore a notice, and keep any earlier
         return is_recent and 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
+    def _knows_of_older_seals(self, client: VisitClient) -> bool:
+        """Whether it has fewer pending readings than the last flight's pages left so in the archive."""
+        pending = self._archive.pending_or_since(client.mote, inf)
+        pairs = zip(pending.at_s, pending.flight, strict=True)
+        older = sum(at_s >= self.window_start_s and flight < self._flight - 1 for at_s, flight in pairs)
+        return client.freshness.pending < older
+
     def _own_in_archive(self, mote: int) -> dict[bytes, bool]:
-        """By short id: whether it is known to have sealed."""
+        """By short id of those that it may have listed: whether it is known to have sealed.
+
+        What it gave an earlier flight lies before the notice, so one with that id after it is another.
+        """
+        found = self._archive.recent_readings_of(mote, since_s := self._listed_since_s[mote])
         return {
             page_log.short_id_in(page_log.cut_reading(raw_of(one.reading, one.payload))): one.state
             == "sealed"
-            for one in self._archive.recent_readings_of(mote, self._listed_since_s[mote]).rows()
+            for one, flight in zip(found.rows(), found.flight, strict=True)
+            if since_s == -inf or one.batch or flight == self._flight
         }
 
     def _take_own(self, mote: int, items: list[Item]) -> None:
