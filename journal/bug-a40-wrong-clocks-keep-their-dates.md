@@ -19,7 +19,7 @@ Two teams' archives that 0.4.0 had already merged have no dispute, and are not p
 
 **Wrong guesses.**
 - A provisional flight was first to be written as undated, and its reports with no time. That is one more copy to take back, and mends no old archive.
-- Of two clocks that dispute each other, the one with the later date was to win. Drawn histories showed that this is the fast one. The dispute that came later wins, as measured on one of the two clocks.
+- Of two clocks that dispute each other, the one with the later date was to win. Drawn histories showed that this is the fast one. A search through the disputes then went round a ring of three, and cleared a wrong clock. They are now kept in the order in which they came, and read once from the last.
 - A tie of three motes against three left a right clock unproved for the rest of a survey. Only the motes that keep no unproved clock now vote on that.
 
 **Tests.** `tests/device/test_wrong_clocks.py`, with real archives of 0.4.0, and the drawn histories of `tests/device/test_drawn_flights.py`.

@@ -14,7 +14,10 @@ A sortie is named by the time at which it began, by its own clock, and a clock b
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
+from graphlib import CycleError, TopologicalSorter
+from itertools import pairwise
 from math import ceil
 from statistics import median_low
 from typing import NamedTuple
@@ -62,13 +65,25 @@ class ClockHistory:
     """All that the drone remembers of clocks that the motes did not prove."""
 
     unproved: dict[int, Unproved] = field(default_factory=dict)  # by sortie
-    disputes: tuple[Dispute, ...] = ()
+    disputes: tuple[Dispute, ...] = ()  # in the order in which they came, whatever the clocks showed
 
     @classmethod
-    def pooled(cls, histories: Sequence["ClockHistory"]) -> "ClockHistory":
+    def pooled(cls, histories: Sequence["ClockHistory"], in_the_air: InTheAir) -> "ClockHistory":
+        """A sortie's own disputes came before those of the motes that it has set, or its clock has since."""
         unproved = {sortie: one for history in histories for sortie, one in history.unproved.items()}
-        disputes = dict.fromkeys(one for history in histories for one in history.disputes)
-        return cls(dict(sorted(unproved.items())), tuple(disputes))
+        earlier: dict[Dispute, list[Dispute]] = {one: [] for history in histories for one in history.disputes}
+        for before, one in (pair for history in histories for pair in pairwise(history.disputes)):
+            earlier[one].append(before)
+        for one, known in earlier.items():
+            if (setter := sortie_at(in_the_air, one.set_s)) is not None and setter in unproved:
+                same = {at_s for at_s, other in unproved.items() if other.clock == unproved[setter].clock}
+                known += (other for other in earlier if other.sortie in same and other.sortie <= setter)
+        disputes = tuple(earlier)
+        with suppress(
+            CycleError
+        ):  # two clocks have shown one time, and the wrong one is blamed
+            disputes = tuple(TopologicalSorter(earlier).static_order())
+        return cls(dict(sorted(unproved.items())), disputes)
 
     @classmethod
     def of_earlier_release(
@@ -118,7 +133,7 @@ class ClockHistory:
             return ClockHistory(self.unproved, disputes)
         upheld = {clock: len(check.agreeing.intersection(keeping[clock])) for clock in keeping if clock >= 0}
         same = {clock for clock, count in upheld.items() if 2 * count > len(keeping[clock])}
-        same -= self.findings(in_the_air).keys()  # which stay wrong
+        same -= ClockHistory(self.unproved, disputes).findings(in_the_air).keys()  # which stay wrong
         clock = min([sortie, *same])
         unproved = {
             at_s: one._replace(clock=clock) if one.clock in same else one
@@ -130,38 +145,22 @@ class ClockHistory:
 
     def findings(self, in_the_air: InTheAir) -> dict[int, Finding]:
         """By clock that was wrong."""
-        against = defaultdict[int, list[Dispute]](list)
-        for one in self.disputes:
-            if (sortie := sortie_at(in_the_air, one.set_s)) is None:
-                against[one.set_s if one.set_s in self.unproved else one.set_s - _SORTIE_S].append(one)
-            elif sortie in self.unproved:
-                against[self.unproved[sortie].clock].append(one)
-        judged: dict[int, Finding | None] = {}
+        against = defaultdict[int, list[tuple[Dispute, float]]](list)
+        found: dict[int, Finding] = {}
+        for one in reversed(self.disputes):  # so a witness is judged by what came after it
+            if (clock := self._disputed_by(one, in_the_air)) is not None:
+                own = found.get(self.unproved[one.sortie].clock) if one.sortie in self.unproved else None
+                against[clock].insert(0, (one, own.lead_s if own else 0.0))
+                leads_s = [its.lead_s for its in self.unproved.values() if its.clock == clock and its.lead_s]
+                if finding := _finding(against[clock], leads_s):
+                    found[clock] = finding
+        return found
 
-        def clock_of(dispute: Dispute) -> int | None:
-            return self.unproved[dispute.sortie].clock if dispute.sortie in self.unproved else None
-
-        def has_answered(clock: int, dispute: Dispute) -> bool:
-            """Whether it has since disputed the other in its turn."""
-            answers = against.get(clock_of(dispute) or 0, ())
-            return any(
-                clock_of(one) == clock and one.sortie > dispute.sortie - dispute.lead_s for one in answers
-            )
-
-        def judge(clock: int, waiting: frozenset[int]) -> Finding | None:
-            """The clocks that are `waiting` for this one's verdict cannot speak against it."""
-            if clock not in judged:
-                heard = []
-                for one in against.get(clock, ()):
-                    witness = clock_of(one)
-                    if witness not in waiting and witness != clock and not has_answered(clock, one):
-                        own = None if witness is None else judge(witness, waiting | {clock})
-                        heard.append((one, own.lead_s if own else 0.0))
-                leads_s = [one.lead_s for one in self.unproved.values() if one.clock == clock and one.lead_s]
-                judged[clock] = _finding(heard, leads_s)
-            return judged[clock]
-
-        return {clock: found for clock in reversed(against) if (found := judge(clock, frozenset()))}
+    def _disputed_by(self, one: Dispute, in_the_air: InTheAir) -> int | None:
+        """The clock, unless it is proved. One that the record lacks is named by when it may have set out."""
+        if (sortie := sortie_at(in_the_air, one.set_s)) is None:
+            return one.set_s if one.set_s in self.unproved else one.set_s - _SORTIE_S
+        return self.unproved[sortie].clock if sortie in self.unproved else None
 
     def misdated(self, in_the_air: InTheAir) -> dict[int, Finding]:
         """By sortie that has lost its dates."""

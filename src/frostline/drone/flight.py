@@ -211,10 +211,10 @@ class Flight:
     @property
     def has_two_clocks(self) -> bool:
         """Whether its sorties' clocks differ. Then nobody knows when it took off."""
-        if not (paused := self._paused):
-            return False
         if self._take_off_s in self.rosters.clocks.misdated_flights_s(self.rosters.in_the_air_s):
             return True
+        if not (paused := self._paused):
+            return False
         set_s = self._set_before_s
         set_earlier = {mote for mote in paused.answered if set_s.get(mote, 0) >= self._take_off_s}
         return self.clock.differs_from_earlier(set_earlier, paused.was_overruled)

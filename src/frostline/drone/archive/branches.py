@@ -405,7 +405,7 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
     merged.numbered_s = max((one.numbered_s for one in records if one.numbered_s is not None), default=None)
     certain = (one.certain_since_s for one in records if one.certain_ids == merged.certain_ids)
     merged.certain_since_s = {flight: since_s for some in certain for flight, since_s in some.items()}
-    merged.note_clocks(ClockHistory.pooled([one.clocks for one in records]))
+    merged.note_clocks(ClockHistory.pooled([one.clocks for one in records], merged.in_the_air_s))
 
 
 def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]]) -> None:

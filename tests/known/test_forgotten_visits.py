@@ -1,0 +1,43 @@
+"""The drone says too little after a visit that its archive, or a mote's flash, has not kept."""
+
+import pytest
+
+from tests.support.known import known_bug, promised
+from tests.support.small_mesh import fail
+from tests.support.statements import Field
+
+
+@pytest.fixture
+def field(tmp_path, monkeypatch) -> Field:
+    field = Field(tmp_path, monkeypatch, ("--motes", 8, "-k", 12, "--quorum", 4, "--holders", 3))
+    field.fly("--trust-clock")
+    field.log(1, 0)
+    return field
+
+
+@known_bug("A61")
+def test_verdicts_last_through_a_short_flight_of_a_restored_archive(field: Field):
+    backup = field.path.read_bytes()
+    field.fly()
+    field.path.write_bytes(backup)
+    field.kill(7)
+    field.log(3, 0)
+    field.restart(5, 6)
+    field.log(3, 0)
+    field.fly()
+    assert 2 in field.hold()
+    field.fly(route=[0])
+    hours = field.hold()
+    with promised():
+        assert 2 in hours
+
+
+@known_bug("A63")
+def test_a_mote_that_could_not_save_a_visit_has_no_other_flash(field: Field, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(field.hosts[3].flash, "program", fail)
+        assert not field.facts()["motes"]["silent"]
+    field.restart(3)
+    replaced = field.facts()["replaced"]
+    with promised():
+        assert not replaced
