@@ -122,7 +122,7 @@ class Collector:
             read_s = date_of(client.now_s())
             log = MoteLog.of(index.items, read_s, self.window_start_s, mote in self._rosters.retired)
             pages = [page for series in log.series for page in series]
-            if self._starts.is_far_enough(mote, tick, pages):
+            if self._starts.is_far_enough(mote, tick, log):
                 break
         is_from_birth = bool(client.freshness.marks & IS_FIRST_BOOT) and not (
             tick or index.items[0] & BEFORE_BITS

@@ -5,7 +5,7 @@ or moves a flight's cover does the same to its frontier.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from heapq import nlargest
 from math import inf
 from typing import NamedTuple
@@ -20,7 +20,7 @@ from frostline.formats.reading import tick_of
 from frostline.formats.survey import HOUR_S, Survey
 
 _WHOLE_INDEXES = 3  # of each stripe. They show the order of older pages, for motes that missed the frontier
-_ROOT_LEAD_S = HOUR_S  # by which a page's name may be early. Beyond it, only unsealed pages can be missed
+_ROOT_LEAD_S = HOUR_S  # by which a page's name may be early, before a whole index must be read
 
 
 def coverages(
@@ -162,8 +162,11 @@ class Starts:
             return 0
         return min(self._tick, tick_of(self.visited_s.get(mote, 0) - _ROOT_LEAD_S))
 
-    def is_far_enough(self, mote: int, tick: int, pages: Collection[bytes]) -> bool:
-        """Whether an index from that tick on, which has these pages, will do."""
+    def is_far_enough(self, mote: int, tick: int, log: MoteLog) -> bool:
+        """Whether an index from that tick on will do. It may begin at a later page with a slow clock's name,
+        so only the mote's record of its last visit shows that it reaches back to that."""
+        pages = [page for series in log.series for page in series]
         has_frontier = not self._pages.isdisjoint(pages)
         self._whole[self._survey.stripe_of(mote)] += has_frontier and not tick
-        return has_frontier or not tick
+        has_visit = min(log.dates_s.values(), default=inf) <= date_of(self.visited_s.get(mote, 0))
+        return (has_frontier and has_visit) or not tick
