@@ -69,6 +69,8 @@ class History:
         for mote in self.some():
             field.hosts[mote].flash.image[:] = images[mote]
             field.restart(mote)
+            if abs(field.hosts[mote].mote.clock.wall_s - field.now_s) > 60:  # it has lost a setting
+                self.unseen.add(mote)
         self.given_up = set()  # an old flash may bring them back
 
     def split(self) -> None:
@@ -145,7 +147,7 @@ class History:
         return as_of_s
 
 
-@pytest.mark.parametrize("seed", [*range(12), 17, 35, 58, 68, 161])  # the last ones found faults
+@pytest.mark.parametrize("seed", [*range(12), 17, 35, 58, 68, 161, 206])  # the last ones found faults
 def test_the_archive_says_all_that_it_owes_and_nothing_false(tmp_path, monkeypatch, seed: int):
     met = History(tmp_path, monkeypatch, seed).play()
     assert met["complete"] and met["not_home"] and met["flights"] > 10

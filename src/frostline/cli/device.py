@@ -53,6 +53,7 @@ def provision(
     """
     from frostline.cli.flight_report import some
     from frostline.device.provision import SURVEY_FILE, add_motes, provision_motes
+    from frostline.drone.coverage import id_ranges
     from frostline.formats.survey_file import read_survey
 
     path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
@@ -76,6 +77,10 @@ def provision(
         click.echo(
             f"New motes: {', '.join(map(str, made.motes))}. Give the drone the new {path.name}."
             " They join the roster at the first roll call that they answer."
+        )
+    if add and (skipped := id_ranges(range(survey.motes, min(made.motes)))):
+        click.echo(
+            f"Ids {skipped} were skipped, and count as motes. Fly with --retire for those that no mote has."
         )
     if add and made.is_from_a_copy:
         click.echo(

@@ -79,9 +79,7 @@ class ClockHistory:
                 same = {at_s for at_s, other in unproved.items() if other.clock == unproved[setter].clock}
                 known += (other for other in earlier if other.sortie in same and other.sortie <= setter)
         disputes = tuple(earlier)
-        with suppress(
-            CycleError
-        ):  # two clocks have shown one time, and the wrong one is blamed
+        with suppress(CycleError):  # two clocks have shown one time, and the wrong one is blamed
             disputes = tuple(TopologicalSorter(earlier).static_order())
         return cls(dict(sorted(unproved.items())), disputes)
 
@@ -121,7 +119,7 @@ class ClockHistory:
             return self
         keeping = defaultdict[int, list[int]](list)  # by clock that is unproved or unknown
         for mote, (set_s, by) in check.last_set.items():
-            if by is None:
+            if by is None or by == sortie:  # another clock may have shown this very time
                 keeping[-1 - set_s // _SORTIE_S].append(mote)
             elif by in self.unproved:
                 keeping[self.unproved[by].clock].append(mote)
@@ -158,7 +156,8 @@ class ClockHistory:
 
     def _disputed_by(self, one: Dispute, in_the_air: InTheAir) -> int | None:
         """The clock, unless it is proved. One that the record lacks is named by when it may have set out."""
-        if (sortie := sortie_at(in_the_air, one.set_s)) is None:
+        others = {sortie: until_s for sortie, until_s in in_the_air.items() if sortie != one.sortie}
+        if (sortie := sortie_at(others, one.set_s)) is None:
             return one.set_s if one.set_s in self.unproved else one.set_s - _SORTIE_S
         return self.unproved[sortie].clock if sortie in self.unproved else None
 

@@ -132,7 +132,7 @@ class Flight:
         self.at_s = float(link.now_s()) if take_off_s is None else take_off_s
         self.hours = hours_in_window(survey, self.at_s)
         self.rosters = setup.rosters
-        self.rosters.window_s = survey.window_s
+        self.rosters.window_s, self.rosters.deployed = survey.window_s, survey.deployed
         self.rosters.quorum, self.rosters.flash_bytes = survey.quorum, survey.flash_bytes
         self.roll_call: RollCall | None = None
         self.briefed: set[int] | None = None  # the motes that were told a roll call's news, if it had any

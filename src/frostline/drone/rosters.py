@@ -117,6 +117,7 @@ class Rosters:
     flash_bytes: int = 0  # likewise
     called_s: int = 0  # the take-off of the last flight that called the roll, whether or not that stood
     layouts_mended: int = 0  # how often motes were renamed or moved, so that no merge takes that back
+    deployed: int = 0  # likewise
     numbered_s: int | None = None  # readings from this time on have numbers (numbered.py)
     reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed

@@ -14,7 +14,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.seal_bound import fewest_holders, most_silent
 from frostline.report.states import Cause, Waiting
 from frostline.watch.batteries import flat_at
-from frostline.watch.off_route import motes_as_shown
+from frostline.watch.off_route import motes_as_shown, unused_ids
 from frostline.watch.profiles import is_ahead, may_be_latest
 
 _LATE_S = 3 * HOUR_S  # the longest that promise 7 lets a reading wait
@@ -76,6 +76,7 @@ class ArchiveView:
         self.chain = archive.chain()
         self.damaged_hours = archive.damaged_hours()
         self.motes = motes_as_shown(archive)
+        self.unused = unused_ids(archive)
         self.visits = Counter(row.state for row in self.motes)
         self.reading_counts = archive.reading_counts()
         metadata = metadata.or_else(self.start, self.depths_m)
@@ -154,7 +155,7 @@ class ArchiveView:
         """Motes that no flight has called may well be there."""
         if not self.flights:
             return None
-        in_service = max(len(self.motes), survey.motes) - self.visits["retired"]
+        in_service = max(len(self.motes), survey.motes) - self.visits["retired"] - len(self.unused)
         if in_service - self.visits["silent"] < fewest_holders(in_service, 0, survey.holders):
             return _TOO_FEW
         return _STALLED if self.silent_members > most_silent(survey.quorum) else None

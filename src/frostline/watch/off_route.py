@@ -12,8 +12,16 @@ from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow
 def motes_as_shown(archive: Archive) -> list[MoteRow]:
     """As `Archive.motes`, with those `unvisited`."""
     rows = archive.motes()
-    spared = _off_route(archive, rows) if any(row.state == "silent" for row in rows) else ()
+    spared = _off_route(archive, rows) if any(row.state == "silent" for row in rows) else set()
+    spared |= unused_ids(archive)
     return [row._replace(state="unvisited") if row.mote in spared else row for row in rows]
+
+
+def unused_ids(archive: Archive) -> set[int]:
+    """Later ones of which nothing has ever come home. They are spares', or were skipped."""
+    rosters, sources = archive.rosters(), set(archive.sources())
+    later = archive.motes()[rosters.deployed :] if rosters and rosters.deployed else ()
+    return {row.mote for row in later if row.state in ("silent", "unvisited") and row.mote not in sources}
 
 
 def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:

@@ -53,6 +53,7 @@ _HIGHEST = (
     "window_s",
     "layouts_mended",
     "quorum",
+    "deployed",
     "flash_bytes",
     "called_s",
 )
