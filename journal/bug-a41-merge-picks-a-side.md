@@ -16,6 +16,7 @@
 - A reinstatement was undone. The record now counts each mote's retirements, and a reinstatement outranks those that it knew of.
 - Whoever flew last gave the layout. Now the team that has mended it most often does, and the merge names what differs.
 - A recovery explained an old archive only until the next change of key.
+- One team's lost table of flights voided every verdict of the other's sound archive. If its record shows no further doubt, only its own covers are now voided.
 - `fly --out` took a copy from between two sorties for the newest archive.
 - A newcomer's doubt of every mote outlasted the merge that explained it (A30). It goes if the other team was in the air for all the visits that it had missed, and a flash counts from its first meeting with either team.
 
@@ -31,4 +32,4 @@ The sweep of pages showed that a backup from between two sorties made no damage 
 **Cost.** The archive's format is 9, with the same tables. The record grows by about 40 bytes a sortie. A merge with a lost flight, or with an archive from before checksums, reads all health reports once more.
 
 **Limits.** A flight has one report of each mote, so where two teams end one flight, the later counts. Its cover is the lesser of the two.
-Damage that no input makes good still counts for the merged archive, also in hours that the other team had whole. A lost row may have voided those covers, and nothing shows that it did not.
+Hours of which one team has lost readings are in doubt in the merged archive too. A backup that lacks the last flight gives back no cover of a lost row.

@@ -109,6 +109,28 @@ def test_a_team_that_met_the_others_orders_withdraws_none_of_its_verdicts(teams,
         teams.fly(into)
 
 
+@pytest.mark.parametrize("table", ["flights", "missing"])
+def test_nor_does_a_team_whose_archive_is_damaged(tmp_path, monkeypatch, table):
+    teams = Teams(tmp_path, monkeypatch, 16, 11)
+    teams.log(6, NEAR)
+    teams.fly("a")
+    teams.copy("a", "b")
+    teams.fly("a")
+    [lost, *_] = sorted(teams.log(2, NEAR))
+    teams.fly("b")
+    teams.log(2, NEAR)
+    teams.fly("b", over=[8, 9])
+    lasting = teams.lasting("a")
+    spoil(teams.path("b"), lost.encode())
+    lose(teams, "b", table)
+    for _ in range(2):
+        teams.merge("a", "b")
+        assert lasting and teams.lasting("a") == lasting and teams.told("a")["damage"]
+        teams.assert_true("a")
+    teams.fly("a")
+    assert lost in home(teams, "a")
+
+
 def test_a_third_teams_roster_is_not_explained_by_another_of_its_version(teams):
     for team in "bc":
         teams.copy("a", team)

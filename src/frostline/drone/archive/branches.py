@@ -10,7 +10,7 @@ meanings of one version, and only a recovery goes above both. No doubt is droppe
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import fields, replace
 from math import inf, nextafter
@@ -104,6 +104,14 @@ class Branch(NamedTuple):
             if key not in known or key in unsaved or is_further(steps, *known[key])
         ]
 
+    def may_void(self, other: "Branch") -> bool:
+        """Whether it may have voided the other's covers, for a cause that `combined` does not carry over."""
+        return not self.rosters or not other.rosters or _has_further_doubts(self.rosters, other.rosters)
+
+    def without_covers(self, flights: Container[FlightKey]) -> "Branch":
+        pairs = zip(self.flights, self.rows, strict=True)
+        return self._replace(rows=[row.doubted_from(0, inf) if key in flights else row for key, row in pairs])
+
     def continues(self, other: "Branch") -> bool:
         has_its_record = (self.rosters or not other.rosters) and not lacking_in(self.saves, other.saves)
         return bool(has_its_record) and not other.beyond(self)
@@ -130,7 +138,7 @@ def tips_of(branches: Iterable[Branch], unchecked: Sequence[Branch] = ()) -> lis
 
     def order(one: Branch) -> tuple[object, ...]:
         """Of two copies of one branch, the longer has lost less to damage."""
-        is_checked, packed = not any(one is other for other in unchecked), one.pack()
+        is_checked, packed = one not in unchecked, one.pack()
         return one.flights[-1:], is_checked, -one.steps.count(LOST), len(one.missing), len(packed), packed
 
     tips: list[Branch] = []

@@ -31,7 +31,7 @@ from frostline.drone.archive.earlier import lacks_checksums
 from frostline.drone.archive.file import open_archive, replacing, sole_flight
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow, flight_rows, keys_of, one_flight
 from frostline.drone.archive.series import BATCH, FLIGHT, STATE
-from frostline.drone.archive.tables import STRUCTURE, SUM_MASK, Row, select
+from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, SUM_MASK, Row, select
 from frostline.drone.archive.updates import Archive
 from frostline.drone.haul import Haul
 from frostline.formats.batch import BatchName
@@ -86,6 +86,7 @@ class _Input:
     def __init__(self, archive: Archive, is_checked: bool, keys: dict[FlightKey, FlightKey]) -> None:
         self.archive, self.is_checked, self.keys = archive, is_checked, list(keys.values())
         self.tables = tables = {table: archive.tables.run(select(table)).fetchall() for table in SMALL}
+        self.damage = list(tables["damage"])  # as the merged archive would have it
         rosters, places, paused = archive.rosters(), archive.places(), archive.paused()
         rows, is_lost = flight_rows(archive), rosters is not None and rosters.is_lost
         self.branch = Branch(
@@ -127,6 +128,24 @@ class _Input:
             )
         )
 
+    def confine_damage(self, others: Sequence["_Input"]) -> None:
+        """Damage to every hour then voids only the covers for which no other team's archive stands."""
+        own = self.branch
+        teams = [
+            one.branch
+            for one in others
+            if all(row[3] != LAST_HOUR or row[4] == CONFINED for row in one.tables["damage"])
+            and one.branch.beyond(own)
+            and not own.may_void(one.branch)
+        ]
+        for place, (flight, *rest, last_hour, ids) in enumerate(self.tables["damage"]):
+            if teams and last_hour == LAST_HOUR and ids != CONFINED:
+                alone = set(self.keys[:flight]).intersection(*map(own.beyond, teams))
+                self.branch, *self.branches = (
+                    one.without_covers(alone) for one in (self.branch, *self.branches)
+                )
+                self.damage[place] = flight, *rest, last_hour, CONFINED
+
     @property
     def is_whole(self) -> bool:
         return all(row[1] == STRUCTURE for row in self.tables["damage"])
@@ -144,6 +163,8 @@ class _Merge:
         self._inputs = [
             one for one in self._all if one.is_checked or not any(its.continues(one.branch) for its in sound)
         ]
+        for one in self._inputs:
+            one.confine_damage(self._inputs)
         branches = [branch for one in self._inputs for branch in one.branches]
         unchecked = [one.branch for one in self._inputs if not one.is_checked]
         self.tips = tips_of(branches, unchecked)
@@ -274,7 +295,7 @@ class _Merge:
         """What no other archive makes good, and the branches that give back lost rows of `missing`."""
         left, healers = set(), []
         for one in self._inputs:
-            for flight, what, first, last, ids in one.tables["damage"]:
+            for flight, what, first, last, ids in one.damage:
                 # A later flight may have voided a lost row's cover.
                 then = set(one.keys if what == "flights" else one.keys[:flight])
                 whole = [
@@ -284,7 +305,7 @@ class _Merge:
                     and then.isdisjoint(one.branch.beyond(other.branch))
                     and other.has_every_visit_of(one, then)
                 ]
-                is_healed = whole or (ids is not None and ids == self._ids_of(then, first, last))
+                is_healed = whole or (ids not in (None, CONFINED) and ids == self._ids_of(then, first, last))
                 if what != STRUCTURE and not is_healed:
                     left.add((self._since(one.keys, flight), what, first, last, ids))
                 healers += whole * (what == "missing")

@@ -14,7 +14,7 @@ import msgspec
 from frostline.drone.archive.dates import Dates, StoredFlight
 from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, MissingBatch, MoteRow
 from frostline.drone.archive.series import period_of
-from frostline.drone.archive.tables import LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
+from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
 from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
@@ -364,7 +364,11 @@ class Record:
     def _damaged_spans(self) -> list[tuple[int, int, int]]:
         """As in `damage`, which goes by stamps, and with the hours in which a wrong clock gave those."""
         spans, rosters = set(), self._rosters()
-        for flight, from_s, until_s in self.damaged_times_s():
+        query = (
+            "SELECT flight, first_hour, last_hour FROM damage WHERE first_hour <= last_hour AND ids IS NOT ?"
+        )
+        for flight, first, last in self._run(query, (CONFINED,)).fetchall():
+            from_s, until_s = first * HOUR_S, (last + 1) * HOUR_S
             for first_s, last_s, lead_s in (-inf, inf, 0), *_leads_s(rosters):
                 first_s, last_s = max(first_s, from_s - lead_s), min(last_s, until_s - lead_s - 1)
                 if first_s <= last_s:
