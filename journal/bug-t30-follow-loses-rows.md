@@ -15,3 +15,5 @@ A line with an open quote is one bad row.
 **Cost.** Unsealed rows stay in memory, and up to four files stay open. The oldest pending reading's fate is asked every five seconds. The note is synced once for each change of the file.
 
 **Tests.** `tests/inputs/test_follow_histories.py` draws 100 histories. With plain rotations every whole row must come home once, each other must be named, and no loss may be told.
+
+**An independent test of this mend** found that a file which was left with only its header passed for any later one. That is now told as a possible loss, and the old file is found by its inode and name.

@@ -15,3 +15,5 @@ At first a lone letter did not count towards a row of units, and the drawn files
 **Cost.** `T_0m_F` and a title that speaks of Fahrenheit now need `--unit F`. With the checks of T32 and T33, reading 87,600 rows took 2.9 to 3.0 s of processor for 1.9 to 2.5, on a loaded machine.
 
 **Tests.** `tests/inputs/test_drawn_files.py` writes known values into eight layouts, 150 files each.
+
+**An independent test of this mend** found that a column of units counted only in its first row, that `Depth (in m)` had become inches, and that a µ from Windows was dropped like a degree sign. All three are mended.

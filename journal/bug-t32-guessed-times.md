@@ -14,3 +14,5 @@ A heading's `AKST` with a zone that is in summer time is asked about, and a titl
 **Cost.** Tables with no zone need `--zone`. Dates with points need `--dates` until a day passes the 12th.
 
 **Tests.** `tests/inputs/test_drawn_files.py`.
+
+**An independent test of this mend** found that a station or a note `PM` moved times by 12 hours, which was new. A column is now the half of the day only by its heading, or if it has both words and nothing else, beside hours of 1 to 12.

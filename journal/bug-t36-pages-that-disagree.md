@@ -14,3 +14,5 @@ The chart follows the mote that is picked, names the boreholes that it leaves ou
 **Cost.** `status` of a live mesh now reads its whole log, as the page does.
 
 **Tests.** `tests/sites/test_risks.py` and `tests/watch/test_one_answer.py`.
+
+**An independent test of this mend** found no word of a borehole's second logger that never gave a row. Each deployment is now looked at.

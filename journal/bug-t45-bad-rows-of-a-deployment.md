@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `tests/sites/test_own_rows.py`.
+
+**An independent test of this mend** found that a deployment's error was swallowed if its rows were empty for another. Those rows' times now count too.

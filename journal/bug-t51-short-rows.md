@@ -13,3 +13,5 @@
 **Cost.** A typed row that alone lacks its last comma is named.
 
 **Tests.** `tests/inputs/test_drawn_files.py`.
+
+**An independent test of this mend** found two rows that ran together and fitted the header. A second time, where most rows have none, now makes a bad row. A cut within a station's name no longer refuses the file.

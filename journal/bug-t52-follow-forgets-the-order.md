@@ -11,3 +11,5 @@
 **Cost.** It is not kept through a restart, at which the command asks for `--dates`.
 
 **Tests.** `tests/inputs/test_follow_histories.py`.
+
+**An independent test of this mend** found that one slip in a new file's first row turned the order. It now takes two rows to show one, and three to overturn it.

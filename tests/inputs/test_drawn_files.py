@@ -212,11 +212,12 @@ def test_nor_does_one_that_speaks_of_time_become_the_header(tmp_path) -> None:
         read(tmp_path, "time,0,1\nno time,1,2\n2025-08-01T06:00,1,2\n")
 
 
-def test_a_last_number_that_lacks_the_loggers_decimals_is_named(tmp_path) -> None:
+@pytest.mark.parametrize("at", [0, 4, 10])
+def test_a_last_number_that_lacks_the_loggers_decimals_is_named(tmp_path, at) -> None:
     rows = [f"2025-08-01T{hour:02}:00,1.50,-12.73" for hour in range(12)]
-    rows[10] = rows[10][:-4]
+    rows[at] = rows[at][:-4]
     found = read(tmp_path, "\n".join(["time,0,1", *rows, ""]))
-    assert len(found.rows) == 11 and "line 12: '-1' has fewer decimals" in found.faults[0]
+    assert len(found.rows) == 11 and f"line {at + 2}: '-1' has fewer decimals" in found.faults[0]
 
 
 def test_a_row_that_only_notes_an_event_is_named(tmp_path) -> None:
@@ -253,3 +254,31 @@ def test_a_row_that_is_shorter_than_the_others_is_named(tmp_path, cells) -> None
     rows = (f"2025-08-01T0{at}:00,{cells if at == 3 else '-20.10,-12.70,12.60,-18.40'}\n" for at in range(6))
     found = read(tmp_path, "time,0,1,BattV,PTemp\n" + "".join(rows))
     assert len(found.rows) == 5 and "line 5" in found.faults[0]
+
+
+@pytest.mark.parametrize("last", ["-888.88", "-999.9", "-10.01"])
+def test_an_error_code_or_a_fixed_count_of_digits_is_no_cut(tmp_path, last) -> None:
+    rows = (f"2025-08-01T{hour:02}:00,-2.150,{last if hour == 10 else -9.998}\n" for hour in range(12))
+    assert len(read(tmp_path, "time,0,1\n" + "".join(rows)).rows) == 12
+
+
+@pytest.mark.parametrize(("heading", "cells"), [("station", ["PM", "PM"]), ("notes", ["", "PM"])])
+def test_a_name_or_a_note_is_no_half_of_the_day(tmp_path, heading, cells) -> None:
+    rows = (f"2025-08-0{day} 06:00,{cell},1\n" for day, cell in enumerate(cells, 1))
+    assert [time.hour for time, _, _ in read(tmp_path, f"time,{heading},0\n" + "".join(rows)).rows] == [6, 6]
+
+
+def test_a_column_of_units_counts_however_late_it_begins(tmp_path) -> None:
+    text = "Depth (in m)\ntime,0.5,unit\n" + "2025-08-01,,\n" * 300 + "2025-08-02,41,degF\n"
+    found = read(tmp_path, text)
+    assert (found.channels, found.rows[-1][2]) == ([0.5], [5])
+
+
+@pytest.mark.parametrize("row", ["{n},2025-08-01 0{n}:00,-12.7", "Ridge,2025-08-01 0{n}:00,-12.7"])
+def test_a_row_that_runs_on_after_a_cut_gives_no_wrong_value_and_costs_no_later_one(tmp_path, row) -> None:
+    header = f"{'station' if 'Ridge' in row else 'No'},Time,0,#HK-Bat:V,#HK-Temp:oC\n"
+    rows = [row.format(n=n) + "\n" for n in range(8)]
+    for end in range(len(rows[3])):
+        found = read(tmp_path, "".join([header, *rows[:3], rows[3][:end], *rows[4:]]))
+        assert {values[0] for _, _, values in found.rows} == {-12.7}
+        assert len(found.rows) + len(found.faults) == 7

@@ -257,9 +257,21 @@ def test_what_an_earlier_mesh_sealed_is_not_taken_for_sealed_by_a_new_one(field)
 def test_the_order_of_dates_that_one_file_has_shown_holds_for_the_next(field) -> None:
     def steps():
         field.rotate()
+        field.append("31/10/2025 00:00Z,-12.75\n")  # a slip
+        yield
         field.append("10/01/2025 00:00Z,-12.75\n")
         yield
 
-    field.append("09/30/2025 00:00Z,-12.75\n")
+    field.append("09/29/2025 00:00Z,-12.75\n09/30/2025 00:00Z,-12.75\n")
     field.follow(steps())
-    assert field.having("pending") == [24 * 29, 24 * 30]
+    assert field.having("pending") == [24 * 28, 24 * 29, 24 * 30]
+
+
+@pytest.mark.parametrize("how", ["rename", "delete", "empty"])
+def test_a_file_that_was_left_with_only_its_header_is_not_taken_for_the_next(field, how) -> None:
+    field.follow(iter(()))
+    field.write(2)
+    field.rotate(how)
+    field.write()
+    field.follow(iter(()))
+    assert MISSED in field.said and field.having("pending") == ([0, 1, 2] if how == "rename" else [2])

@@ -141,3 +141,12 @@ def test_a_gap_of_withdrawn_records_is_not_put_down_to_the_logger(camp):
     camp.fly()
     camp.site.write_text(f'{ONE}[[borehole.correction]]\nname = "a"\ndiscard = true\ntaken_until = {iso(3)}')
     assert camp.gaps()[0] == (1, 2, 1, "flagged")
+
+
+def test_a_slip_in_a_deployment_is_told_though_its_rows_are_empty_for_another(camp):
+    first = ONE.replace("depths_m = [0, 0.5, 2]", f"columns = {{ T1 = 0 }}\nuntil = {iso(1)}")
+    camp.site.write_text(
+        f"{first}[[borehole.deployment]]\nmote = 0\nfrom = {iso(1)}\ncolumns = {{ T_2 = 0 }}"
+    )
+    with pytest.raises(UserError, match="no columns headed `T_2`"):
+        camp.submit(0, table("T1,T2", {0: "1,", 1: ",2"}))

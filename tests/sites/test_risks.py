@@ -136,3 +136,9 @@ def test_no_curve_is_drawn_across_holes_that_follow_each_other(camp):
     camp.fly()
     curve = Watched(camp.folder).traces("temperatures", mote=0)["0 m"]["y"]
     assert [len(list(run)) for value, run in groupby(curve) if value] == [6, 1, 1, 1, 1, 6]
+
+
+def test_a_boreholes_second_logger_that_never_gave_a_row_is_warned_of(camp):
+    bring_about(camp, "", True)
+    camp.site.write_text(ONE + "[[borehole.deployment]]\nmote = 1\ndepths_m = [9]")
+    assert "No data from 1 logger" in frostline("status", camp.folder).stdout and "GAPS" in camp.export()

@@ -207,6 +207,9 @@ def _gaps(station: Station, arrivals: NDArray[Any], readings: Readings, holdings
             holdings.accounts.get(one.mote), readings, holdings.flown_s, _start_s(holdings.metadata)
         )
         gaps += gaps_in(one, arrivals[arrivals["deployment"] == place], causes, due_s)
+        if one.from_s == -np.inf and len(arrivals) and place not in arrivals["deployment"]:
+            first_s = int(min(arrivals["time_s"].min(), one.until_s))  # of its station's other loggers
+            gaps.append(Gap(first_s, first_s, 0, causes.between(None, None, first_s), one.mote, one.logger))
     return sorted(gaps, key=lambda gap: gap[:2])
 
 

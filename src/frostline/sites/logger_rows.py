@@ -106,8 +106,13 @@ class SiteLogger:
             rows |= its_own
             times |= {line: time for time, line, _ in values.rows}
             used += [values] if its_own else []
+        every_time = dict(times)
+        for told, values in ways if failures else ():
+            with suppress(UserError):  # lines that are empty for one deployment may be another's
+                found = read_values(path, told._replace(with_events=True), text) if values.events else values
+                every_time |= {line: time for time, line, _ in found.rows if line not in times}
         for one, failure in failures.items():
-            if any(one.covers(time.timestamp()) for line, time in times.items() if line not in rows):
+            if any(one.covers(time.timestamp()) for line, time in every_time.items() if line not in rows):
                 raise failure
         faults: dict[int, str] = {}
         events: set[int] = set()

@@ -83,7 +83,7 @@ def _of_the_site(view: View) -> Iterator[Risk]:
             line = f"No recent values have come from {_named(site.stopped)}"
             yield Risk("site_stopped", f"{counted(len(site.stopped), 'logger')} stopped", [line])
         if site.empty:
-            line = f"Nothing has come home of {_named(site.empty)}"
+            line = f"Nothing has come home from a logger of {_named(site.empty)}"
             yield Risk("site_no_data", f"No data from {counted(len(site.empty), 'logger')}", [line])
         if site.unread:
             unread = counted(sum(one.readings for one in site.unread), "reading")

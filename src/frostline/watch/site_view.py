@@ -43,9 +43,13 @@ class SiteView:
                 history = history_of(site, station, holdings)
                 rows.append(tables.station_row(history))
                 self.is_whole &= not history.gaps
-                if flown and not len(history.series.times_s):
-                    first = station.deployments[0]
-                    self.empty += [station.name] * (first.from_s + first.every_s < flown.timestamp())
+                giving = set(history.raw.deployments.tolist()) if len(history.series.times_s) else set()
+                if flown and any(
+                    place not in giving and one.from_s + one.every_s < flown.timestamp()
+                    for place, one in enumerate(station.deployments)
+                    if not giving or flown.timestamp() < one.until_s
+                ):
+                    self.empty.append(station.name)
                 # One record may merely be on its way from the logger.
                 if flown and any(
                     gap.until_s >= flown.timestamp() and gap.records > 1 and gap.mote is not None

@@ -2,7 +2,8 @@
 
 import csv
 import re
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import cache
 from itertools import groupby
@@ -12,6 +13,8 @@ from frostline.inputs.loggers.times import begins_as_a_date
 
 _CELL_LINES_MAX = 50
 _ROWS_FOR_A_HABIT = 8
+_RUN_OF_A_HABIT = 3
+_SHARE_OF_A_HABIT = 0.8
 _WHOLE_START = re.compile(
     r"\D|\d{4}|\d\d\W\w+\W\d{4}|\d+[,;\t]"
 )  # where 1.8.2026 may be the end of 21.8.2026
@@ -67,29 +70,40 @@ def _lines_of_a_row(lines: Sequence[str], separator: str) -> int:
 class Decimals:
     """Whether a logger is seen to write each value with the same decimals. A cut one would have fewer."""
 
-    def __init__(self) -> None:
-        self._counts: set[int] = set()
+    def __init__(self, are_temperatures: bool) -> None:
+        self._is_a_code: Callable[[float], bool] = is_error_code if are_temperatures else _may_be_a_code
+        self._counts: set[int] = set()  # of all values
+        self._within: set[int] = set()  # of those that do not end their line
+        self._lasts: dict[int, str] = {}  # the others, by line
         self._pads = False
-        self._rows = 0
-        self._was_short = False
 
-    def ends_short(self, cells: list[str], values: list[float | None], last: int | None) -> bool:
-        """Notes a row, in which `last` ends the line. Two short ones in a row are a new habit."""
-        self._rows += 1
-        was_short, self._was_short = self._was_short, False
-        if len(self._counts) > 1 or (self._pads and _alike(*self._counts).fullmatch(" ".join([*cells, ""]))):
-            return False
-        for place in sorted(range(len(cells)), key=lambda place: place == last):
-            value, decimals = values[place], _decimals_of(cells[place])
-            if value is None or (is_error_code(value) and not decimals):
-                continue
-            has_a_habit = self._pads and len(self._counts) == 1 and self._rows > _ROWS_FOR_A_HABIT
-            if place == last and has_a_habit and not was_short and decimals < min(self._counts):
-                self._was_short = True
-            else:
-                self._counts.add(decimals)
-                self._pads |= cells[place].endswith("0") and decimals > 1
-        return self._was_short
+    def note(self, line: int, cells: list[str], values: list[float | None], last: int | None) -> None:
+        """`last` is the one that ends the line. An error code has decimals of its own."""
+        if last is not None and (value := values[last]) is not None and not self._is_a_code(value):
+            self._lasts[line] = cells[last]
+        is_settled = self._pads and len(self._counts) == 1
+        if len(self._within) > 1 or (is_settled and _alike(*self._counts).fullmatch(" ".join([*cells, ""]))):
+            return
+        for place, (cell, value) in enumerate(zip(cells, values, strict=True)):
+            if value is not None and not self._is_a_code(value):
+                self._counts.add(decimals := _decimals_of(cell))
+                self._within |= {decimals} if place != last else set()
+                self._pads |= cell.endswith("0") and decimals > 1
+
+    def short_ones(self) -> dict[int, str]:
+        """By line, once all are noted. Many, three in a row, or a fixed count of digits are another habit."""
+        if not (self._pads and self._lasts) or len(self._within) > 1:
+            return {}
+        decimals = {line: _decimals_of(cell) for line, cell in self._lasts.items()}
+        [(usual, rows)] = Counter(decimals.values()).most_common(1)
+        if rows < max(_ROWS_FOR_A_HABIT, _SHARE_OF_A_HABIT * len(decimals)) or rows == len(decimals):
+            return {}
+        digits = {_digits_of(cell) for line, cell in self._lasts.items() if decimals[line] == usual}
+        runs = (
+            list(run) for is_short, run in groupby(decimals, lambda line: decimals[line] < usual) if is_short
+        )
+        short = {line: self._lasts[line] for run in runs if len(run) < _RUN_OF_A_HABIT for line in run}
+        return {line: cell for line, cell in short.items() if digits != {_digits_of(cell)}}
 
     def fit(self, cell: str) -> bool:
         return self._pads and self._counts == {_decimals_of(cell)}
@@ -103,3 +117,12 @@ def _alike(decimals: int) -> re.Pattern[str]:
 def _decimals_of(cell: str) -> int:
     found = re.search(r"[.,](\d+)-?$", cell)
     return len(found[1]) if found else 0
+
+
+def _digits_of(cell: str) -> int:
+    return sum(map(str.isdecimal, cell))
+
+
+def _may_be_a_code(value: float) -> bool:
+    """Of a sensor whose true values may be as large as any."""
+    return value < 0 and is_error_code(value)

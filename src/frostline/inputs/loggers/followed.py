@@ -136,7 +136,13 @@ class Followed:
 
     def _resume(self) -> None:
         for mark in self._inherited:
-            if not _begins(self._path, mark):
+            if not mark.latest_s and _begins(self._path, mark):  # as each of its files does
+                found = self._find(mark)
+                self._tell(
+                    f"{self._path} had no row when an earlier run left it. If it was replaced since, rows"
+                    f" may have been missed{f', though {found.name} is read' if found else ''}; {_SUBMIT}"
+                )
+            elif not _begins(self._path, mark):
                 found = self._find(mark)
                 where = f"is now {found.name}, and is read" if found else "is gone"
                 self._tell(
@@ -156,10 +162,11 @@ class Followed:
                         yield path, status
 
     def _find(self, mark: _Mark) -> Path | None:
-        """And holds it. Without a row, it could be another logger's."""
-        for path, _ in self._beside(mark.inode) if mark.latest_s else ():
+        """And holds it. Without a row to know it by, it must have both its inode and a like name."""
+        for path, status in self._beside(mark.inode):
+            is_renamed = status.st_ino == mark.inode and self._path.stem in path.name
             with suppress(OSError):
-                if _begins(path, mark):
+                if (mark.latest_s or is_renamed) and _begins(path, mark):
                     self._part_at(path)
                     return path
         return None

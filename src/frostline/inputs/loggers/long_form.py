@@ -6,7 +6,7 @@ from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.columns import depth_in, is_missing, is_optional, value_in
-from frostline.inputs.loggers.table import Table
+from frostline.inputs.loggers.table import Table, is_cut_from
 from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.loggers.units import said_of, without_units
 from frostline.inputs.tables import Record, number_in
@@ -71,7 +71,9 @@ def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path)
             if is_missing(cell := cells[at]) or number_in(cell) is not None or begins_as_a_date(cell):
                 continue
             first = firsts.setdefault((at, cells[depth]), cell)
-            if cell != first and not (at == len(cells) - 1 and line == table.unended):
+            if cell != first and not (
+                any(cells[len(table.headings) :]) or is_cut_from(first, cell, at == len(cells) - 1)
+            ):
                 raise UserError(
                     f"{path}: line {line} has another `{others[at]:.50}`, {cell!r:.30}; give each a file of"
                     " its own,"

@@ -33,7 +33,6 @@ from frostline.inputs.loggers.times import (
     ShownOrder,
     UnclearDates,
     Written,
-    begins_as_a_date,
     in_zone,
     read_times,
 )
@@ -66,6 +65,7 @@ class Told(NamedTuple):
     field_units: Mapping[str, str] | None = None  # that a site file declares
     trust_units: bool = False  # that the columns are in those, where the file leaves a doubt
     shown: ShownOrder | None = None  # of dates, by the earlier files of a logger that is followed
+    with_events: bool = False  # as rows of missing values, for one who needs their times
 
 
 UNTOLD = Told()
@@ -163,7 +163,7 @@ class _Reader:
         else:
             table = table._replace(rows=self._with_whole_times(table))
             columns = self._columns_headed(table, told.by_heading)
-        lines = list(self._lines_of(table, columns))
+        lines = self._lines_of(table, columns)
         self._faults |= table.broken
         columns = self._with_units(columns, table)
         if not columns[0].field:
@@ -300,9 +300,10 @@ class _Reader:
         if need and not are_whole:
             self._needs.append(need)
 
-    def _lines_of(self, table: Table, columns: list[Column]) -> Iterator[_Line]:
+    def _lines_of(self, table: Table, columns: list[Column]) -> list[_Line]:
+        lines = []
         times, width = table.time_columns, len(table.headings)
-        decimals, places = Decimals(), [one.place for one in columns]
+        decimals, places = Decimals(not columns[0].field), [one.place for one in columns]
         needed = max(*times, *places) + 1
         last = places.index(needed - 1) if needed - 1 in places else None
         may_end = cache(partial(_may_end, table, needed))
@@ -322,10 +323,11 @@ class _Reader:
                 or is_short
                 or any(cells[width:])
                 or any(cells[at] for at in unheaded if at < len(cells))
-                or (len(cells) > width and any(map(begins_as_a_date, cells[needed:])) and times[0] > 0)
             ):
                 self._faults[line] = f"{len(cells)} values; give one for each of {_named(table.headings)}"
-            elif not any(own) and any(cells[needed:]):  # as HOBO notes an event
+            elif (
+                not any(own) and any(cells[needed:]) and not self._told.with_events
+            ):  # as HOBO notes an event
                 self._events.append(line)
             elif times[1:] and not all(cells[at] for at in times[1:]):
                 self._faults[line] = "its time of day is lacking; write it as 14:00"
@@ -335,15 +337,17 @@ class _Reader:
                 )
             else:
                 values = headed.values_in(own)
-                if decimals.ends_short(own, values, last if len(cells) == needed else None):
-                    self._faults[line] = (
-                        f"{cells[-1]!r:.20} has fewer decimals than all before it, so it may be cut; if it is"
-                        " whole, add zeros"
-                    )
-                elif grouping and self._may_have_thousands(line, own, values, columns, grouping):
+                decimals.note(line, own, values, last if len(cells) == needed else None)
+                if grouping and self._may_have_thousands(line, own, values, columns, grouping):
                     continue
-                elif None not in values or self._are_marks(line, own, values, columns):
-                    yield _Line(line, " ".join([cells[at] for at in times]), values)
+                if None not in values or self._are_marks(line, own, values, columns):
+                    lines.append(_Line(line, " ".join([cells[at] for at in times]), values))
+        for line, cell in decimals.short_ones().items():
+            self._faults[line] = (
+                f"{cell!r:.20} has fewer decimals than the others, so it may be cut; if it is whole, add"
+                " zeros"
+            )
+        return [one for one in lines if one.number not in self._faults]
 
     def _may_have_thousands(
         self, line: int, cells: list[str], values: list[float | None], columns: list[Column], grouping: str

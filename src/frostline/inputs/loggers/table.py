@@ -4,6 +4,7 @@ Each line is empty, a title, a heading, a row, or `broken`. One with a value or 
 """
 
 import re
+from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import chain, islice, takewhile
 from pathlib import Path
@@ -24,6 +25,7 @@ HEADER = "`time` and then depths in metres, each deeper than the last, such as t
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
 _EXCERPT_LINES = 2 * TITLE_ROWS_MAX
 _SAMPLED_LINES = 100
+_DIGITS = re.compile(r"\d")
 _NO_TIME = re.compile(r"(invalid|bad|unknown) (date|time)\w*|time ?out|(date|time) error", re.IGNORECASE)
 _REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?![\d,]).*")  # as GeoPrecision's put between their rows
 _OF_A_BOREHOLE = re.compile(
@@ -108,6 +110,15 @@ def read_table(path: Path, lines: list[str] | None = None) -> Table:
     if headings[-1].startswith("End Of File"):
         rows = _without_details(rows, len(headings))
     unended = len(lines) if lines[-1] else 0
+    if time:
+        rows = _without_run_ons(rows, times[0], firsts, broken)
+    if any(_OF_UNITS_OR_ZONE.fullmatch(one) or _OF_AN_OFFSET.fullmatch(one) for one in headings):
+        rows = iter(every := list(rows))  # since a row with no value may have no unit
+        whole = [first, *(cells for _, cells in every if len(cells) >= len(headings))]
+        first = [
+            next((one for cells in whole for one in cells[at : at + 1] if one), "")
+            for at in range(len(headings))
+        ]
     of_the_whole = [
         place
         for place, heading in enumerate(headings)
@@ -150,6 +161,29 @@ def _without_details(rows: Iterator[Record], width: int) -> Iterator[Record]:
             yield Record(line, cells[:width])
 
 
+def _without_run_ons(
+    rows: Iterator[Record], date: int, firsts: list[list[str]], broken: dict[int, str]
+) -> Iterator[Record]:
+    """A row that follows a cut one on its line puts its date where most rows have none."""
+    dated = Counter(at for cells in firsts for at, cell in enumerate(cells) if begins_as_a_date(cell))
+    for line, cells in rows:
+        if any(
+            abs(len(cell) - len(cells[date])) <= 2
+            and begins_as_a_date(cell)
+            and 2 * dated[at] <= len(firsts)
+            and _DIGITS.sub("", cell).replace("P", "A") == _DIGITS.sub("", cells[date]).replace("P", "A")
+            for at, cell in enumerate(cells[date + 1 :], date + 1)
+        ):
+            broken[line] = "it has a second time, so a row was cut and the next ran on; part them"
+        else:
+            yield Record(line, cells)
+
+
+def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
+    """Whether a cell that should repeat the `first` is a part of it, perhaps with the next row's after it."""
+    return (ends_its_line or cell.endswith(first)) and first.startswith(cell.removesuffix(first))
+
+
 def _is_of_the_whole(heading: str, cell: str) -> bool:
     is_a_name = _OF_UNITS_OR_ZONE.fullmatch(heading) and number_in(cell) is None
     return bool(is_a_name or _OF_AN_OFFSET.fullmatch(heading) or _OF_A_BOREHOLE.fullmatch(heading))
@@ -170,7 +204,7 @@ def _alike(
         for place, heading in headings.items():
             if not (cell := "".join(whole[place : place + 1])) or firsts.setdefault(place, cell) == cell:
                 continue
-            if not (any(cells[width:]) or (place == len(cells) - 1 and firsts[place].startswith(cell))):
+            if not (any(cells[width:]) or is_cut_from(firsts[place], cell, place == len(cells) - 1)):
                 what = "borehole" if _OF_A_BOREHOLE.fullmatch(heading) else f"`{heading:.50}`"
                 raise UserError(f"{path}: line {line} is of another {what}; give each a file of its own")
             broken[line] = f"`{heading:.50}` is {cell!r:.30}, and not {firsts[place]!r:.30}; mend it"

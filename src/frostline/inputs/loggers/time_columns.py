@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Collection, Sequence
+from itertools import islice
 
 from frostline.inputs.loggers.times import begins_as_a_date
 
@@ -17,6 +18,7 @@ _IS_OF_THE_DAY = re.compile(
 _MAY_BE_OF_THE_DAY = re.compile(rf"time|(?<![^\W\d_])({_WORDS})(?![^\W\d_])|^h$", re.IGNORECASE)
 _MAY_BE_A_CLOCK = re.compile(r"\d\d?([:h]\d\d.*|\.\d\d\.\d\d|([.:]\d\d)? ?[ap]\.?m\.?)", re.IGNORECASE)
 _HALF = re.compile(r"[ap]\.?m\.?", re.IGNORECASE)
+_IS_OF_THE_HALF = re.compile(r"|a\.?m\W*_?p\.?m\.?|meridi\w+|half|period|tt", re.IGNORECASE)
 _HAS_A_CLOCK = re.compile(r"\d:\d\d|\d[Tt]\d\d|^\d{4}-?\d\d-?\d\d[ _]\d\d")
 _MIDNIGHT = re.compile(r"[Tt _](0?0:?00(:?00)?(?![:\d])|12:00(:00)?\s*[Aa])")
 
@@ -29,6 +31,9 @@ def time_columns(headings: Sequence[str], rows: Sequence[list[str]], first: int)
             {at for cells in rows for at, cell in enumerate(cells[: len(headings)]) if is_one(cell)}
         )
 
+    def column(at: int) -> list[str]:
+        return [cell for cells in rows for cell in cells[at : at + 1] if cell]
+
     dated = having(begins_as_a_date)
     date = next((at for at in dated if at == first or OF_TIME.search(headings[at])), first)
     clocks = [at for at in having(CLOCK.match) if at != date]
@@ -39,7 +44,19 @@ def time_columns(headings: Sequence[str], rows: Sequence[list[str]], first: int)
         clocks = [date + 1]
     if len(clocks) > 1 or date in having(_HAS_A_CLOCK.search):
         clocks = []
-    return date, *clocks, *having(_HALF.fullmatch)[:1]
+    hours = {
+        int(hour) for cell in column((clocks or [date])[0]) for hour in re.findall(r"(\d\d?):", cell)[:1]
+    }
+    halves = (
+        at
+        for at in having(_HALF.fullmatch)
+        if _IS_OF_THE_HALF.fullmatch(headings[at])
+        or (
+            hours <= set(range(1, 13))
+            and {one.replace(".", "").lower() for one in column(at)} == {"am", "pm"}
+        )
+    )
+    return date, *clocks, *islice(halves, 1)  # any other PM may be a station's name, or initials
 
 
 def passed_over(headings: Sequence[str], cells: list[str], time: str, read: Collection[int]) -> int | None:

@@ -70,12 +70,14 @@ def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dic
     ways = {way: {text: day for text in written if (day := _day_in(text, way))} for way in _ORDERS}
     rows = {text: written[text] for days in ways.values() for text in days}
 
+    unfits = {
+        way: sum(count for text, count in rows.items() if text not in days and not _day_in(text, way, True))
+        for way, days in ways.items()
+    }
+
     def may_be(way: str) -> bool:
-        unfit = sum(
-            count for text, count in rows.items() if text not in ways[way] and not _day_in(text, way, True)
-        )
-        is_outvoted = 2 * unfit >= sum(rows.values()) and len(rows) in map(len, ways.values())
-        return not unfit or (unfit <= _SLIPS_MAX and not is_outvoted)
+        is_outvoted = 2 * unfits[way] >= sum(rows.values()) and len(rows) in map(len, ways.values())
+        return not unfits[way] or (unfits[way] <= _SLIPS_MAX and (way == shown.order or not is_outvoted))
 
     rivals = {way: days for way, days in ways.items() if may_be(way)}
     if order:
@@ -83,7 +85,7 @@ def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dic
             unfit = next(text for text in rows if text not in ways[order])
             raise UnclearDates(f"{unfit} is no date in the order {order}, so mend --dates")
         return ways[order]
-    if len(rivals) == 1:
+    if len(rivals) == 1 and all(unfits[way] > 1 for way in ways.keys() - rivals):
         [shown.order] = rivals
     if shown.order in rivals:
         return rivals[shown.order]

@@ -60,7 +60,7 @@ class Said(NamedTuple):
 def unit_spelt(text: str) -> str:
     """One that is not known is its own name, so it equals only itself."""
     word = unicodedata.normalize("NFKC", re.sub("[º˚]", "", text)).casefold()
-    word = re.sub(r"deg(rees?)?\.?|grad(?=.*[cfk])|â?°|[\s_^*()\[\]\ufffd]", "", word) or "°"
+    word = re.sub(r"deg(rees?)?\.?|grad(?=.*[cfk])|â?°|\ufffd(?= ?[cfk]?$)|[\s_^*()\[\]]", "", word) or "°"
     return _UNITS.get(word) or _UNITS.get(word.removesuffix("s") if len(word) > len("ms") else word, word)
 
 
