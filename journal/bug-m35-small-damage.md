@@ -20,5 +20,8 @@ An upgrade goes on without up to eight bad blocks, and puts nothing in them. The
 - The register of seals held eleven readings, and never emptied beside an unreadable byte. It now holds rows.
 - A file reports a bad block at its sync, and not at its write.
 
+The first of those mends brought a worse fault. It skipped to any unreadable block, even a blank one, and the registers were then read from the three blank blocks before that. They are now read from the last three that exist, and a boot skips only if the newest block that it can read has a successor.
+The same test found that unreadable blocks cornered the registers too, and stopped the hourly check of pages.
+
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. What an upgrade could not read stays lost, even if it can be read later.
 A bad block can still stop a new mote's very first start, which says so and loses nothing.

@@ -3,13 +3,14 @@
 from contextlib import suppress
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S, WINDOW_S
-from frostline.mote.events import DamageFound
+from frostline.mote.events import DamageFound, RepairStarted
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, deployed
+from tests.mote.test_source import PartlyUnreadable
 from tests.store.chips import BadFlash
 from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.small_mesh import fail
-from tests.support.stored import address_of, blocks_of, held, overwrite, registers_of, write_blocks
+from tests.support.stored import address_of, blocks_of, held, overwrite, registers_of, vote_in, write_blocks
 
 
 class Worn(MemoryFlash):
@@ -37,6 +38,36 @@ def test_it_logs_on_though_the_last_free_block_and_one_of_the_registers_wear_out
         with suppress(Refused):
             readings.add(host.offer())
     assert len(readings) >= 798 and readings == held(host).keys() | {one for one, _ in host.notices}
+
+
+def test_and_though_a_boot_can_read_neither():
+    host = MoteHost(flash := PartlyUnreadable(deployed()))
+    readings = {host.offer() for _ in range(600)}
+    write_blocks(host, 2)
+    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    store = host.mote.state.store
+    while len(store.chip.free) > 1:
+        store.roster.open_block(0)
+    write_blocks(host, 2)
+    bad = store.chip.free[0], blocks_of(registers_of(host))[-1]
+    flash.failing = {block * BLOCK_BYTES + at for block in bad for at in range(BLOCK_BYTES)}
+    host = host.reboot()
+    for _ in range(200):
+        host.wait(120)
+        with suppress(Refused):
+            readings.add(host.offer())
+    assert len(readings) >= 798
+
+
+def test_shares_that_can_no_longer_be_read_start_a_refill():
+    host = MoteHost(BadFlash(deployed()))
+    vote_in(host, 1)
+    host.wait(2 * HOUR_S)
+    start = blocks_of(host.mote.state.store.pages)[0] * BLOCK_BYTES
+    host.flash.unreadable = range(start, start + BLOCK_BYTES)
+    assert not host.mote.telemetry.count(RepairStarted)
+    host.wait(2 * HOUR_S)
+    assert host.mote.telemetry.count(RepairStarted)
 
 
 def test_the_drone_has_not_fetched_what_could_not_be_read():

@@ -140,12 +140,15 @@ def test_a_young_segment_of_a_large_chip_outlasts_its_first_two_blocks(fault, se
 @pytest.mark.parametrize("passes_at_once", [False, True])
 def test_a_read_error_at_a_boot_loses_nothing_once_it_has_passed(times, blocks, passes_at_once):
     sound = Logger(blank(times * FLASH_BYTES))
+    sound.store.registers.put(registers.KEYS, b"the key")
+    for _ in range(5):
+        sound.store.registers.copy_again()
     for _ in range(500):
         sound.log()
     for first in [block for block, held in enumerate(sound.flash.snapshot()) if held]:
         logger = sound.copy()
         logger.flash.unreadable = range(first * BLOCK_BYTES, (first + blocks) * BLOCK_BYTES)
-        logger.boot()
+        assert logger.boot().registers.get(registers.KEYS) == b"the key" or blocks > times
         for _ in range(150):
             logger.flash.unreadable = range(0) if passes_at_once else logger.flash.unreadable
             logger.log()
@@ -177,6 +180,20 @@ def test_a_block_whose_opening_failed_halfway_does_not_displace_the_sound_one():
     logger.log_segments(3)
     logger.boot()
     logger.check()
+
+
+@pytest.mark.parametrize("fault", ["unreadable", "unwritable"])
+@pytest.mark.parametrize("blocks", [1, 4])
+@pytest.mark.parametrize("first", range(2, 8))
+def test_bad_blocks_that_the_registers_have_yet_to_reach_cost_no_value(first, blocks, fault):
+    logger = Logger(blank(8 * FLASH_BYTES))
+    logger.store.registers.put(registers.KEYS, b"the key")
+    logger.store.registers.copy_again()
+    setattr(logger.flash, fault, range(first * BLOCK_BYTES, (first + blocks) * BLOCK_BYTES))
+    for _ in range(10):
+        saved = logger.boot().registers
+        assert saved.get(registers.KEYS) == b"the key" and not saved.may_be_stale(registers.KEYS)
+        saved.copy_again()
 
 
 def test_a_worn_segment_is_used_again_once_it_works():

@@ -42,8 +42,7 @@ class Registers:
 
     def _load(self) -> None:
         stream = self._stream
-        oldest = stream.start_of(stream.segments[0]) if stream.segments else 0
-        start = max((stream.end // BLOCK_BYTES - _BLOCKS_READ + 1) * BLOCK_BYTES, oldest)
+        start = stream.start_of_last(_BLOCKS_READ)
         was_damaged = self._chip.is_damaged
         for one in stream.entries(start):
             if one.before == LOSS:

@@ -316,8 +316,8 @@ class Store:
         return not old and self._drop_sealed(self._live(self.readings.stream.segments[:-1]), now_s)
 
     def rescue_registers(self, now_s: int) -> None:
-        """Worn blocks can leave them no segment to go to. Then room is made with no write to them."""
-        if self.chip.free or self.has_expired or not (self.chip.worn and self.registers.is_cornered()):
+        """Bad blocks can leave them no segment to go to. Then room is made with no write to them."""
+        if self.chip.free or self.has_expired or not (self._bad_segments() and self.registers.is_cornered()):
             return
         self.ages.advance(now_s)
         if self._drop_codewords(now_s, 0):

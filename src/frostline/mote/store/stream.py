@@ -124,7 +124,7 @@ class Stream:
             return
         each = self._chip.blocks_each
         first = self.segments[-1].number * each
-        unread = -1  # the last block that may be in use, and so is never opened again
+        unread = -1  # the last block that may be in use, if the newest that can be read has a successor
         for block in range(first + each - 1, first - 1, -1):
             failures = self._chip.failures
             self._block, header = block, self._header_of(block)
@@ -138,7 +138,7 @@ class Stream:
         except BadBlock:
             self._find_end(self._chip.salvage(self._address_of(self._block)))
             self._head = ROOM_END
-        if self.has_lost_newest or unread >= 0:  # no position is given twice, and the evidence stays
+        if self.has_lost_newest:  # no position is given twice, and the evidence stays
             self.skip(max(unread - self._block, 1))
 
     def skip(self, blocks: int) -> None:
@@ -184,6 +184,18 @@ class Stream:
             if header and header.stamp_s <= at_s:
                 return block * BLOCK_BYTES
         return first * BLOCK_BYTES
+
+    def start_of_last(self, blocks: int) -> int:
+        """Of so many blocks that it has, however many were passed over between them. Or else of its first."""
+        each, start = self._chip.blocks_each, 0
+        for segment in reversed(self.segments):
+            for block in range(
+                min((segment.number + 1) * each - 1, self._block), segment.number * each - 1, -1
+            ):
+                blocks, start = blocks - self.has_block(block), block * BLOCK_BYTES
+                if not blocks:
+                    return start
+        return start
 
     def has_block(self, block: int) -> bool:
         return self._header_of(block) is not None
@@ -313,12 +325,17 @@ class Stream:
         yield Entry(self.end, b"", False, LOSS if has_other_end and first <= last else before)
 
     def raw(self, start: int, stop: int) -> Iterator[bytes]:
-        """The bytes between those positions, without the headers."""
+        """The bytes between those positions, without the headers. Those of a bad block are zeros."""
         for block in self._blocks(start // BLOCK_BYTES, stop // BLOCK_BYTES):
             address, base = self._address_of(block), block * BLOCK_BYTES
             end = min(stop - base, ROOM_END)
             for offset in range(max(start - base, ROOM_START), end, _READ_BYTES_MAX):
-                yield self._chip.read(address + offset, min(_READ_BYTES_MAX, end - offset))
+                size = min(_READ_BYTES_MAX, end - offset)
+                try:
+                    data = self._chip.read(address + offset, size)
+                except BadBlock:
+                    data = bytes(size)
+                yield data
 
     def _blocks(self, first: int, last: int) -> Iterator[int]:
         each = self._chip.blocks_each
@@ -441,11 +458,13 @@ class Stream:
 
     def open_block(self, now_s: int) -> None:
         self.settle()
-        chip, block = self._chip, self._block + 1
+        chip, block, previous = self._chip, self._block + 1, self.start_of_last(1) // BLOCK_BYTES
         header = Header(self._kind, block, self._link, now_s - self.lag_s, self.note)
         address = self._address_of(block)
         if address >= 0:
             try:
+                if self.has_block(block) and self._written_in(chip, block) > ROOM_START:
+                    raise BadBlock("the boot could not read this block, and it has entries")
                 chip.open_block(address, header)
             except BadBlock:
                 self.skip(1)
@@ -453,9 +472,8 @@ class Stream:
         else:
             header.block = block = -(-block // chip.blocks_each) * chip.blocks_each
             self.segments.append(Segment(block // chip.blocks_each, chip.open_segment(header), header))
-        previous = self._block
         self._block, self._head, self._last_end, self._link = block, ROOM_START, ROOM_START, header.checksum()
-        if self._header_of(previous):
+        if previous < block and self._header_of(previous):
             with suppress(BadBlock):
                 chip.note_successor(self._address_of(previous))
 
