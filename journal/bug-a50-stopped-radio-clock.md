@@ -6,9 +6,9 @@
 
 **The cause.** Every wait of such a drone is by the co-processor's ticks, and nothing held those against real time.
 
-**The fix.** A co-processor whose tick has not moved in five sleeps and 20 real seconds is down, like a silent one. It stays down through a new session unless that moves the tick. So the flight lands, names its radio, and calls no roll.
+**The fix.** A co-processor whose time moves by under 0.2 s in 20 real seconds of waiting is down for the rest of the flight. So the flight lands, names its radio, and calls no roll. No one wait counts for over a second, since a pause is no fault of the radio.
 
-**Weighed and dropped.** To raise the error only in a sleep is not enough: the line opens again, and each later wait begins anew.
+**A wrong guess.** The first mend let a new session bring the radio back. An independent test of it showed that each `Hello` sets the stopped clock, so the flight went on for ever. It also missed a clock that crawls.
 
 **Not covered.** The two hangs of K1, on a starved bench, have not been traced.
 

@@ -79,24 +79,25 @@ def test_a_pause_shows_though_the_coprocessors_report_is_from_before_it(monkeypa
 
 
 @pytest.mark.parametrize("takes_the_time", [False, True], ids=["for good", "but for each Hello"])
-def test_a_call_ends_though_the_coprocessors_clock_has_stopped(monkeypatch, takes_the_time) -> None:
+@pytest.mark.parametrize("crawls", [False, True])
+def test_a_call_ends_though_the_coprocessors_clock_has_stopped(monkeypatch, takes_the_time, crawls) -> None:
     now = SimpleNamespace(uptime_s=0, tick=1)
 
     def wait(clock_s: float, due_in_s: float, *_: object) -> SimpleNamespace:
         now.uptime_s += due_in_s + 0.1
-        now.tick = max(now.tick, int(clock_s * TICKS_PER_S) * takes_the_time)
+        now.tick = max(now.tick + crawls, int(clock_s * TICKS_PER_S) * takes_the_time)
         assert now.uptime_s < 600, "it waits for ever"
         return SimpleNamespace(tick=now.tick, visit_frame=None)
 
     monkeypatch.setattr("time.clock_gettime", lambda _: now.uptime_s)
     monkeypatch.setattr(SurveyClock, "now_s", lambda _: now.uptime_s)
-    monkeypatch.setattr(drone_radio, "_REOPEN_EVERY_REAL_S", 0)
+    monkeypatch.setattr("time.sleep", lambda seconds: wait(0, seconds))
     session = SimpleNamespace(wait=wait, reply=lambda *_: None, may_have_set_it_behind=lambda *_: False)
     monkeypatch.setattr(drone, "Session", lambda *_: session)
     link = drone.CoprocessorDrone(lambda: SimpleNamespace(close=int), SurveyClock(0))
     link.take_off(bool, 10)
     assert not link.call([]) and link.may_have_missed_motes and "clock stands still" in link.trouble
-    assert link.is_down == (not takes_the_time)
+    assert link.is_down
 
 
 class SlowMote(DroneTraffic):

@@ -1,6 +1,6 @@
 """The drone's link to motes that sleep. Its co-processor always listens, and keeps its time.
 
-Every wait is by that time. So a co-processor whose time stands still counts as down, or no wait would end.
+Every wait is by that time. So a co-processor whose time stands still or crawls is down for good.
 """
 
 from collections import deque
@@ -18,8 +18,9 @@ from frostline.mote.link.timed_orders import ANYONE
 
 _OVERDUE_REAL_S = 0.1  # after its alarm, a report is asked for
 _HELLOS_MAX = 3  # each sets the clock of the drone's co-processor anew
-_STILL_REAL_S_MAX = 20.0  # longer than an emulator waits for another host
-_STILL_SLEEPS_MIN = 5  # counted too, since this process may be paused
+_STILL_REAL_S_MAX = 20.0  # of sleep, in which its time must move by
+_PROGRESS_S = 0.2
+_SLEEP_REAL_S_MAX = 1.0  # that count of any one, since this process or an emulator's other host may be paused
 
 
 class CoprocessorDrone(DroneTraffic):
@@ -34,8 +35,8 @@ class CoprocessorDrone(DroneTraffic):
         self._line: Line | None = open_line()
         self._heard: deque[tuple[int, bytes]] = deque()
         self._tick = 0
-        self._still_sleeps = 0  # since the tick last moved
-        self._still_since_s = 0.0  # the uptime at the first of them
+        self._progress_s = 0.0  # its time when it had last made any
+        self._still_real_s = 0.0  # slept since
 
     def take_off(self, must_land: Callable[[], bool], patience_real_s: float) -> None:
         super().take_off(must_land, patience_real_s)
@@ -51,6 +52,7 @@ class CoprocessorDrone(DroneTraffic):
             line.close()
 
     def _reopen(self) -> None:
+        self._require_time()
         self.close()
         self._line = self._open_line()
         self._begin_session()
@@ -86,16 +88,20 @@ class CoprocessorDrone(DroneTraffic):
 
     def _sleep(self, seconds: float, burst: Burst | None = None) -> None:
         """Until the next report, which comes after so long at the latest."""
-        if seconds:
-            self._still_since_s = self._still_since_s if self._still_sleeps else uptime_s()
-            self._still_sleeps += 1
+        began_s = uptime_s()
         self._session.reply(self._tick + ticks(seconds), None, burst)
         self._note(self._session.wait(self._link_s(), seconds + _OVERDUE_REAL_S, self._must_land))
+        if self._link_s() >= self._progress_s + _PROGRESS_S:
+            self._progress_s, self._still_real_s = self._link_s(), 0.0
+        elif seconds:
+            self._still_real_s += min(uptime_s() - began_s, _SLEEP_REAL_S_MAX)
+            self._require_time()
+
+    def _require_time(self) -> None:
+        if self._still_real_s > _STILL_REAL_S_MAX:
+            raise RadioDown("the co-processor's clock stands still or crawls; check its crystal")
 
     def _note(self, report: Report) -> None:
         if heard := report.visit_frame:
             self._heard.append((heard.sender, heard.frame))
-        if report.tick > self._tick:
-            self._tick, self._still_sleeps = report.tick, 0
-        elif self._still_sleeps >= _STILL_SLEEPS_MIN and uptime_s() > self._still_since_s + _STILL_REAL_S_MAX:
-            raise RadioDown("the co-processor's clock stands still; check its crystal")
+        self._tick = max(self._tick, report.tick)
