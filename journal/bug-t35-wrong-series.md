@@ -14,3 +14,5 @@ Profiles that name no borehole stay unread if their mote's name or its other rec
 **Cost.** A day from which jitter has moved a record has no mean. A mended file may wait 20 s, and as long as the mote's clock is slow.
 
 **Tests.** `tests/sites/test_own_rows.py`.
+
+**An independent test of this mend** found that a logger which takes 602 s for ten minutes had lost its means. Slots are now counted by its mean step, within 5% of the declared one.

@@ -282,3 +282,14 @@ def test_a_row_that_runs_on_after_a_cut_gives_no_wrong_value_and_costs_no_later_
         found = read(tmp_path, "".join([header, *rows[:3], rows[3][:end], *rows[4:]]))
         assert {values[0] for _, _, values in found.rows} == {-12.7}
         assert len(found.rows) + len(found.faults) == 7
+
+
+def test_a_lost_cluster_costs_no_later_row(tmp_path) -> None:
+    found = read(tmp_path, "time,0\n2025-08-01,1\n2025-08-02,1" + "\0" * (128 << 10) + "\n2025-08-03,1\n")
+    assert len(found.rows) == 2 and "line 3" in found.faults[0]
+
+
+def test_a_micro_sign_from_windows_does_not_leave_metres(tmp_path) -> None:
+    (path := tmp_path / "logger.csv").write_text("time,w\n,\N{MICRO SIGN}m\n2025-08-01,250\n", "cp1252")
+    with pytest.raises(UserError, match="the site file has `w` in m"):
+        read_values(path, Told(UTC, by_heading={"w": "w"}, field_units={"w": "m"}))

@@ -150,3 +150,10 @@ def test_a_slip_in_a_deployment_is_told_though_its_rows_are_empty_for_another(ca
     )
     with pytest.raises(UserError, match="no columns headed `T_2`"):
         camp.submit(0, table("T1,T2", {0: "1,", 1: ",2"}))
+
+
+def test_a_logger_that_drifts_has_its_means(camp):
+    camp.site.write_text(ONE.replace("1h", "10min"))
+    camp.submit(0, table("0", {row * 602 / 3_600: 1 for row in range(1_010)}), hour=170)
+    camp.fly(171)
+    assert camp.load().site.means("Ridge", "7D")[0].iloc[0] == 1

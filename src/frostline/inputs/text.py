@@ -41,7 +41,7 @@ def read_lines(
     if text.count("\n") > lines_max:
         raise UserError(f"{named_by}{path}: over {lines_max:,} lines, which is the limit; give a part")
     lines = text.split("\n")
-    if max(map(len, lines)) > _LINE_LENGTH_MAX:
+    if any(len(line) - line.count("\0") > _LINE_LENGTH_MAX for line in lines):  # a card may lose a cluster
         raise UserError(f"{named_by}{path}: not CSV, for a line has over {_LINE_LENGTH_MAX:,} characters")
     return lines
 

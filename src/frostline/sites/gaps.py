@@ -29,6 +29,8 @@ CAUSES = {
     "flagged": "Each record came home, but with no good value",
     "not_deployed": "The site file has no deployment for that time",
 }
+_DRIFT_MAX = 0.05  # of an interval, as of a logger that sleeps for one after each measurement
+_JITTER_SLOTS = 0.1  # of a period's, that jitter in the mean step may seem to take away
 _LATE = 1.5  # intervals. A step so long has skipped a slot, and a shorter one is a clock's jitter
 
 
@@ -163,13 +165,17 @@ def whole_periods(station: Station, series: Series, edges_s: NDArray[np.int64]) 
                 np.minimum(
                     every_s, one.every_s, out=every_s, where=(one.from_s < ends_s) & (starts_s < one.until_s)
                 )
+        periods = np.searchsorted(edges_s, times_s, "right") - 1
+        steps = np.diff(times_s) / every_s[periods[1:]]
+        drifts = steps[np.abs(steps - 1) < _DRIFT_MAX]
+        slots = (ends_s - starts_s) / every_s
+        slots = np.floor(np.minimum(slots, slots / (drifts.mean() if len(drifts) else 1) + _JITTER_SLOTS))
         firsts, ends = np.searchsorted(times_s, starts_s), np.searchsorted(times_s, ends_s)
         whole[:, column] = (
-            (ends - firsts >= np.maximum((ends_s - starts_s) // every_s, 1))
+            (ends - firsts >= np.maximum(slots, 1))
             & (times_s.take(firsts, mode="clip") - starts_s < every_s)
             & (ends_s - times_s[ends - 1] <= every_s)
         )
-        periods = np.searchsorted(edges_s, times_s, "right") - 1
         skips = (periods[1:] == periods[:-1]) & (np.diff(times_s) >= _LATE * every_s[periods[1:]])
         whole[periods[1:][skips], column] = False
         step_s = np.maximum(every_s[periods[1:]], every_s[periods[:-1]])
