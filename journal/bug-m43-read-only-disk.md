@@ -10,4 +10,4 @@
 
 **The test.** `test_on_a_read_only_disk_…` in `tests/device/test_worn_flash.py`.
 
-**What is left.** A write-protected MTD partition gives the same error as a wrong mode, and still stops the daemon.
+**Not tried on a device.** A write-protected MTD partition is known by a refusal that its mode does not explain. That is tested only with a mock.

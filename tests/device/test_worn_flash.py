@@ -86,10 +86,11 @@ def test_a_bad_byte_stops_no_upgrade(tmp_path, monkeypatch, block, call):
         assert pending and pending | {host.offer() for _ in range(100)} <= held(host).keys()
 
 
-def test_on_a_read_only_disk_it_answers_the_drone_and_sees_when_that_ends(board, monkeypatch):
+@pytest.mark.parametrize("code", [errno.EROFS, errno.EACCES])
+def test_on_a_read_only_disk_it_answers_the_drone_and_sees_when_that_ends(board, monkeypatch, code):
     def refusing(path, flags, *more, real=os.open):
         if flags & os.O_ACCMODE != os.O_RDONLY:
-            raise OSError(errno.EROFS, "Read-only file system")
+            raise OSError(code, os.strerror(code))
         return real(path, flags, *more)
 
     reading = board.offer()

@@ -303,7 +303,8 @@ def open_flash(path: Path, size: int = FLASH_BYTES) -> DeviceFlash:
     try:
         descriptor = open_locked(path, flags, if_taken)
     except OSError as error:  # a failing card is made read-only, and its mote can still answer the drone
-        if error.errno != errno.EROFS or not path.exists():
+        is_protected = error.errno == errno.EACCES and os.access(path, os.W_OK)  # as an MTD partition can be
+        if not (is_protected or (error.errno == errno.EROFS and path.exists())):
             raise
         descriptor = open_locked(path, os.O_RDONLY, if_taken)
     try:

@@ -1,0 +1,68 @@
+"""What is left of the store's bugs."""
+
+from contextlib import closing, suppress
+
+from frostline.device.first_image import first_image, prepare_flash
+from frostline.device.flash import open_flash
+from frostline.formats.limits import FLASH_BYTES, HOUR_S
+from frostline.mote.store.room import RECORD_HEAD_BYTES
+from frostline.mote.store.store import NoRoom
+from frostline.sim.flash import blank
+from tests.device.board import CONFIG
+from tests.device.test_worn_flash import fail_at
+from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
+from tests.store.chips import Logger
+from tests.store.desk import Desk
+from tests.support.known import known_bug, promised
+from tests.support.stored import address_of, trust_clock
+
+
+@known_bug("M31")
+def test_noise_in_a_flag_alone_makes_no_seal():
+    logger = Logger(blank(FLASH_BYTES))
+    logger.flash.overwrite(address_of(logger.store.readings.stream, logger.log()), b"\x10")
+    with promised():
+        logger.check()
+
+
+@known_bug("M33")
+def test_a_crystal_that_speeds_the_uptime_too_erases_no_page_of_the_window(host):
+    trust_clock(host.mote)
+    fill_with_pages(host)
+    host.wait(1.7 * 30 * HOUR_S)
+    with promised():
+        assert not has_room_for_a_page(host)
+
+
+@known_bug("M35")
+def test_readings_seal_at_nine_bad_places_behind_one_that_stays_pending():
+    logger = Logger(blank(FLASH_BYTES))
+    readings, positions = logger.store.readings, [logger.log() for _ in range(18)]
+    for position in positions[1::2]:
+        logger.flash.overwrite(address_of(readings.stream, position), b"\0")
+    with promised():
+        assert all(map(readings.seal, positions[1::2]))
+
+
+@known_bug("M35")
+def test_a_worn_first_block_stops_no_first_start(tmp_path, monkeypatch):
+    (image := tmp_path / "first-flash.img").write_bytes(first_image(CONFIG))
+    with closing(open_flash(tmp_path / "flash")) as flash, suppress(OSError):
+        fail_at(monkeypatch, "pwrite", 0)
+        prepare_flash(flash, CONFIG, image)
+    with promised():
+        assert not image.exists()
+
+
+@known_bug("S20")
+def test_a_mote_with_one_clock_that_no_drone_meets_stores_half_the_load_for_months():
+    desk, missed = Desk(900), 0
+    for hour in range(2_500):
+        desk.now_s = hour * HOUR_S
+        try:
+            desk.store.add_to_pages(bytes(RECORD_HEAD_BYTES - 6 + 8 * desk.room.batch_bytes), desk.now_s)
+        except NoRoom:
+            missed += 1
+        desk.store.note_fresh(375, desk.now_s)
+    with promised():
+        assert not missed
