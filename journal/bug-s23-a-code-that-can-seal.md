@@ -15,4 +15,6 @@ The bound is unchanged. It holds for any motes that have a place each, and a mot
 
 **What lost, on paper.** Ids taken modulo a number would cost one field, but scattered ids collide below 255. A bound over the members' real rows would cost none, but would not outlast a change of roster.
 
+**A fault of the mend.** An independent test of the store found that motes of 0.4.0 still joined these rounds, and could not read terms with gaps. Each page then failed, and used up the flash. The format's number had been raised, but the frames' MACs have labels of their own. All three labels are new, and `tests/formats/test_versions.py` has frames that 0.4.0 signed.
+
 **What it costs.** Two to six bytes in each offer for each gap, and nothing where there is none. There are at most 64 gaps, so a survey with more, and long ones, may still get a weaker code.

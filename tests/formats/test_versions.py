@@ -17,7 +17,7 @@ from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
-from frostline.formats import frames, records, visit
+from frostline.formats import csl, frames, hops, records, visit, waves
 from frostline.formats.packing import pack_integers
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.formats.survey_file import read_survey, write_survey
@@ -76,7 +76,8 @@ def test_a_frame_of_a_former_format_is_not_authentic() -> None:
     key, sender = bytes(16), 1
     body = frames.pack_frame(key, sender, 0, frames.NoCopy(0, 0, 0, 0, 0, 0))[: -frames.MAC_BYTES]
     for purpose, is_taken in (
-        (b"between7", True),
+        (b"between7", False),
+        (b"between9", True),
         (b"between4", False),
         (b"between5", False),
         (b"between6", False),
@@ -151,3 +152,15 @@ def test_one_archive_takes_one_flight_at_a_time(tmp_path: Path) -> None:
         pass
     with open_for_flight(path):
         pass
+
+
+def test_nor_does_a_mote_take_part_in_the_rounds_or_the_calls_of_release_0_4_0() -> None:
+    """That release signed these, and would misread a page's gaps and its counts of receipts."""
+    key, hop, beacon = (
+        bytes(32),
+        bytes.fromhex("1c20000200008420da17"),
+        bytes.fromhex("6000000000000000001e2224a1"),
+    )
+    ours = hops.Hop(waves.Links, [1, 2], 0, bytes(2)).pack(key)
+    assert ours[:-4] == hop[:-4] and hops.open_hop(key, 1, 2, ours)
+    assert hops.open_hop(key, 1, 2, hop) is None and not csl.is_authentic(key, 1, 2, beacon)

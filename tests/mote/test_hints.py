@@ -144,7 +144,7 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
 
 @pytest.mark.parametrize(
     "jump_hours",
-    [*(pytest.param(one, marks=known_bug("S5")) for one in (0.4321, -0.0123)), 15 / 3_600, 100.0, -3.305],
+    [0.4321, pytest.param(-0.0123, marks=known_bug("S5")), 15 / 3_600, 100.0, -3.305],
     ids=["forwards", "back", "by two standby periods", "for days", "to zero"],
 )
 def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
