@@ -26,3 +26,12 @@ Two teams' archives that 0.4.0 had already merged have no dispute, and are not p
 
 **Cost.** A slow clock now loses its own verdicts, which later flights give again as far as the motes reach back. If a survey's clocks rest on one `--trust-clock`, and most motes later jump ahead by one amount, all flights since lose their dates.
 After a wrong clock, an unconfirmed flight asks each mote one question earlier, in an exchange of its own, until it is trusted.
+
+With the mends of A45 and A46, on `benchmarks/long_survey.py --thin 20`, a year of 3,000 motes, on a busy machine:
+
+| seconds | 0.4.0 | now | runs of each |
+| --- | --: | --: | --: |
+| `health` | 0.60 to 0.78 | 0.65 to 0.85 | 3 |
+| `fly` | 3.7 to 4.1 | 3.9 to 4.3 | 3 |
+| `export` | 8.7 | 11.7 | 1 |
+| `health`, on an archive of 0.4.0 before its next flight | 0.9 | 8.2 | 1 |
