@@ -20,7 +20,14 @@ Two teams' archives that 0.4.0 had already merged have no dispute, and are not p
 **Wrong guesses.**
 - A provisional flight was first to be written as undated, and its reports with no time. That is one more copy to take back, and mends no old archive.
 - Of two clocks that dispute each other, the one with the later date was to win. Drawn histories showed that this is the fast one. A search through the disputes then went round a ring of three, and cleared a wrong clock. They are now kept in the order in which they came, and read once from the last.
-- A tie of three motes against three left a right clock unproved for the rest of a survey. Only the motes that keep no unproved clock now vote on that.
+
+An independent test of the first mend found six holes in it:
+- One mote, visited alone after its system clock was put right, undated a whole survey. Such a visit now shows nothing, and a dispute falls once a later sortie agrees with the motes of both clocks.
+- The same mote did so on opening an archive of 0.4.0. A clock that overruled one mote now has no heirs there.
+- Motes that another team had set counted as agreeing of their own accord. That clock is now unproved until a merge tells whose it was.
+- Two new motes proved a clock that six others contradicted. That rule had been meant for ties.
+- A dispute named only a time, which a later flight could cover too. It now names the sortie.
+- The loss of the record gave a wrong clock its dates back. A landing now marks those rows as well.
 
 **Tests.** `tests/device/test_wrong_clocks.py`, with real archives of 0.4.0, and the drawn histories of `tests/device/test_drawn_flights.py`.
 

@@ -36,8 +36,8 @@ def lose_readings_of(field: Field, mote: int) -> None:
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])
-@pytest.mark.parametrize("route", [[0], [0, 1]], ids=str)
-def test_a_fast_clock_loses_its_dates_though_they_have_passed(field: Field, route, has_restarted):
+def test_a_fast_clock_loses_its_dates_though_they_have_passed(field: Field, has_restarted):
+    route = [0, 1]
     field.fly("--trust-clock", lead_hours=8, route=range(5))
     field.log(0.5)
     assert field.facts(lead_hours=8, route=range(1, 5))["is_dated"]
@@ -98,6 +98,62 @@ def test_the_motes_that_a_wrong_clock_has_set_do_not_uphold_it_again(field: Fiel
     field.hold()
 
 
+@pytest.mark.parametrize("serviced", [[5], [4, 5]], ids=str)
+def test_motes_whose_system_clocks_are_put_right_cost_no_flight_its_date(field: Field, serviced):
+    field.restart(*field.all, jump_hours=2)
+    for _ in range(2):
+        field.fly("--trust-clock")
+        field.log(5, 0)
+    field.restart(*serviced, jump_hours=-2)
+    field.fly("--trust-clock", route=serviced)
+    assert len(serviced) > 1 or not undated(field)
+    field.log(1)
+    assert field.facts()["is_dated"] and not undated(field) and 7 in field.hold()
+
+
+@pytest.mark.parametrize("lead_hours", [0, 8])
+def test_a_clock_that_flies_with_two_copies_is_one_clock(field: Field, lead_hours):
+    shutil.copytree(field.folder / "drone", field.folder / "backup")
+    for fly in field.fly_with_the_backup, field.fly:
+        fly("--trust-clock", lead_hours=lead_hours)
+        field.log(0.5)
+    frostline("archive", "merge", field.survey.parent, field.folder / "backup/archive.sqlite")
+    field.log(9, 5)
+    field.fly("--trust-clock", route=[0, 1], lead_hours=0 if lead_hours else 3)
+    assert undated(field) == ([2, 3] if lead_hours else [])
+
+
+@pytest.mark.parametrize("route", [[0, 1], [5]], ids=["by that flight", "by the next"])
+def test_a_fast_clock_is_found_out_though_a_right_one_flies_at_its_very_time(field: Field, route):
+    began_s = field.now_s
+    field.fly("--trust-clock", lead_hours=12, route=[2, 3, 4, *5 * [4], 0, 1])
+    field.wait(began_s + 12 * 3600 + 1 - field.now_s)
+    field.fly("--trust-clock", route=route)
+    field.log(1)
+    field.fly("--trust-clock", route=[0, 1])
+    assert undated(field) == [2]
+
+
+def test_a_few_motes_that_were_never_set_prove_no_clock_against_the_rest(field: Field):
+    field.restart(*field.all, jump_hours=0.2)
+    field.fly("--trust-clock")
+    field.log(1)
+    field.restart(4, 5, jump_hours=7.8, wipes=True)
+    assert field.facts("--trust-clock", lead_hours=8)["clock"]["agreeing"] == 2
+    field.log(9)
+    field.fly("--trust-clock", route=[0, 1])
+    assert undated(field) == [3]
+
+
+def test_the_loss_of_the_record_gives_a_wrong_clock_no_date_back(field: Field):
+    field.fly("--trust-clock", lead_hours=2)
+    field.log(3)
+    field.fly("--trust-clock", route=[0, 1])
+    field.path.write_bytes(field.path.read_bytes().replace(b'"standing"', b'"standinG"'))
+    with open_archive(field.path) as archive:
+        assert archive.has_lost_its_rosters() and 2 in archive.undated_flights()
+
+
 def test_no_one_mote_undates_a_flight_and_no_power_cut(field: Field):
     field.restart(*field.all, jump_hours=-1)
     field.fly("--trust-clock")
@@ -127,7 +183,9 @@ def test_one_wrong_mote_does_not_part_the_clocks_of_two_sorties(field: Field):
     assert facts["is_dated"] and facts["roll_call"]["stands"] and 5 in field.hold()
 
 
-@pytest.mark.parametrize(("name", "flights"), [("fast", [1]), ("slow", [1]), ("killed", [1]), ("right", [])])
+@pytest.mark.parametrize(
+    ("name", "flights"), [("fast", [1]), ("slow", [1]), ("killed", [1]), ("right", []), ("lone", [1])]
+)
 def test_an_archive_of_0_4_0_is_put_right_when_it_is_opened(tmp_path, name, flights):
     with tarfile.open(Path(__file__).with_name("earlier") / "0.4.0-clocks.tar.xz") as packed:
         packed.extractall(tmp_path, filter="data")

@@ -23,9 +23,10 @@ class ClockCheck:
     motes: int = 0  # that the flight could meet
     set_s: Mapping[int, int] = field(default_factory=dict)  # by mote: when its clock was set, if after hour 0
     sorties: int = 1  # among which those motes are shared
+    began_s: int = 0  # this sortie
     leads_s: dict[int, float] = field(default_factory=dict)  # by mote: of the drone's clock on that mote's
     agreeing: set[int] = field(default_factory=set)
-    misled: set[int] = field(default_factory=set)  # a wrong clock set them, so they can uphold no other
+    misled: set[int] = field(default_factory=set)  # a wrong clock set them, so they uphold none by themselves
     timeless: set[int] = field(default_factory=set)  # their clocks showed no time of the survey
     # By mote that has a time: when it says that it was last set, and by which sortie if the record has that.
     last_set: dict[int, tuple[int, int | None]] = field(default_factory=dict)
@@ -46,9 +47,8 @@ class ClockCheck:
             self.timeless.add(mote)
         elif abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
             self.agreeing.add(mote)
-        votes = len(self.agreeing - self.misled) if self.misled else len(self.agreeing)
         share = max(self.motes / self.sorties, len(self.leads_s), 2)
-        self.is_trusted |= 2 * votes > min(self.motes, share)
+        self.is_trusted |= 2 * self._votes() > min(self.motes, share)
 
     def note_last_setting(self, mote: int, set_s: int, sortie: int | None) -> None:
         if set_s and mote in self.leads_s and mote not in self.timeless:
@@ -56,7 +56,12 @@ class ClockCheck:
 
     def conclude(self) -> None:
         """The flight will meet no more motes."""
-        self.is_trusted |= 2 * len(self.agreeing - self.misled) > len(self.leads_s)
+        self.is_trusted |= 2 * self._votes() > len(self.leads_s)
+
+    def _votes(self) -> int:
+        """The misled count if most others agree too, since it may then be they who kept the right time."""
+        others = len(self.agreeing) - len(self.misled & self.agreeing)
+        return len(self.agreeing) if 2 * others > len(self.leads_s) - len(self.misled) else others
 
     @property
     def do_most_agree(self) -> bool:

@@ -6,8 +6,9 @@ set, and the two count as one clock. Motes keep the time that they were given. S
 them out, all by the same amount, *disputes* the clock that set them.
 
 Only these observations are kept, so two teams' histories are simply pooled. `findings` is the one place that
-concludes from them. The later word stands, until it proves wrong in its turn. One mote alone shows nothing,
-unless it is out by just what the clock had overruled, for then all those motes bear it out.
+concludes from them. The later word stands, until it proves wrong in its turn, or until the motes show that
+the two clocks were the same. A visit to one mote shows nothing. Among others, one is enough if it is out by
+just what the clock had overruled, for then all those motes bear it out.
 
 A sortie is named by the time at which it began, by its own clock, and a clock by its earliest sortie.
 """
@@ -39,6 +40,7 @@ class Unproved(NamedTuple):
     flight_s: int  # the take-off of its flight
     clock: int
     lead_s: float | None  # on the motes that it overruled
+    upheld_s: int | None = None  # when a sortie that the record lacks had set the motes that agreed with it
 
 
 class Dispute(NamedTuple):
@@ -50,6 +52,8 @@ class Dispute(NamedTuple):
     within_s: float  # which drift would explain
     motes: tuple[int, ...]  # as many of them as it takes
     is_steady: bool  # that many have had no restart and no step since
+    setter: int | None = None  # the sortie of `set_s`, if the record had it then
+    is_alone: bool = False  # the sortie met no other mote
 
 
 class Finding(NamedTuple):
@@ -71,17 +75,30 @@ class ClockHistory:
     def pooled(cls, histories: Sequence["ClockHistory"], in_the_air: InTheAir) -> "ClockHistory":
         """A sortie's own disputes came before those of the motes that it has set, or its clock has since."""
         unproved = {sortie: one for history in histories for sortie, one in history.unproved.items()}
+        for sortie in [sortie for sortie, one in sorted(unproved.items()) if one.upheld_s]:
+            unproved = cls(unproved)._with_its_setter(sortie, in_the_air)
         earlier: dict[Dispute, list[Dispute]] = {one: [] for history in histories for one in history.disputes}
         for before, one in (pair for history in histories for pair in pairwise(history.disputes)):
             earlier[one].append(before)
         for one, known in earlier.items():
-            if (setter := sortie_at(in_the_air, one.set_s)) is not None and setter in unproved:
+            if (setter := cls(unproved)._setter_in(one, in_the_air)) is not None and setter in unproved:
                 same = {at_s for at_s, other in unproved.items() if other.clock == unproved[setter].clock}
                 known += (other for other in earlier if other.sortie in same and other.sortie <= setter)
         disputes = tuple(earlier)
         with suppress(CycleError):  # two clocks have shown one time, and the wrong one is blamed
             disputes = tuple(TopologicalSorter(earlier).static_order())
         return cls(dict(sorted(unproved.items())), disputes)
+
+    def _with_its_setter(self, sortie: int, in_the_air: InTheAir) -> dict[int, Unproved]:
+        """Its clock is that of the other team's sortie that upheld it, and is proved if that is."""
+        one = self.unproved.get(sortie)
+        if not one or not (setter := self.setter_of(in_the_air, one.upheld_s or 0, sortie, None)):
+            return self.unproved
+        if setter in self.unproved:
+            return _joined(self.unproved, {one.clock, self.unproved[setter].clock})
+        if one.lead_s is not None:  # most motes disagreed with it
+            return self.unproved
+        return {at_s: other for at_s, other in self.unproved.items() if other.clock != one.clock}
 
     @classmethod
     def of_earlier_release(
@@ -99,6 +116,8 @@ class ClockHistory:
 
         def note(clock: int, until_s: float) -> None:
             overruled_s = median_low(leads_s(clock).values()) if leads_s(clock) else None
+            if len(leads_s(clock)) == 1:  # one mote has upheld no later flight
+                until_s = clock
             for sortie in clock, *(one for one in in_the_air if clock < one < until_s):
                 unproved[sortie] = Unproved(sortie, clock, overruled_s)
 
@@ -115,39 +134,61 @@ class ClockHistory:
 
     def after(self, check: ClockCheck, sortie: int, flight_s: int, in_the_air: InTheAir) -> "ClockHistory":
         """With the votes that a trusted clock has had so far."""
-        if not check.leads_s or (not self.unproved and len(check.agreeing) == len(check.leads_s)):
+        if not check.leads_s:
             return self
-        keeping = defaultdict[int, list[int]](list)  # by clock that is unproved or unknown
+        keeping = defaultdict[int, list[int]](list)  # by clock that is unproved, or below 0 if it is unknown
         for mote, (set_s, by) in check.last_set.items():
-            if by is None or by == sortie:  # another clock may have shown this very time
+            if by is None:
                 keeping[-1 - set_s // _SORTIE_S].append(mote)
             elif by in self.unproved:
                 keeping[self.unproved[by].clock].append(mote)
-        found = {clock: _dispute(check, sortie, keeping[clock]) for clock in sorted(keeping)}
-        disputes = (*self.disputes, *filter(None, found.values()))
-        swayed = {mote for clock, motes in keeping.items() if clock >= 0 or found[clock] for mote in motes}
-        agreeing, free = len(check.agreeing - swayed), len(check.leads_s) - len(swayed)
-        if 2 * agreeing > free and agreeing >= min(_WITNESSES, len(check.leads_s)):
-            return ClockHistory(self.unproved, disputes)
-        upheld = {clock: len(check.agreeing.intersection(keeping[clock])) for clock in keeping if clock >= 0}
+        found = (_dispute(check, sortie, keeping[clock]) for clock in sorted(keeping))
+        alone = ClockHistory(self.unproved, (*self.disputes, *filter(None, found)))
+        upheld = {clock: len(check.agreeing.intersection(motes)) for clock, motes in keeping.items()}
+        agreeing = len(check.agreeing) - sum(upheld.values())
+        free = len(check.leads_s) - sum(map(len, keeping.values()))
+        if check.do_most_agree and 2 * agreeing > free and agreeing >= min(_WITNESSES, len(check.leads_s)):
+            return alone
         same = {clock for clock, count in upheld.items() if 2 * count > len(keeping[clock])}
-        same -= ClockHistory(self.unproved, disputes).findings(in_the_air).keys()  # which stay wrong
-        clock = min([sortie, *same])
-        unproved = {
-            at_s: one._replace(clock=clock) if one.clock in same else one
-            for at_s, one in self.unproved.items()
-        }
+        unknown = (mote for clock in same if clock < 0 for mote in keeping[clock] if mote in check.agreeing)
+        upheld_s = max((check.last_set[mote][0] for mote in unknown), default=None)
         out_s = [lead_s for mote, lead_s in check.leads_s.items() if mote not in check.agreeing]
-        unproved[sortie] = Unproved(flight_s, clock, median_low(out_s) if check.has_overruled else None)
-        return ClockHistory(unproved, disputes)
+        own = Unproved(flight_s, sortie, median_low(out_s) if check.has_overruled else None, upheld_s)
+
+        def as_one(clocks: set[int]) -> ClockHistory:
+            return ClockHistory(_joined(self.unproved | {sortie: own}, {sortie, *clocks}), alone.disputes)
+
+        same = {clock for clock in same if clock >= 0}
+        if min([sortie, *same]) in as_one(same).findings(in_the_air):
+            same -= alone.findings(in_the_air).keys()  # which stay wrong
+        return as_one(same)
+
+    def setter_of(self, in_the_air: InTheAir, set_s: int, witness: int, lead_s: float | None) -> int | None:
+        """The sortie that set a mote then, on which a later one has that lead, or with which it agrees.
+
+        Two clocks may have shown that time. Then it is the likelier to be so far out, or else 0 for neither.
+        """
+        some = [
+            at_s for at_s, last_s in in_the_air.items() if at_s - 1 <= set_s <= last_s and at_s != witness
+        ]
+        suspects = {at_s: self.unproved[at_s] for at_s in some if at_s in self.unproved}
+        if len({suspects[at_s].clock if at_s in suspects else None for at_s in some}) <= 1:
+            return max(some, default=None)
+        if lead_s is None:
+            return 0
+        return min(suspects, key=lambda at_s: abs((suspects[at_s].lead_s or 0) + lead_s))
+
+    def _setter_in(self, one: Dispute, in_the_air: InTheAir) -> int | None:
+        return one.setter or self.setter_of(in_the_air, one.set_s, one.sortie, one.lead_s)
 
     def findings(self, in_the_air: InTheAir) -> dict[int, Finding]:
         """By clock that was wrong."""
         against = defaultdict[int, list[tuple[Dispute, float]]](list)
         found: dict[int, Finding] = {}
         for one in reversed(self.disputes):  # so a witness is judged by what came after it
-            if (clock := self._disputed_by(one, in_the_air)) is not None:
-                own = found.get(self.unproved[one.sortie].clock) if one.sortie in self.unproved else None
+            witness = self.unproved[one.sortie].clock if one.sortie in self.unproved else None
+            if (clock := self._disputed_by(one, in_the_air)) is not None and clock != witness:
+                own = None if witness is None else found.get(witness)
                 against[clock].insert(0, (one, own.lead_s if own else 0.0))
                 leads_s = [its.lead_s for its in self.unproved.values() if its.clock == clock and its.lead_s]
                 if finding := _finding(against[clock], leads_s):
@@ -156,8 +197,7 @@ class ClockHistory:
 
     def _disputed_by(self, one: Dispute, in_the_air: InTheAir) -> int | None:
         """The clock, unless it is proved. One that the record lacks is named by when it may have set out."""
-        others = {sortie: until_s for sortie, until_s in in_the_air.items() if sortie != one.sortie}
-        if (sortie := sortie_at(others, one.set_s)) is None:
+        if (sortie := self._setter_in(one, in_the_air)) is None:
             return one.set_s if one.set_s in self.unproved else one.set_s - _SORTIE_S
         return self.unproved[sortie].clock if sortie in self.unproved else None
 
@@ -192,6 +232,11 @@ def sortie_at(in_the_air: InTheAir, at_s: float) -> int | None:
     )
 
 
+def _joined(unproved: Mapping[int, Unproved], clocks: set[int]) -> dict[int, Unproved]:
+    first = min(clocks)
+    return {at_s: one._replace(clock=first) if one.clock in clocks else one for at_s, one in unproved.items()}
+
+
 def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | None:
     """One clock had set them all."""
     if not (out := [mote for mote in motes if mote not in check.agreeing]):
@@ -201,9 +246,11 @@ def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | 
     alike = sorted(mote for mote in out if abs(check.leads_s[mote] - lead_s) <= 2 * within_s)
     if 2 * len(alike) < len(motes) or len(alike) < min(len(motes), _WITNESSES):
         return None
-    set_s = min(check.last_set[mote][0] for mote in alike)
+    set_s, setter = min((check.last_set[mote] for mote in alike), key=lambda pair: pair[0])
     is_steady = len(check.steady.intersection(alike)) >= _WITNESSES
-    return Dispute(set_s, sortie, lead_s, within_s, tuple(alike[:_WITNESSES]), is_steady)
+    return Dispute(
+        set_s, sortie, lead_s, within_s, tuple(alike[:_WITNESSES]), is_steady, setter, len(check.leads_s) == 1
+    )
 
 
 def _finding(heard: Iterable[tuple[Dispute, float]], overruled_s: Sequence[float]) -> Finding | None:
@@ -217,7 +264,7 @@ def _finding(heard: Iterable[tuple[Dispute, float]], overruled_s: Sequence[float
         near_s = 2 * one.within_s
         motes = {mote for other_s, other in shown if abs(other_s - lead_s) <= near_s for mote in other.motes}
         is_borne_out = any(abs(lead_s - other_s) <= near_s for other_s in overruled_s)
-        if is_borne_out or len(motes) >= _WITNESSES:
+        if (is_borne_out and not one.is_alone) or len(motes) >= _WITNESSES:
             new = Finding(lead_s, ceil(one.sortie - own_s), is_borne_out or one.is_steady or lead_s > 0)
             if new.is_sure:
                 return new

@@ -147,6 +147,7 @@ class Flight:
         self._is_dated = setup.clock is None
         self._is_real = setup.clock is not None
         self._began_s = date_of(self.at_s if take_off_s is None else link.now_s())  # this sortie
+        self.clock.began_s = self._began_s
         self._take_off_s = date_of(self.at_s)  # which stays if it lands undated
         self._clocks_before, self._votes = self.rosters.clocks, 0
         self._dated_after: list[int] = []  # the earlier flights that were
@@ -393,6 +394,7 @@ class Flight:
         awaited = self._note_fetched(cover)
         self.rosters.newly_retired = set()
         self._save(self.rosters)
+        archive.mark_misdated()
         judged = archive.judged()
         ranks = {hour: one.missing_rank for hour, one in enumerate(judged) if one.missing_rank}
         short = (

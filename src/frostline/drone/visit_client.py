@@ -221,8 +221,7 @@ class VisitClient:
             check.sound.discard(self.mote)
         if check:
             yield from self._ask_ahead(self._first_requests(check))
-            set_s = yield from self._last_visit_s()
-            context.clock.note_last_setting(self.mote, set_s, sortie_at(rosters.in_the_air_s, set_s))
+            self._note_last_setting((yield from self._last_visit_s()))
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
             by_s = min(context.took_off_by_s, self._by_this_clock_s(visited_s))
@@ -387,6 +386,12 @@ class VisitClient:
                 if sortie_at(rosters.in_the_air_s, set_s) in wrong:
                     clock.misled.add(self.mote)
             clock.hear(self.mote, *clocks_s, set_s)
+
+    def _note_last_setting(self, set_s: int) -> None:
+        clock, rosters = self._context.clock, self._context.rosters
+        lead_s = None if self.mote in clock.agreeing else clock.leads_s.get(self.mote)
+        setter = rosters.clocks.setter_of(rosters.in_the_air_s, set_s, clock.began_s, lead_s)
+        clock.note_last_setting(self.mote, set_s, setter)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
         context, rosters = self._context, self._context.rosters

@@ -145,6 +145,12 @@ class Archive(Queries):
         self._run("UPDATE flights SET at_s = ?, began_s = ? WHERE flight = ?", (at_s, at_s, self._flight))
         return [flight for (flight,) in later if flight not in dates.undated]
 
+    def mark_misdated(self) -> None:
+        """So that those flights stay without dates if damage takes the record."""
+        query = "UPDATE flights SET is_undated = ? WHERE flight = ? AND NOT is_undated"
+        for flight in sorted(self.dates().misdated):
+            self._run(query, (DISPLACED, flight))
+
     def _just_after(self, flight: int) -> float:
         query = "SELECT coalesce(max(at_s), 0) FROM flights WHERE flight <= ?"
         return nextafter(self._run(query, (flight,)).fetchone()[0], inf)
