@@ -94,6 +94,8 @@ class BackupCheck:
 
     def hear(self, mote: int, told: KeyReport) -> None:
         self.ids[mote], self._epochs[mote] = told.roster_ids, told.epoch
+        if self._is_recovery and self._rosters.surpass_key(told):
+            self._keep(self._rosters)
         if self._rosters.note_strange(mote, told, self._is_recovery) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
         if self._rosters.has_made_roster(told):

@@ -7,7 +7,6 @@ import pytest
 
 from frostline.errors import UserError
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 
 
 def recovers(desk):
@@ -40,10 +39,8 @@ def desk(tmp_path, monkeypatch):
     return desk
 
 
-@known_bug("A34")
 def test_one_flight_recovers(desk):
-    with promised():
-        assert recovers(desk)
+    assert recovers(desk)
 
 
 def test_two_flights_do_and_bring_all_home(desk):
