@@ -2,7 +2,7 @@
 
 A fault test's limits, timing, workload and seed may not be changed. One that is itself wrong is replaced by one as strict, and someone who did not
 write the change checks it. This page records the reviews of such edits, each made afterwards and apart from the edit, for everything since commit d994524. The promises changed then, so a test of the old wording was wrong.
-Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), [those since 674ba182](#the-mends-since-674ba182), [those since release 0.3.0](#since-release-030), [the move to one store](#the-move-to-one-store), [the switch to pages](#the-switch-to-pages), and last [release 0.4.0](#release-040).
+Later sections check [the restructuring](#the-restructuring) that followed, [the work on grafts, hints and daemons](#grafts-hints-and-daemons), [release 0.2.0](#release-020), [the field, the data and the co-processor](#the-field-the-data-and-the-co-processor), [everything since 31e1e7d](#everything-since-31e1e7d), [the mends since c4ef9a75](#the-mends-since-c4ef9a75), [those since 72743365](#the-mends-since-72743365), [those since 674ba182](#the-mends-since-674ba182), [those since release 0.3.0](#since-release-030), [the move to one store](#the-move-to-one-store), [the switch to pages](#the-switch-to-pages), [release 0.4.0](#release-040), and last [the mends since then](#since-release-040).
 
 ## What did not change
 - The fifteen seasons of `tests/audit/cases.py` were compared, key by key, with the files in which the breaches were first reported. Faults, seeds, sizes, hours, flights
@@ -878,3 +878,29 @@ Four of those pass an option that has gone, and so prove less. The five forms on
 | M13, a forgotten budget | the refill no longer reached the 1,000 frames that it waits for | `test_reboots_on_a_flash_that_takes_no_writes_keep_the_frame_budget` |
 | M15, expired after a rollback | time alone expires nothing | `test_a_reading_that_seals_after_a_rollback_is_not_called_expired` |
 | T3, `watch` opens another mote | it reads a field that the chart no longer has | `test_an_id_never_opens_the_mote_that_has_it_for_a_name` |
+
+## Since release 0.4.0
+An independent reading covered every change to an existing test or checker from b0a62ed1 to d5fb0751. Where reading could not decide, the old test or its fault was played on the new code.
+No checker and no promise was eased, no seed moved, and no test that passed is now expected to fail. New tests were read only where they replace an old one.
+
+### Weaker at d5fb0751, and to be restored
+| test | what the change hid |
+| --- | --- |
+| `upgrade/test_power_cuts`: nine unreadable blocks, where it had one | A loss. With block 1 unreadable only during the upgrade, the mote's one pending reading was gone once reads worked again. 0.4.0 refused that upgrade. The new test of an upgrade that goes on fails only one byte |
+| `mote/test_source`: an unreadable reading's expiry is told after a reboot | The old test was right. A window after reads worked again, the reading was neither pending, nor given to the drone, nor told as expired. After five hours a daemon still answered "cannot read" |
+| `store/test_erasure`, the order of erasure: a second clock | With one sound clock, pending readings now expire while pages of over 1,000 hours stay. M33 forces it to keep those pages, but promise 3 has pending readings go last. No test or known issue had that case |
+
+### Rightly changed
+| test or rule | verdict |
+| --- | --- |
+| A second clock or a count of readings in `test_aged_store`, `test_keeping`, `test_losing_blocks`, `test_streams` and `test_erasure`'s month | The old ones let one clock erase a page, which is M33. The assertions are the same, and `test_evidence` tries the witnesses alone and in pairs |
+| `test_bad_blocks`, `test_failing_flash`, `test_binding` | They asserted the refusals of M35 and M34. Now readings must be taken, and the bad block's must come back. The trouble need no longer name the block |
+| The tests' board has a real-time clock | Without one, a sound reboot is now in doubt too, as M39 forces. `test_outages` has both boards |
+| `test_aged_store`: when a pending reading goes again | The old threshold was S21. The new one is lower, and held from both sides, though without the sample of ids |
+| `test_lost_records`: a declined key goes at a roll call | Its withdrawal by any flight was A56. Sealing meanwhile is now asserted |
+| Loggers' files name their zone and unit; cut numbers and unknown units are refused | The old ones asserted the guesses of T31 to T33. Expected values are the same |
+| `test_seasons`: the stand-in mote answers `sealed` | `unknown` now rightly offers a row again (T30). The counts are the same |
+| Silent sources in exports, `load`, `health` and `watch`; `site.flags`; `--first-id` from a copy | More is said or refused, and the assertions are as exact |
+| The marks of A30, A31, A34, M15's pages and one case of S5 are off | Stricter. That case of S5 passes by a changed run, and not by a mend |
+| `check` tests promise 3's 99%; C39 and S7; the RAM's tables; files of 0.4.0 | Stricter |
+| Format numbers, side files, signatures, the limit on motes, links, and the lists of long tests | They follow the product |
