@@ -6,10 +6,11 @@
 
 **Cause.** Each sortie waited for half of all the survey's motes to agree. And whether two sorties had one clock was put to the motes that both had met, however few.
 
-**Mend.** A sortie trusts its clock once most of its share of the motes agree, at least two, and most of those met so far. Two sorties that their motes uphold have one clock.
+**Mend.** Once most of its share of the motes agree, at least two, and most of those met so far, a sortie trusts its clock for each further mote that agrees. Two sorties that their motes uphold have one clock.
 
-**Wrong guess.** To carry the votes on from sortie to sortie. The computer may have been off in between, and the first sortie would still set nothing.
+**Wrong guesses.** That trust was first for good. An independent test had two wrong motes by the camp uphold a wrong clock, which then set three sound ones.
+And to carry the votes on from sortie to sortie. The computer may have been off in between, and the first sortie would still set nothing.
 
-**Tests.** Two of `tests/device/test_wrong_clocks.py` have `sorties` in their names.
+**Tests.** Three of `tests/device/test_wrong_clocks.py` have `sortie` in their names.
 
-**Cost.** A sortie that meets far more than its share may trust its clock before most of those have spoken. It then counts as unproved, like a confirmed one.
+**Cost.** A mote that is out is still set only once half of all have agreed, or with `--trust-clock`.

@@ -207,6 +207,15 @@ def test_a_confirmed_clock_from_before_good_flights_undates_them_only_while_it_s
     assert lasting == list(field.hold())
 
 
+@pytest.mark.parametrize("lead_hours", [8, -2])
+def test_the_first_motes_of_a_sortie_do_not_outvote_the_rest(tmp_path, monkeypatch, lead_hours):
+    field = Field(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 4, "--holders", 3))
+    field.log(3)
+    field.restart(0, 1, jump_hours=lead_hours)
+    assert not field.facts("--sortie", "1/3", route=range(5), lead_hours=lead_hours)["is_dated"]
+    assert undated(field) == [0] and not any(host.mote.clock.correction_s for host in field.hosts.values())
+
+
 def test_sorties_set_clocks_with_no_word_from_the_operator(tmp_path, monkeypatch):
     field = Field(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 4, "--holders", 3))
     for hours in 0, 4:

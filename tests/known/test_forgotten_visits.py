@@ -41,3 +41,20 @@ def test_a_mote_that_could_not_save_a_visit_has_no_other_flash(field: Field, mon
     replaced = field.facts()["replaced"]
     with promised():
         assert not replaced
+
+
+@known_bug("A61")
+def test_a_missed_flight_with_a_slow_clock_costs_no_verdict_from_before_it(field: Field):
+    field.log(7, 0)
+    field.fly("--trust-clock", route=range(4))
+    assert 4 in field.hold()
+    backup = field.path.read_bytes()
+    field.log(1)
+    field.fly("--trust-clock", lead_hours=-6, route=[0, 1])
+    field.path.write_bytes(backup)
+    field.restart(5, 6, 7, wipes=True)
+    field.log(1)
+    field.fly("--trust-clock")
+    hours = field.hold()
+    with promised():
+        assert 4 in hours

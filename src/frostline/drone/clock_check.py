@@ -2,7 +2,8 @@
 
 It may if its operator has confirmed it, or if most of the motes that it meets agree with it. That is certain
 once more than half of those that it could meet have agreed, and otherwise only when it has met its last.
-A sortie can expect only its share of the motes, and has left them all behind by the time that it is sure.
+A sortie can expect only its share of the motes, and has left them all behind by the time that it is sure. So
+once most of that share agree, it trusts its clock for the visit to each further mote that agrees.
 """
 
 from collections.abc import Collection, Mapping
@@ -17,7 +18,7 @@ DRIFT_MAX = 100e-6  # of a cheap crystal in the cold
 
 @dataclass(slots=True)
 class ClockCheck:
-    """The motes' votes on the drone's clock, in one flight. Once it is trusted it stays so."""
+    """The motes' votes on the drone's clock, in one flight. Once it is sure, it stays trusted."""
 
     is_trusted: bool  # at the take-off: whether the operator has confirmed it
     motes: int = 0  # that the flight could meet
@@ -31,6 +32,10 @@ class ClockCheck:
     # By mote that has a time: when it says that it was last set, and by which sortie if the record has that.
     last_set: dict[int, tuple[int, int | None]] = field(default_factory=dict)
     steady: set[int] = field(default_factory=set)  # they have had no restart and no step since
+    is_sure: bool = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.is_sure = self.is_trusted
 
     def agrees_only_by_drift(self, mote: int, wall_s: float, earliest_s: float, latest_s: float) -> bool:
         """Whether its vote, which is yet to be heard, turns on when it was last set."""
@@ -40,15 +45,15 @@ class ClockCheck:
     def hear(self, mote: int, wall_s: float, earliest_s: float, latest_s: float, set_s: int = 0) -> None:
         """The mote's clock showed `wall_s` while the drone's was between the next two. It may know of a later
         setting than the record does."""
-        if mote in self.leads_s:  # the drone may have set it since
-            return
-        self.leads_s[mote] = lead_s = _lead_s(wall_s, earliest_s, latest_s)
-        if not wall_s or latest_s >= LAST_S:  # 0 stands for any time before the survey, and none is after it
-            self.timeless.add(mote)
-        elif abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
-            self.agreeing.add(mote)
-        share = max(self.motes / self.sorties, len(self.leads_s), 2)
-        self.is_trusted |= 2 * self._votes() > min(self.motes, share)
+        if mote not in self.leads_s:  # or else the drone may have set it since
+            self.leads_s[mote] = lead_s = _lead_s(wall_s, earliest_s, latest_s)
+            if not wall_s or latest_s >= LAST_S:  # 0 is any time before the survey, and none is after it
+                self.timeless.add(mote)
+            elif abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
+                self.agreeing.add(mote)
+        self.is_sure |= 2 * self._votes() > self.motes
+        has_its_share = 2 * self._votes() > max(self.motes / self.sorties, len(self.leads_s), 2)
+        self.is_trusted = self.is_sure or (has_its_share and mote in self.agreeing)
 
     def note_last_setting(self, mote: int, set_s: int, sortie: int | None) -> None:
         if set_s and mote in self.leads_s and mote not in self.timeless:
@@ -56,7 +61,7 @@ class ClockCheck:
 
     def conclude(self) -> None:
         """The flight will meet no more motes."""
-        self.is_trusted |= 2 * self._votes() > len(self.leads_s)
+        self.is_trusted = self.is_sure = self.is_sure or 2 * self._votes() > len(self.leads_s)
 
     def _votes(self) -> int:
         """The misled count if most others agree too, since it may then be they who kept the right time."""

@@ -468,10 +468,12 @@ class Flight:
             check.keyless |= paused.keyless
 
     def _date_once_trusted(self) -> None:
+        self._is_dated &= self.clock.is_trusted
         if self.clock.is_trusted and not self._is_dated:
             self._is_dated = True
             with self._archive.saving():
-                self.misdated = self._dated_after = self._archive.date_flight(self.at_s)
+                self._dated_after += self._archive.date_flight(self.at_s)
+                self.misdated = sorted({*self.misdated, *self._dated_after})
                 self.rosters.bring_back_to(self._link.now_s())
                 self.rosters.missed_s = min(self.rosters.missed_s, date_of(self.at_s))
                 now_s = date_of(self._link.now_s())
