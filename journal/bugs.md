@@ -325,3 +325,73 @@ Only those in [the known issues](../README.md#known-issues) are open now.
 - [A lone round after a boot sent all pending readings again](bug-a-lone-first-round-sent-all-again.md)
 - [A team's numbers were lost beside a field `mote`](bug-teams-numbers-lost-beside-a-field-mote.md)
 - [An upgrade took an added mote that was retired to have been on every roster](bug-upgrade-overlooked-a-retired-added-mote.md)
+
+## Since release 0.4.0
+One decision stands behind several of these: [what may free room](what-may-free-room.md).
+
+- [A32: sound verdicts fell, and hours stayed `undecodable` with everything home](bug-a32-sound-verdicts-fell.md)
+- [A34: a second recovery failed half of the time](bug-a34-second-recovery.md)
+- [A40: what a wrong drone's clock had dated was not taken back](bug-a40-wrong-clocks-keep-their-dates.md)
+- [A41: a merge picked one side, and sometimes the wrong one](bug-a41-merge-picks-a-side.md)
+- [A42: what was fetched did not add up](bug-a42-shares-did-not-add-up.md)
+- [A43: keeping the printed deadline lost sealed readings](bug-a43-deadline-that-loses-readings.md)
+- [A44: a killed flight left half of its work](bug-a44-killed-flight-leaves-half.md)
+- [A45: lost and refused readings lay outside every named stretch](bug-a45-losses-outside-every-stretch.md)
+- [A45: a file's refused rows were not counted](bug-a45-refused-rows-of-a-file.md)
+- [A46: restarts alone made the archive name readings as `MISSING`](bug-a46-boots-invent-missing-readings.md)
+- [A47: sorties set no clock, and one mote undated them](bug-a47-sorties-and-clocks.md)
+- [A48: looking into a backup changed the survey's archive](bug-a48-backup-hides-the-archive.md)
+- [A49: after a routine flight, `status` said that nothing seals](bug-a49-routine-flight.md)
+- [A50: a flight never ended if its radio's clock stopped](bug-a50-stopped-radio-clock.md)
+- [A51, A55, A59: what the archive had lost was misjudged](bug-a51-what-damage-took.md)
+- [A54: `fly` kept quiet about an untold key and an unnamed mote](bug-a54-flight-keeps-quiet.md)
+- [A56: the other team's routine flight split the mesh at a change of key](bug-a56-other-team-takes-the-key-back.md)
+- [A58: after damage, an undated flight put the deadline off](bug-a58-undated-flight-after-damage.md)
+- [A60: the lost start of a boot was misplaced, and its count passed for exact](bug-a60-lost-start-of-a-boot.md)
+- [A64: a slow leader's page hid earlier pages from every flight](bug-a64-slow-leader-hides-pages.md)
+- [A65: ids that `--first-id` skipped passed for dead motes](bug-a65-skipped-ids.md)
+- [K34: a second archive gave no export](bug-k34-second-archive.md)
+- [M15: Fates were `unknown` on a sound flash](bug-m15-unknown-fates.md)
+- [M30: A kill while making room lost readings, or stopped the logging](bug-m30-making-room.md)
+- [M31: A zeroed sector sealed a reading](bug-m31-zeros-seal.md)
+- [M32: A restart made a fresh reading 45 days old](bug-m32-restart-turns-time-back.md)
+- [M33: Fast clocks erased sealed shares of the window](bug-m33-fast-clocks.md)
+- [M34: a mote whose radio was dead at its start refused every reading](bug-m34-dead-radio-at-the-start.md)
+- [M34: A full mote that restarted, or lost a file, refused readings](bug-m34-full-mote-restarts.md)
+- [M35: Small damage cost much more than it hit](bug-m35-small-damage.md)
+- [M36: new settings dropped every radio's binding](bug-m36-binding-outlasts-settings.md)
+- [M37, A62: a flight passed over some of a source's own readings](bug-m37-two-readings-one-short-id.md)
+- [M38: Damage to the newest pending reading passed for a torn write](bug-m38-newest-reading.md)
+- [M39: readings were misdated with no mark](bug-m39-misdated-unmarked.md)
+- [M41: Failing reads stopped a refill until the next boot](bug-m41-refill-after-failing-reads.md)
+- [M43: A mote on a read-only disk did not start](bug-m43-read-only-disk.md)
+- [M44: A failed write made the archive name a missing reading](bug-m44-failed-write-uses-a-number.md)
+- [M45: `provision --add` gave out a running mote's id](bug-m45-an-id-given-twice.md)
+- [S20: The account of spare room ran dry beside a free flash](bug-s20-spare-room.md)
+- [S21: a source never offered some of its readings](bug-s21-what-a-source-offers.md)
+- [S22: sound motes held no rounds for hours](bug-s22-rounds-put-off.md)
+- [S23: the leader picked a code that could not seal](bug-s23-a-code-that-can-seal.md)
+- [S24: settings did not do what the commands said](bug-s24-what-the-commands-say.md)
+- [S25: a hub ran out of frames on perfect links](bug-s25-a-hub-runs-out-of-frames.md)
+- [T30: `--follow` lost rows without a word](bug-t30-follow-loses-rows.md)
+- [T31: units were guessed from loose text](bug-t31-guessed-units.md)
+- [T32: times were guessed](bug-t32-guessed-times.md)
+- [T33: rows and digits vanished](bug-t33-vanishing-rows-and-digits.md)
+- [T34, T42, T47: an export deleted the only copy of some profiles](bug-t34-export-deletes-the-only-copy.md)
+- [T34: the wrong GIS file was opened, and a site file was passed over](bug-t34-odd-paths-and-site-files.md)
+- [T35: a borehole's series was wrong](bug-t35-wrong-series.md)
+- [T36: the report was green where the page warned](bug-t36-pages-that-disagree.md)
+- [T37: `load` differed from the exports](bug-t37-load-and-the-exports.md)
+- [T38: giving a file again took the square of its rows](bug-t38-same-file-again.md)
+- [T39: a waypoint could have the altitude 0](bug-t39-altitude-zero.md)
+- [T40: ordinary input was refused, and vast input late](bug-t40-ordinary-input.md)
+- [T43: one mistyped date picked the order of all](bug-t43-one-date-picks-the-order.md)
+- [T44: a period with error codes was complete](bug-t44-period-with-error-codes.md)
+- [T45: a later deployment's bad rows passed as not deployed](bug-t45-bad-rows-of-a-deployment.md)
+- [T46: an error code in °F flagged good values](bug-t46-codes-in-fahrenheit.md)
+- [T48: a stopped logger past the fiftieth was not warned of](bug-t48-stations-past-the-fiftieth.md)
+- [T49: a long table mixed boreholes](bug-t49-long-table-mixes-boreholes.md)
+- [T50: rows counted as taken wrongly, or as new](bug-t50-what-counts-as-taken.md)
+- [T51: a short row was taken with its cut number](bug-t51-short-rows.md)
+- [T52: `--follow` forgot the order of dates](bug-t52-follow-forgets-the-order.md)
+- [T53: a curve was drawn across missing profiles](bug-t53-curve-across-holes.md)
