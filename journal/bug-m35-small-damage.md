@@ -8,7 +8,7 @@
 
 **The fix.** A call that fails while another segment works, and then fails again, raises `BadBlock`. Writers pass over that block, and a worn segment is set aside and tried each hour. Readers take what they can of it, in pieces of 64 bytes.
 A segment that cannot be read is never erased, and nothing settles past it, so its readings come back if it does. The daemon therefore logs on. A boot that misses the end of a stream looks at every block.
-An upgrade goes on without up to eight bad blocks, and puts nothing in them. The marks count the readings' segments, so the loss of a whole one is told to the drone.
+An upgrade goes on without worn blocks and unused unreadable ones, and puts nothing in them. The marks count the readings' segments, so the loss of a whole one is told to the drone.
 
 **The test.** `tests/store/test_damage.py`, `tests/device/test_failing_flash.py` and `tests/device/test_worn_flash.py`.
 
@@ -23,5 +23,5 @@ An upgrade goes on without up to eight bad blocks, and puts nothing in them. The
 The first of those mends brought a worse fault. It skipped to any unreadable block, even a blank one, and the registers were then read from the three blank blocks before that. They are now read from the last three that exist, and a boot skips only if the newest block that it can read has a successor.
 The same test found that unreadable blocks cornered the registers too, and stopped the hourly check of pages.
 
-**What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. What an upgrade could not read stays lost, even if it can be read later.
+**What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. An unreadable block that 0.3.0 had used still stops the upgrade. At first it did not, and a review showed that a passing error then lost a pending reading for good.
 A bad block can still stop a new mote's very first start, which says so and loses nothing.

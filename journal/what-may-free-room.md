@@ -54,6 +54,6 @@ The new tables add about 500 bytes to the RAM at its caps.
 ## What is left
 - A bare board with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it. A page with one reading counts for 48 bytes, which at the very lowest k is a little more than its share of an hour.
 - A bare board that the drone never meets gets back the room of thick shares and backlogs only by the count, which is slow under a light load. Small pages also take more than they earn, so with a long window and half the load its flash fills before the count frees any, and it misses pages. Release 0.4.0 stored those, on its clock's word. To that mote it is the same history as the full load with clocks twice as fast, so it would take the drone's time by gossip to do better. This stays open as S20.
-- A bare board that is cut off keeps pages whose age nothing has shown, and so expires its old pending readings sooner than a daemon would.
+- A bare board that is cut off keeps pages whose age nothing has shown, and so expires its old pending readings sooner than a daemon would. That breaks promise 3's order, and cannot be helped: it cannot tell its history from one with a fast clock, where to erase the pages breaks promise 2. To refuse in both would stop its logging for good, and lose as many readings.
 - A daemon whose crystal is fast has two clocks that agree. This stays open as M33. Not to count the uptime would mend it, but would give every daemon off the route the fault above, in plain use. The same gossip would mend both.
 - A slow clock only puts erasure off, and readings are refused meanwhile. So does an outage across which the hardware clock stood still.

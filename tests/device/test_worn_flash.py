@@ -2,7 +2,7 @@
 
 import errno
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -72,8 +72,22 @@ def test_an_unreadable_byte_hides_two_readings_at_most(board, monkeypatch):
         board.restart()
 
 
-@pytest.mark.parametrize("block", [0, 1, 2, 40])
-@pytest.mark.parametrize("call", ["pread", "pwrite"])
+@pytest.mark.parametrize("block", range(12))
+def test_a_block_that_cannot_be_read_only_during_an_upgrade_loses_no_reading(tmp_path, monkeypatch, block):
+    folder = mote_of("0.3.0-coded", 3, tmp_path)
+    config, former = read_settings(folder.settings).config, FormerMote(folder.flash.read_bytes())
+    with closing(open_flash(folder.flash)) as flash, monkeypatch.context() as bad, suppress(OSError):
+        for at in range(0, BLOCK_BYTES, 64):
+            fail_at(bad, "pread", block * BLOCK_BYTES + at)
+        flash.skip_bad_blocks()
+        prepare_flash(flash, config, folder.first_image)
+    with closing(open_flash(folder.flash)) as flash:
+        prepare_flash(flash, config, folder.first_image)
+        kept = held(MoteHost(flash, 100_000, config)).keys()
+    assert kept == {reading_id(one.raw) for one in former.readings.values()}
+
+
+@pytest.mark.parametrize(("call", "block"), [("pread", 40), *(("pwrite", one) for one in (0, 1, 2, 40))])
 def test_a_bad_byte_stops_no_upgrade(tmp_path, monkeypatch, block, call):
     folder = mote_of("0.3.0-coded", 3, tmp_path)
     config, former = read_settings(folder.settings).config, FormerMote(folder.flash.read_bytes())

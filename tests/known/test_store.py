@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 from frostline.device.first_image import first_image, prepare_flash
 from frostline.device.flash import open_flash
 from frostline.formats.limits import FLASH_BYTES, HOUR_S
+from frostline.mote.retry import succeeds
 from frostline.mote.store.room import RECORD_HEAD_BYTES
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import blank
@@ -15,6 +16,7 @@ from tests.store.chips import Logger
 from tests.store.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.stored import address_of, trust_clock
+from tests.upgrade.test_power_cuts import mote_of
 
 
 @known_bug("M31")
@@ -52,6 +54,14 @@ def test_a_worn_first_block_stops_no_first_start(tmp_path, monkeypatch):
         prepare_flash(flash, CONFIG, image)
     with promised():
         assert not image.exists()
+
+
+@known_bug("M35")
+def test_an_unreadable_block_that_is_in_use_stops_no_upgrade(tmp_path, monkeypatch):
+    with closing(open_flash(mote_of("0.3.0-coded", 3, tmp_path).flash)) as flash:
+        fail_at(monkeypatch, "pread", 20)
+        with promised():
+            assert succeeds(flash.skip_bad_blocks)
 
 
 @known_bug("S20")

@@ -119,7 +119,7 @@ def test_a_reading_that_cannot_be_read_expires_only_once_it_can_be() -> None:
     host.wait(WINDOW_S + MARGIN_S + HOUR_S / 2)
     assert unreadable not in host.expired_for_room()
     flash.failing = ()
-    assert (unreadable, "expired") in host.reboot().notices
+    assert unreadable in host.expired_for_room()
 
 
 def test_nor_does_it_hide_the_readings_after_it() -> None:

@@ -20,9 +20,12 @@ def test_time_alone_erases_nothing():
     assert desk.pending() == list(range(0, 25_000, 10))
 
 
-def test_from_before_the_window_go_the_fetched_then_pages_then_the_sealed_and_last_the_pending():
+@pytest.mark.parametrize("clocks", [1, 2])
+def test_from_before_the_window_go_the_fetched_then_pages_then_the_sealed_and_last_the_pending(clocks):
+    """One clock shows no page to be old, so there they stay."""
     desk = Desk()
-    desk.trust_clock()
+    if clocks == 2:
+        desk.trust_clock()
     for number in range(94):
         desk.add_reading(number)
     for number in range(94, 282):
@@ -49,7 +52,7 @@ def test_from_before_the_window_go_the_fetched_then_pages_then_the_sealed_and_la
             assert bool(expired) <= ("pending" in gone)
 
     hours_of(desk, range(1_000, 3_800), add)
-    assert gone == ["fetched", "pages", "sealed", "pending"]
+    assert gone == ["fetched", *["pages"] * (clocks == 2), "sealed", "pending"]
 
 
 def test_an_expired_reading_is_still_named_after_a_boot_until_it_is_dropped():

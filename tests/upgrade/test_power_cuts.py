@@ -203,14 +203,14 @@ def test_a_full_disk_leaves_the_flash_as_it_was(tmp_path, monkeypatch) -> None:
     assert contents(folder).keys() == before.keys() and contents(folder)["flash"] == before["flash"]
 
 
-def test_a_flash_of_which_much_cannot_be_read_is_named_with_the_way_on(tmp_path, monkeypatch) -> None:
+def test_a_block_that_cannot_be_read_is_named_with_the_way_on(tmp_path, monkeypatch) -> None:
     def read(file: int, size: int, offset: int, real=os.pread) -> bytes:
-        if offset < 10 * BLOCK_BYTES and offset + size > BLOCK_BYTES:
+        if offset <= BLOCK_BYTES < offset + size:
             raise OSError(errno.EIO, "Input/output error")
         return real(file, size, offset)
 
     with closing(open_flash(mote_of("0.3.0-coded", 3, tmp_path).flash)) as flash:
         monkeypatch.setattr(os, "pread", read)
-        with pytest.raises(OSError, match="9 blocks cannot be read"):
+        with pytest.raises(OSError, match="block 1 cannot be read"):
             flash.skip_bad_blocks()
     assert "dd bs=4096" in flash.last_error

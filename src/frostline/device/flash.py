@@ -20,7 +20,7 @@ from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
 from frostline.mote.retry import succeeds
 from frostline.mote.store.chip import readable_part
-from frostline.upgrade.ring import has_ring
+from frostline.upgrade.ring import has_ring, unused_from
 
 # From the kernel's mtd/mtd-abi.h. The numbers of the ioctls are those of x86, Arm and RISC-V.
 _MEMGETINFO = 0x80204D01
@@ -31,7 +31,6 @@ _MTD_BIT_WRITEABLE = 0x800
 _COMPLAIN_EVERY_S = 60.0
 _READS_MAX = 3  # of a block at the start, before the mote goes without it
 _SYNCS_MAX = 5  # fewer than the store's tries, each of which programs its bytes again
-UPGRADED_BAD_MAX = 8  # blocks. More are a fault of the whole chip, which may pass
 
 _log = logging.getLogger("frostline.mote")
 
@@ -63,14 +62,13 @@ class _Device:
             return
         if not has_ring(image):
             raise OSError(errno.EIO, self.last_error)
-        if len(self.bad_blocks) > UPGRADED_BAD_MAX:
+        if min(self.bad_blocks) < unused_from(image):  # an upgrade would drop what may yet be read
             with self._doing("upgrade"):
                 raise OSError(
                     errno.EIO,
-                    f"{len(self.bad_blocks)} blocks cannot be read; to go on without them, give the daemon a"
+                    f"block {min(self.bad_blocks)} cannot be read; to go on without it, give the daemon a"
                     f" copy made by `dd bs={BLOCK_BYTES} count={blocks} conv=noerror,sync`",
                 )
-        _log.warning("the upgrade goes without what cannot be read of blocks %s", sorted(self.bad_blocks))
 
     def contents(self) -> bytes:
         """All of it, with zeros for what cannot be read of the `bad_blocks`."""

@@ -325,4 +325,4 @@ class Mote:
             self._layer.air_bytes *= _LOAD_KEPT
             self._discovery.tell_news()
             self._refill.scrub()
-            self.state.store.chip.try_worn()
+            self.state.store.try_bad_blocks()

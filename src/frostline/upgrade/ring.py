@@ -35,6 +35,14 @@ def has_ring(image: bytes) -> bool:
     return bool(_numbers_in(image))
 
 
+def unused_from(image: bytes) -> int:
+    """The first of the blocks that the ring has surely yet to reach."""
+    numbers = _numbers_in(image)
+    if not numbers or numbers != list(range(len(numbers))):
+        return BLOCKS
+    return BLOCKS if _is_committed(image[numbers[-1] * BLOCK_BYTES + _ROOM_END]) else len(numbers)
+
+
 def read_ring(image: bytes) -> Ring:
     numbers = _numbers_in(image)
     records: list[bytes] = []

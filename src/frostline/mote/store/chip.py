@@ -228,6 +228,12 @@ class Chip:
             raise BadBlock("a block's header cannot be read")
         return None
 
+    def read_through(self, place: int) -> None:
+        """It raises unless the whole segment can be read."""
+        start = self.address_of(place, 0)
+        for address in range(start, start + self.blocks_each * BLOCK_BYTES, entry.ENTRY_BYTES_MAX):
+            self.read(address, entry.ENTRY_BYTES_MAX)
+
     def has_entries(self, place: int) -> bool:
         """In its first block, as far as can be told."""
         start = self.address_of(place, 0) + ROOM_START

@@ -305,7 +305,7 @@ class Store:
 
     def _reclaim(self, now_s: int, may_expire: bool = True) -> bool:
         """Give up the first thing in the order that can go. Return False if there is none."""
-        if self._drop_fetched(now_s) or self._drop_codewords(now_s, 0):
+        if self._take_back_expired() or self._drop_fetched(now_s) or self._drop_codewords(now_s, 0):
             return True
         old = self._live(self.ages.old(self.readings.stream))
         if self._drop_sealed(old, now_s):
@@ -314,6 +314,26 @@ class Store:
             self._expire(old[0])
             return True
         return not old and self._drop_sealed(self._live(self.readings.stream.segments[:-1]), now_s)
+
+    def try_bad_blocks(self) -> None:
+        """Now and then."""
+        self.chip.try_worn()
+        self._take_back_expired()
+
+    def _take_back_expired(self) -> bool:
+        """A segment that was set aside, and can be read again. Its sensor is then told, and it is erased."""
+        chip = self.chip
+        for place in [] if self.has_expired else list(chip.unread):
+            try:
+                chip.read_through(place)
+                header = chip.header_in(place)
+            except BadBlock:
+                continue
+            if header and header.stream == _READINGS and header.block * BLOCK_BYTES < self.readings.expired:
+                chip.unread.remove(place)
+                self.readings.stream.claim(place, header)
+                return True
+        return False
 
     def rescue_registers(self, now_s: int) -> None:
         """Bad blocks can leave them no segment to go to. Then room is made with no write to them."""
