@@ -282,16 +282,6 @@ class Readings:
         self.expired = self.stream.start_of(segment) + self.stream.segment_bytes
         self._pending.pop(segment.number, None)
 
-    def drop_expired(self, segment: Segment) -> None:
-        """No sensor has been told of what cannot be read, so that stays."""
-        try:
-            for _ in self._unflagged_in(segment.number, 0, False):
-                pass
-        except BadBlock:
-            self.stream.set_aside(segment)
-            return
-        self.drop(segment)
-
     def drop(self, segment: Segment) -> None:
         if self.before_drop is not None:
             self.before_drop(segment)

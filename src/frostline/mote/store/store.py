@@ -103,6 +103,7 @@ class Store:
         self._streams = streams
         self._newest_reading = self._last_reading  # its position, which the next `tidy` saves
         self._missed_reading = self._last_reading  # the last whose loss is no news
+        self._has_named_expired = True  # all of them, when it last tried
         self._copied_bytes = 0  # in a refill that has yet to end
         self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
         self.has_data = any(stream.segments for stream in streams[_PAGES:])
@@ -398,8 +399,10 @@ class Store:
 
     def expired_readings(self) -> Iterator[Entry]:
         """Those of which the sensor must be told before `drop_expired`."""
+        failures = self.chip.failures
         for segment in self._expired():
             yield from self.readings.unsealed_of(segment)
+        self._has_named_expired = self.chip.failures == failures
 
     @property
     def has_expired(self) -> bool:
@@ -407,5 +410,9 @@ class Store:
         return bool(segments) and self.readings.stream.start_of(segments[0]) < self.readings.expired
 
     def drop_expired(self) -> None:
+        """No sensor has been told of what could not be read, so that stays."""
         for segment in self._expired():
-            self.readings.drop_expired(segment)
+            if self._has_named_expired:
+                self.readings.drop(segment)
+            else:
+                self.readings.stream.set_aside(segment)
