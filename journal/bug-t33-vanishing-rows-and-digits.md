@@ -6,7 +6,7 @@
 
 **Cause.** Remarks were told by their first letter. Zero bytes were stripped and forgotten. A record rounds to 15 decimals.
 
-**Fix.** A line with a value or a date is no remark. `inputs/loggers/cuts.py` has the signs of a cut: zero bytes, an open quote, and a last number with fewer decimals than eight other rows or more have. Rows that only note an event are named, and so is the line of every bad row.
+**Fix.** A line with a value is no remark. `inputs/loggers/cuts.py` has the signs of a cut: zero bytes, an open quote, and a last number with fewer decimals than eight other rows or more have. Rows that only note an event are named, and so is the line of every bad row.
 A value that would lose over a billionth is a bad row, and lesser rounding is told. A layout's last number needs a line break, unless it has as many decimals as each earlier one.
 
 **Wrong guesses, and what is left.** A row that is cut within its last cell, and then ended, cannot be told from a whole one if the logger writes no trailing zeros. The bytes are the same.
@@ -15,4 +15,4 @@ A value that would lose over a billionth is a bad row, and lesser rounding is to
 
 **Tests.** `tests/inputs/test_drawn_files.py` cuts 2,400 files. Also `tests/sites/test_own_rows.py` and `tests/inputs/test_tables.py`.
 
-**An independent test of this mend** found that a cut in the first eight rows hid all later ones, and that `-888.88` was called cut. The habit is now judged on the whole file, without error codes. It also found that 5.6e-17, printed for 0, is a bad row. That stays: it is named, and nothing tells it from a true value.
+**An independent test of this mend** found that a cut in the first eight rows hid all later ones, and that `-888.88` was called cut. The habit is now judged on the whole file, without error codes. It also found that 5.6e-17, printed for 0, had become a bad row. A value under 1e-12 of its column's largest is now rounded, with the note that says so.

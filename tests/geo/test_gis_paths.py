@@ -7,7 +7,7 @@ import shapely
 
 from frostline.geo import gdal
 
-ODD = ["!a", "b!a", "a:b", "zip:a", "a#b", "a?b", "a?", "a%20b", "a;b", "a b", "Écrins"]
+ODD = ["!a", "b!a", "a:b", "zip:a", "a#b", "a?b", "a?", "a%20b", "a;b", "a b", "b\\a", "Écrins"]
 
 
 @pytest.mark.parametrize("suffix", [".gpkg", ".shp", ".geojson"])

@@ -293,3 +293,16 @@ def test_a_micro_sign_from_windows_does_not_leave_metres(tmp_path) -> None:
     (path := tmp_path / "logger.csv").write_text("time,w\n,\N{MICRO SIGN}m\n2025-08-01,250\n", "cp1252")
     with pytest.raises(UserError, match="the site file has `w` in m"):
         read_values(path, Told(UTC, by_heading={"w": "w"}, field_units={"w": "m"}))
+
+
+@pytest.mark.parametrize("heading", ["Std", "Tunti"])
+def test_hours_under_any_heading_are_not_passed_over_in_silence(tmp_path, heading) -> None:
+    text, told = f"Datum,{heading},T\n2025-08-01,6,1\n", Told(UTC, by_heading={"T": 0})
+    assert f"`{heading}` has its hour" in read(tmp_path, text, told).notes[0]
+    with pytest.raises(UserError, match=f"`{heading}` may hold the time of day"):
+        read(tmp_path, text + "2025-08-01,18,2\n", told)
+
+
+def test_a_depth_beside_a_unit_or_a_date_in_a_remark_needs_no_option(tmp_path) -> None:
+    found = read(tmp_path, "time,Temp (10 cm °F)\n2025-08-01T06:00,41\n# battery changed, 2025-08-14\n")
+    assert (found.channels, found.rows[0][2], found.faults) == ([0.1], [5], [])

@@ -30,7 +30,7 @@ _GEOJSON_DRIVERS = "GeoJSON", "GeoJSONSeq", "JSONFG"
 _DECIMALS = 9  # of a degree, so 0.1 mm. It removes the noise of a projection there and back
 _GEOPACKAGE_VERSION = "1.2"  # older releases of GDAL, and so of QGIS, warn of a newer one
 # pyogrio takes any path for a URI, in which these begin a file within an archive, or are dropped.
-_OF_A_URI = re.compile(r"[!;?\t\r\n]")
+_OF_A_URI = re.compile(r"[!;?\t\r\n\\]")  # and GDAL parts a path at a backslash
 
 
 class Feature(NamedTuple):

@@ -17,6 +17,10 @@ _OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
 
 
+def is_of_a_long_table(heading: str) -> bool:
+    return bool(_DEPTH.fullmatch(heading) or _TEMPERATURE.match(heading))
+
+
 def widened(table: Table, path: Path, has_depths: bool, notes: list[str]) -> Table:
     """Any other is given back as it is, though it may log the depth of snow. The user `has_depths` for it."""
     depth, value = (

@@ -26,7 +26,7 @@ from frostline.formats.probe import (
 from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.cuts import Decimals, name_lines
-from frostline.inputs.loggers.long_form import widened
+from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
 from frostline.inputs.loggers.time_columns import CLOCK, is_past_midnight, passed_over
 from frostline.inputs.loggers.times import (
@@ -49,6 +49,7 @@ from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _ROWS_ALIKE = 3  # that show how a file's rows usually end
+_HOUR = re.compile(r"|([01]?\d|2[0-4])([0-5]\d|[.,](0|[03]0|5))?")
 _KELVIN = 200, 340  # of any ground
 _DELTA_TIME = re.compile(r"Delta Time\W*(?![0-5]?\d sec)\d.*")  # GeoPrecision's, of a minute or more
 
@@ -153,6 +154,7 @@ class _Reader:
         self._notes: list[str] = []
         self._faults: dict[int, str] = {}
         self._events: list[int] = []
+        self._beside_dates: dict[str, bool] = {}  # with no time of day: whether each may have hours
         self._cut = ""
         table = read_table(path, text)
         if told.by_heading is None:
@@ -165,6 +167,7 @@ class _Reader:
             columns = self._columns_headed(table, told.by_heading)
         lines = self._lines_of(table, columns)
         self._faults |= table.broken
+        self._name_what_may_be_hours(lines, columns)
         columns = self._with_units(columns, table)
         if not columns[0].field:
             self._refuse_kelvin(lines, columns)
@@ -286,10 +289,13 @@ class _Reader:
         read = {*table.time_columns, *table.of_the_whole}
         read |= {place for place, heading in enumerate(table.headings) if _bare(heading) in wanted}
         are_whole, need = table.is_toa5, ""
+        may_be_hours = {place: True for place in range(len(table.headings)) if place not in read}
         for row in table.rows:
             if not are_whole and len(row.cells) > max(table.time_columns):
                 time = " ".join(row.cells[place] for place in table.time_columns)
                 are_whole = is_past_midnight(time)
+                for at in may_be_hours:
+                    may_be_hours[at] &= all(map(_HOUR.fullmatch, row.cells[at : at + 1]))
                 if not need and (place := passed_over(table.headings, row.cells, time, read)) is not None:
                     need = (
                         f"`{table.headings[place]:.50}` may hold the time of day, as"
@@ -299,6 +305,30 @@ class _Reader:
             yield row
         if need and not are_whole:
             self._needs.append(need)
+        elif not are_whole:
+            self._beside_dates = {
+                table.headings[at]: may for at, may in may_be_hours.items() if table.headings[at]
+            }
+
+    def _name_what_may_be_hours(self, lines: list[_Line], columns: list[Column]) -> None:
+        """Under a heading in any language. Rows that share a date must differ in something."""
+        wanted = {_bare(one.heading) for one in columns}
+        others = [
+            one
+            for one, may in self._beside_dates.items()
+            if may and _bare(one) not in wanted and not is_of_a_long_table(one)
+        ]
+        if not (others and lines):
+            return
+        if len({line.time for line in lines}) < len({(line.time, *line.values) for line in lines}):
+            self._needs.append(
+                f"rows share a date, and {_named(others)} may hold the time of day, so write each time as"
+                " 2026-08-01T14:00"
+            )
+        else:
+            self._notes.append(
+                f"each row counts as of 00:00; if {_named(others)} has its hour, add that to its date"
+            )
 
     def _lines_of(self, table: Table, columns: list[Column]) -> list[_Line]:
         lines = []

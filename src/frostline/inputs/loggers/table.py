@@ -1,6 +1,6 @@
 """A logger's file as a table: its titles, its header with any rows of units, and its rows.
 
-Each line is empty, a title, a heading, a row, or `broken`. One with a value or a date is never a remark.
+Each line is empty, a title, a heading, a row, or `broken`. One with a value is never a remark.
 """
 
 import re
@@ -282,7 +282,7 @@ def _is_remark(cells: list[str]) -> bool:
     if not _REMARK.fullmatch(text := _text_of(cells)):
         return False
     later = list(filter(None, cells))[1:]
-    is_a_row = _numbers_in(later) or any(is_missing(one) or begins_as_a_date(one) for one in later)
+    is_a_row = _numbers_in(later) or any(map(is_missing, later))
     return text.startswith("<") or not (is_a_row or (later and all(map(is_a_unit, later))))
 
 

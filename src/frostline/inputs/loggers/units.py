@@ -117,7 +117,9 @@ def _stated(heading: str, cells: Sequence[str], labels: set[str]) -> dict[str, s
     pieces = [one for one in _set_apart(heading) if one not in labels and re.search(r"[^\W\d]|[%°]", one)]
     written = [one for cell in cells if (one := _without_processing(cell)).strip("-–()[]")]
     for piece in pieces:  # a factor, as in 0.1 °C, makes it another unit
-        if is_a_unit(piece) or (_DEGREES.search(piece) and re.search(r"\b0[.,]0*1|(\b|x)10+\b", piece)):
+        if is_a_unit(piece) or (
+            _DEGREES.search(piece) and re.search(r"\b0[.,]0*1|(\b|x)10+\b", _MEASURE.sub("", piece))
+        ):
             written.append(piece)
     written += _DEGREES.findall(heading) or re.findall("°[A-Za-z]+", heading)
     return {unit_spelt(one): one for one in written or pieces}
