@@ -82,3 +82,27 @@ def test_one_that_is_stopped_at_any_rename_is_all_new_or_says_that_it_is_torn(
         assert is_killed or files_in(out) == new
         assert files_in(export(path, out.name)) == new
     signal.signal(signal.SIGINT, before)
+
+
+def test_a_sound_archive_replaces_any_selection_by_any_other_after_a_merge(tmp_path):
+    path = season(tmp_path / "drone" / "archive.sqlite")
+    other = add_flight(shutil.copyfile(path, path.with_name("other")), 50, [])
+    add_flight(path, 60, [LATE, reading(1, 50, payload=PROBE.pack([85, 0.1234, -1], at(6.5)))])
+    for name in SELECTIONS:
+        export(path, name, *DAY, "--borehole", 1)
+    merge_archives(path, [other], SURVEY)
+    for name, options in SELECTIONS.items():
+        assert files_in(export(path, name, *options)) == files_in(export(path, f"fresh {name}", *options))
+
+
+def test_nor_is_it_refused_for_reports_that_have_a_new_number_and_no_date(tmp_path):
+    path = season(tmp_path / "drone" / "archive.sqlite")
+    other = add_flight(shutil.copyfile(path, path.with_name("other")), 50, [])
+    export(add_flight(add_flight(path, 60, []), 700, []), "out")
+    with open_for_flight(other) as archive, archive.saving():  # flights that were killed before any report
+        for hour in 51, 52:
+            archive.begin_flight(SURVEY, (), hour * 3_600)
+    with open_for_flight(path) as archive, archive.saving():
+        archive.undate_flight(5)
+    merge_archives(path, [other], SURVEY)
+    assert files_in(export(path, "out")) == files_in(export(path, "fresh"))

@@ -45,3 +45,11 @@ def test_wear_is_of_the_surveys_own_flash(tmp_path, monkeypatch):
     desk.export()
     for row in *rows_of(tmp_path / "exports/health.csv"), *told_in_json("health", tmp_path / "drone"):
         assert float(row["erase_cycles"]) == round(int(row["blocks_written"]) / 256, 2) > 0
+
+
+def test_no_mote_is_spared_while_nothing_seals(teams):
+    teams.desk.kill(*OTHERS)
+    teams.log(4)
+    teams.fly("a")
+    said = told_in_json("status", teams.desk.survey.parent)
+    assert set(map(int, said["to_replace"])) == set(OTHERS) and "NOT SEALING" in str(said["troubles"])

@@ -75,9 +75,8 @@ class ArchiveView:
         self.refused = sum(one.readings for account in self.accounts.values() for one in account.refusals)
         self.chain = archive.chain()
         self.damaged_hours = archive.damaged_hours()
-        self.motes = motes_as_shown(archive)
+        self.motes = archive.motes()
         self.unused = unused_ids(archive)
-        self.visits = Counter(row.state for row in self.motes)
         self.reading_counts = archive.reading_counts()
         metadata = metadata.or_else(self.start, self.depths_m)
         self.landings_s = archive.landings_s()
@@ -99,6 +98,11 @@ class ArchiveView:
             if _has_waited_long(self.motes[mote].health, readings, leads_s):
                 self.late.add(mote)
         self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
+        lately = hours[max(int(self.hour - _LATE_S / HOUR_S), 0) :]
+        has_sealed = any(hour.readings > hour.pending for hour in lately)
+        if has_sealed or all(self.motes[mote].state in _UNHEARD for mote in self.late):
+            self.motes = motes_as_shown(archive)  # or else the stoppage speaks against all that were not met
+        self.visits = Counter(row.state for row in self.motes)
         members = [row for row in self.motes if rosters is None or row.mote in rosters.standing]
         self.sound = {row.mote for row in members if row.state == "current"}
         # A retired mote is waited for like any other, until a roll call writes it off.

@@ -3,6 +3,7 @@
 import filecmp
 import re
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from importlib.metadata import version
 from pathlib import Path
 
@@ -21,9 +22,9 @@ from frostline.drone.exports.earlier import (
     stamp_of,
     values_in,
 )
-from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.drone.exports.selection import EVERYTHING, Selection
-from frostline.errors import UserError, writing
+from frostline.errors import Malformed, UserError, writing
 from frostline.formats.survey import HOUR_S
 
 _OPEN_HOURS = 48  # before the last take-off. Later flights seldom change anything older
@@ -62,7 +63,7 @@ class Drafts:
         metadata: SurveyMetadata,
         chosen: Selection,
     ) -> None:
-        self.folder = folder
+        self.folder, self._metadata = folder, metadata
         self.earlier = Note.of(folder)
         self.places: dict[Path, Path] = {}  # by file: where its content is, until all take their places
         self.head_s = max(len(archive.chain().hours) - 1 - _OPEN_HOURS, 0) * HOUR_S
@@ -150,12 +151,26 @@ class Drafts:
             return
         for pattern, opening in _SERIES.items():
             for path in sorted(self.folder.glob(pattern)):
-                if begins_as(path, opening) and (lost := values_in(path) - values_in(self.places.get(path))):
+                if begins_as(path, opening) and (lost := self._lost_with(path)):
                     raise UserError(
-                        f"{self._archive.path} may be damaged, or lacks flights that {self.folder} was made"
-                        f" from: this export would drop values of {min(lost)[0]} from {path};"
+                        f"this export would drop values of {min(lost)[0]} from {path}, which may be their"
+                        f" only copy if {self._archive.path} was damaged or restored;"
                         " keep that export, and choose another --out"
                     )
+
+    def _lost_with(self, path: Path) -> set[tuple[str, float]]:
+        """Its values that are neither in its successor nor among the archive's profiles."""
+        lost, metadata = values_in(path) - values_in(self.places.get(path)), self._metadata
+        own, probe = path.stem.removeprefix("mote-"), metadata.probe
+        if not probe or path.parent == self.folder / "site" / "raw":  # only the site file can read those
+            return lost
+        for mote in [int(own)] if own.isdecimal() else self._archive.sources():
+            for one in self._archive.readings_of(mote) if lost else ():
+                with suppress(Malformed):
+                    profile = probe.unpack(one.payload)
+                    time = iso(profile.time or metadata.time_of(one.at_s))
+                    lost.difference_update((time, value_c) for value_c in profile.temperatures_c)
+        return lost
 
     def _drop_if_alike(self, path: Path) -> None:
         filecmp.clear_cache()

@@ -20,6 +20,7 @@ import msgspec
 from frostline.atomic_write import TORN
 from frostline.drone.archive import Archive
 from frostline.errors import UserError
+from frostline.formats.health import Vitals
 from frostline.formats.survey import HOUR_S
 
 NOTE = ".frostline-export"
@@ -92,7 +93,9 @@ def require_no_loss(archive: Archive, path: Path) -> None:
     try:
         with path.open(newline="", encoding="utf-8", errors="replace") as file:
             # A row that was cut short before the end of its time holds nothing worth keeping.
-            rows = (row[:3] for row in islice(csv.reader(file), 1, None) if len(row) > 3)
+            rows = (
+                row if is_of_health else row[:3] for row in islice(csv.reader(file), 1, None) if len(row) > 3
+            )
             lost = (_reports_lost if is_of_health else _readings_lost)(archive, rows)
     except csv.Error as error:
         raise UserError(f"{path} is damaged ({error}); move it away, or choose another --out") from error
@@ -109,9 +112,11 @@ def values_in(path: Path | None) -> set[tuple[str, float]]:
     values = set()
     lines = path.read_text("utf-8", "replace").split("\n")[:-1] if path else []  # a cut row has no end
     rows = (line.split(",") for line in lines if not line.startswith("#"))
-    at = next((at for at, name in enumerate(next(rows, ())) if name in ("time", "timestamp")), 0)
+    header = next(rows, [""])
+    at = next((at for at, name in enumerate(header) if name in ("time", "timestamp")), 0)
+    first = header.index("value_c") if "value_c" in header and at else at + 1  # flags.csv has a depth between
     for row in rows:
-        for cell in filter(None, row[at + 1 :]):
+        for cell in filter(None, row[first:]):
             with suppress(ValueError):
                 values.add((row[at], float(cell)))
     return values
@@ -142,7 +147,10 @@ def _reports_lost(archive: Archive, rows: Iterator[list[str]]) -> int:
         held = archive.health_of(int(mote)) if mote.isdecimal() else []
         earliest_s = {str(one.flight): min(one.heard_s, take_offs_s.get(one.flight, 0)) for one in held}
         times = Counter(f"{one.heard_s / HOUR_S:.5f}" if one.is_dated else "" for one in held)
-        for _, flight, at in told:
+        are_dated = {tuple(map(str, one.vitals)): one.is_dated for one in held}
+        for _, flight, at, *rest in told:
+            if are_dated.get(tuple(rest[-len(Vitals._fields) :])) is (not at):  # it has lost or got its date
+                continue
             times[at] -= 1
             is_since = flight in earliest_s and (not at or _seconds(at) >= earliest_s[flight] - _ROUNDING_S)
             lost += times[at] < 0 and not is_since

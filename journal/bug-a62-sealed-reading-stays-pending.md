@@ -1,0 +1,13 @@
+# A62: a sealed reading stayed `pending` in the archive
+
+**Found by** an independent test of the core.
+
+**How it showed.** Its source had sealed it, and was visited twice.
+
+**Cause.** A visit lists only what follows the last notice, and left later seals to the pages.
+
+**Mend.** A source that has fewer pending readings than the archive kept from before the last flight lists all of its readings.
+
+**Test.** `test_a_sources_word_seals…`, in `tests/drone/test_own_readings.py`.
+
+[The page of its kind](bug-m37-two-readings-one-short-id.md) has the costs.
