@@ -21,7 +21,7 @@ DISPLACED = 2  # in the column `is_undated`. Such a row keeps its cover, and its
 
 
 class StoredFlight(NamedTuple):
-    """Columns of `flights`."""
+    """A row of `flights`, without its number."""
 
     at_s: float
     since_s: float
@@ -30,6 +30,7 @@ class StoredFlight(NamedTuple):
     given_up_s: float
     began_s: float | None
     is_undated: int
+    saves: int
 
 
 class Dates:

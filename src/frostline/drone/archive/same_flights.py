@@ -9,10 +9,9 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import count
 from math import inf
-from typing import NamedTuple
 
 from frostline.drone.archive import series
-from frostline.drone.archive.dates import DISPLACED
+from frostline.drone.archive.dates import DISPLACED, StoredFlight
 from frostline.drone.archive.saves import exact_take_offs_s, saves_in
 from frostline.drone.archive.tables import checksum, select
 from frostline.drone.archive.updates import Archive
@@ -23,17 +22,8 @@ LOST = -1  # in place of the saves of a flight whose row damage has taken
 _FILED_WITHIN_S = 1e-4  # an undated flight and its reports are a few of a float's steps after the one before
 
 
-class FlightRow(NamedTuple):
-    """A row of `flights`, without its number."""
-
-    at_s: float
-    since_s: float
-    in_round_s: int
-    finished: int
-    given_up_s: float
-    began_s: float | None
-    is_undated: int
-    saves: int
+class FlightRow(StoredFlight):
+    """With what a merge asks of it."""
 
     @property
     def is_lost(self) -> bool:
