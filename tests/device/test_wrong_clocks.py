@@ -235,3 +235,18 @@ def test_a_wrong_clock_at_the_first_flight_after_an_upgrade_does_not_put_the_num
     field.fly("--trust-clock")
     field.log(1, 5)
     assert "MISSING: motes 5 took 1 readings" in field.fly().stdout
+
+
+def test_a_mote_that_falls_back_twice_withdraws_no_verdict(field: Field):
+    field.jump(-1, 1)
+    field.fly("--trust-clock", route=[1])
+    field.log(1, 0)
+    field.restart(*field.all)
+    for hours in 1, 6:
+        field.log(hours, 0)
+        field.fly()
+    before = field.hold()
+    field.jump(-6, 1)
+    field.log(1, 0)
+    field.fly()
+    assert 9 in before and before.keys() <= field.hold().keys()
