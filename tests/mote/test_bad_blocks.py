@@ -2,6 +2,8 @@
 
 from contextlib import suppress
 
+import pytest
+
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S, WINDOW_S
 from frostline.mote.events import DamageFound, RepairStarted
 from frostline.mote.ports import Refused
@@ -70,6 +72,28 @@ def test_shares_that_can_no_longer_be_read_start_a_refill():
     assert host.mote.telemetry.count(RepairStarted)
 
 
+def test_an_unread_newest_segment_does_not_set_the_stores_time_back():
+    host = MoteHost(BadFlash(deployed()))
+    host.offer()
+    host.wait(5 * HOUR_S)
+    host.offer_a_segment()
+    host.wait(HOUR_S)
+    (state := host.mote.state).save_state()
+    start = blocks_of(state.store.readings.stream)[-1] * BLOCK_BYTES
+    host.flash.unreadable = range(start, start + BLOCK_BYTES)
+    assert host.reboot().mote.state.store.ages.stream_s == state.store.ages.stream_s
+
+
+def test_with_no_register_readable_it_answers_the_drone_and_writes_nothing():
+    host = MoteHost(BadFlash(deployed()))
+    reading, before = host.offer(), host.flash.snapshot()
+    host.flash.unreadable = range(BLOCK_BYTES)
+    (host := host.reboot()).wait(HOUR_S)
+    with pytest.raises(Refused):
+        host.offer()
+    assert held(host) == {reading: False} and host.flash.snapshot() == before
+
+
 def test_the_drone_has_not_fetched_what_could_not_be_read():
     host = MoteHost(BadFlash(deployed()))
     for _ in range(120):
@@ -91,5 +115,9 @@ def test_each_boot_tells_of_damage_again_until_a_visit(host):
         (host := host.reboot()).offer()
         host.wait(300)
         assert host.mote.telemetry.count(DamageFound)
-    host.visit()
+    host.tell_time(host.clock_s)
+    host = host.reboot()
+    assert host.mote.telemetry.count(DamageFound)
+    host.mote._view.health()
+    host.wait(300)
     assert not host.reboot().mote.telemetry.count(DamageFound)

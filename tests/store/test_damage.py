@@ -148,7 +148,10 @@ def test_a_read_error_at_a_boot_loses_nothing_once_it_has_passed(times, blocks, 
     for first in [block for block, held in enumerate(sound.flash.snapshot()) if held]:
         logger = sound.copy()
         logger.flash.unreadable = range(first * BLOCK_BYTES, (first + blocks) * BLOCK_BYTES)
-        assert logger.boot().registers.get(registers.KEYS) == b"the key" or blocks > times
+        assert logger.boot().registers.get(registers.KEYS) == b"the key" or logger.store.chip.is_frozen
+        if logger.store.chip.is_frozen:
+            assert blocks > times
+            continue
         for _ in range(150):
             logger.flash.unreadable = range(0) if passes_at_once else logger.flash.unreadable
             logger.log()
@@ -194,6 +197,22 @@ def test_bad_blocks_that_the_registers_have_yet_to_reach_cost_no_value(first, bl
         saved = logger.boot().registers
         assert saved.get(registers.KEYS) == b"the key" and not saved.may_be_stale(registers.KEYS)
         saved.copy_again()
+
+
+@pytest.mark.parametrize("blocks", [1, 2, 3])
+def test_pages_that_one_boot_could_not_read_come_back(blocks):
+    logger = Logger(blank(FLASH_BYTES))
+    logger.log()
+    for number in range(50):
+        logger.add_page(number)
+    end = (logger.store.pages.segments[-1].place + 1) * BLOCK_BYTES
+    logger.flash.unreadable = range(end - blocks * BLOCK_BYTES, end)
+    logger.boot()
+    for number in range(50, 100):
+        logger.add_page(number)
+    logger.flash.unreadable = range(0)
+    logger.boot()
+    assert logger.pages() == list(range(100))
 
 
 def test_a_worn_segment_is_used_again_once_it_works():

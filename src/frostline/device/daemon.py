@@ -319,6 +319,9 @@ class Daemon:
             if self._mote.state.store.chip.unread:
                 raise OSError("it may be in a segment that cannot be read")
         except OSError:
+            with suppress(UserError):
+                if state := self._fates.state_of(reading):
+                    return {"state": state}
             return {"error": f"the flash failed: {self._flash.last_error}; ask again later"}
         except UserError as error:
             return {"error": str(error)}

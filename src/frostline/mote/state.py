@@ -68,6 +68,8 @@ class State:
         self.down_s = hardware_s - to_signed(then_s)
         self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
         self.uncounted_s = int(monotonic_s + self.down_s) - self.now_s  # if the hardware's clock is right
+        if store.chip.unread:  # which may be the segment with that stamp
+            stamp_s = min(stamp_s, store.readings.stream.newest_stamp_s)
         store.ages.resume(stamp_s, aged_s or self.now_s, self.now_s)
         self.saved_setting = setting if fields else None
         self.clock.visited_s = visited_s

@@ -98,6 +98,7 @@ class MoteView:
 
     def health(self) -> bytes:
         self._state.tell_of_damage()
+        self._state.store.is_damage_untold = False
         count = self._telemetry.count
         vitals = Vitals(
             blocks_written=self._state.store.blocks_written,

@@ -121,6 +121,7 @@ class Chip:
         self.free: list[int] = []  # the places of segments, longest free first, which spreads the wear
         self.worn: list[int] = []  # those that would be free, but take no writes
         self.unread: list[int] = []  # those that may be any stream's, and are left as they are
+        self.is_frozen = False  # it must not be written
         self.failures = 0  # calls that were given up
         self.is_damaged = False  # a reader has missed a block, or an entry that had been flagged
         self._flash = flash
@@ -145,6 +146,9 @@ class Chip:
         self._change("program", address, lambda: self._flash.program(address, data))
 
     def _change(self, operation: str, address: int, change: Callable[[], None]) -> None:
+        if self.is_frozen:
+            self.failures += 1
+            raise OSError("the registers cannot be read")
         tries = 1
         while True:
             try:

@@ -92,6 +92,12 @@ class Store:
         if chip.unread and (own.has_lost_newest or not own.segments):  # they may be read again one day
             reached = max(settled, fetched, self._last_reading, own.end)
             own.skip(-(-(reached - own.end) // BLOCK_BYTES) + len(chip.unread) * chip.blocks_each)
+        for stream in streams if chip.unread else []:
+            if stream is not own and (
+                stream.has_lost_newest or (stream is self.pages and not stream.segments)
+            ):
+                stream.skip(len(chip.unread) * chip.blocks_each)
+        chip.is_frozen = bool(chip.unread) and not streams[REGISTERS].segments  # or two histories would meet
         self.is_damage_untold = bool(untold)  # to the drone. Each boot tells it again until a visit
         chip.is_damaged |= self.is_damage_untold
         chip.is_damaged |= len(own.segments) < self._own_segments
@@ -150,7 +156,6 @@ class Store:
         """The drone says that true time is between those two."""
         self.ages.advance(now_s)
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
-        self.is_damage_untold = False
         self.save_marks()
 
     # Writing. Each may raise `NoRoom`.
