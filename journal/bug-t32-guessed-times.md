@@ -17,3 +17,5 @@ A heading's `AKST` with a zone that is in summer time is asked about, and a titl
 
 **An independent test of this mend** found that a station or a note `PM` moved times by 12 hours, which was new. A column is now the half of the day only by its heading, or if it has both words and nothing else, beside hours of 1 to 12.
 It also pointed to hours under `Std`, which no list of words had. Beside bare dates, any unread column whose numbers could all be hours is now named, and refuses the file if rows share a date.
+
+**A second such test** found that a column with only PM was then passed over. It is now asked about.

@@ -16,3 +16,5 @@ Profiles that name no borehole stay unread if their mote's name or its other rec
 **Tests.** `tests/sites/test_own_rows.py`.
 
 **An independent test of this mend** found that a logger which takes 602 s for ten minutes had lost its means. Slots are now counted by its mean step, within 5% of the declared one.
+
+**A second such test** found that one mean step served a whole series. Each period now has its own.

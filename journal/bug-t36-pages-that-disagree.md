@@ -16,3 +16,5 @@ The chart follows the mote that is picked, names the boreholes that it leaves ou
 **Tests.** `tests/sites/test_risks.py` and `tests/watch/test_one_answer.py`.
 
 **An independent test of this mend** found no word of a borehole's second logger that never gave a row. Each deployment is now looked at.
+
+**A second such test** found no warning of a logger with only error codes or doubtful times. Gaps that touch now count as one, and only records with a slot count as data.

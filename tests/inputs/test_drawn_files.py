@@ -306,3 +306,18 @@ def test_hours_under_any_heading_are_not_passed_over_in_silence(tmp_path, headin
 def test_a_depth_beside_a_unit_or_a_date_in_a_remark_needs_no_option(tmp_path) -> None:
     found = read(tmp_path, "time,Temp (10 cm °F)\n2025-08-01T06:00,41\n# battery changed, 2025-08-14\n")
     assert (found.channels, found.rows[0][2], found.faults) == ([0.1], [5], [])
+
+
+@pytest.mark.parametrize("first", [".1f", ".2f", "g"])
+@pytest.mark.parametrize("last", [".1f", ".2f", "g"])
+def test_the_last_column_is_judged_by_its_own_decimals(tmp_path, first, last) -> None:
+    rows = [f"2025-08-01T06:{at:02},{at / 20:{first}},{-13 + at / 100:{last}}" for at in range(60)]
+    assert len(read(tmp_path, "\n".join(["time,0,1", *rows, ""])).rows) == 60
+    if last != "g":
+        rows[30] = rows[30].rpartition(",")[0] + ",-1"
+        assert "line 32" in read(tmp_path, "\n".join(["time,0,1", *rows, ""])).faults[0]
+
+
+def test_an_afternoon_does_not_pass_for_a_morning(tmp_path) -> None:
+    with pytest.raises(UserError, match="`Daypart` may hold the half of the day"):
+        read(tmp_path, "Date,Time,Daypart,T\n2025-08-01,1:00,PM,1\n", Told(UTC, by_heading={"T": 0}))

@@ -275,3 +275,25 @@ def test_a_file_that_was_left_with_only_its_header_is_not_taken_for_the_next(fie
     field.write()
     field.follow(iter(()))
     assert MISSED in field.said and field.having("pending") == ([0, 1, 2] if how == "rename" else [2])
+
+
+@pytest.mark.parametrize("earlier", [0, 12])
+def test_an_early_cut_is_left_out_by_the_last_files_decimals_or_is_said_to_be_taken(field, earlier) -> None:
+    def write(rows, cell="-12.70"):
+        field.append("".join(field.row(next(field.hours)).replace("-12.75", cell) for _ in range(rows)))
+
+    def steps():
+        field.rotate()
+        write(1, "-1")
+        yield
+        write(12)
+        yield
+
+    taken = []
+    field.patch.setattr(Sensor, "submit", lambda _, payload, *__, **___: taken.append(payload) or "0-0")
+    field.fates["0-0"] = 0, "sealed"
+    write(earlier)
+    field.follow(steps())
+    assert (len(taken), "left out" in field.said, "was taken" in field.said) == (
+        (24, True, False) if earlier else (13, False, True)
+    )

@@ -164,3 +164,10 @@ def test_noise_around_zero_is_rounded_aloud(camp):
     assert "rounded" in camp.submit(0, table("k", {0: 0.2, 1: 0.1 + 0.2 - 0.3})).stderr
     camp.fly()
     assert camp.series("Cell") == {0: [0.2], 1: [0]}
+
+
+def test_so_has_one_that_follows_an_exact_one(camp):
+    hours = [*range(672), *(672 + row * 61 / 60 for row in range(170))]
+    camp.submit(0, table("0", dict.fromkeys(hours, 1)), hour=850)
+    camp.fly(851)
+    assert camp.load().site.means("Ridge", "7D")[0].tolist()[:5] == [1] * 5

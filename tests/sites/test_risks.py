@@ -142,3 +142,11 @@ def test_a_boreholes_second_logger_that_never_gave_a_row_is_warned_of(camp):
     bring_about(camp, "", True)
     camp.site.write_text(ONE + "[[borehole.deployment]]\nmote = 1\ndepths_m = [9]")
     assert "No data from 1 logger" in frostline("status", camp.folder).stdout and "GAPS" in camp.export()
+
+
+def test_rows_with_no_good_value_are_no_sign_of_life(camp):
+    camp.site.write_text(ONE + "[[borehole.deployment]]\nmote = 1\ndepths_m = [9]")
+    camp.submit(0, table("0", {20.5: 1, 21.5: -9999, 22.5: -9999, 23.5: -9999}))
+    camp.submit(1, table("9", {-24 * 365 * 25: 1}))
+    camp.fly()
+    assert Watched(camp.folder).metric("at_risk", by="risk").keys() == {"site_stopped", "site_no_data"}

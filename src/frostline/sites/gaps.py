@@ -167,9 +167,10 @@ def whole_periods(station: Station, series: Series, edges_s: NDArray[np.int64]) 
                 )
         periods = np.searchsorted(edges_s, times_s, "right") - 1
         steps = np.diff(times_s) / every_s[periods[1:]]
-        drifts = steps[np.abs(steps - 1) < _DRIFT_MAX]
+        is_near = np.abs(steps - 1) < _DRIFT_MAX
+        excess, counted = (np.bincount(periods[1:], one * is_near, len(starts_s)) for one in (steps - 1, 1))
         slots = (ends_s - starts_s) / every_s
-        slots = np.floor(np.minimum(slots, slots / (drifts.mean() if len(drifts) else 1) + _JITTER_SLOTS))
+        slots = np.floor(np.minimum(slots, slots / (1 + excess / np.maximum(counted, 1)) + _JITTER_SLOTS))
         firsts, ends = np.searchsorted(times_s, starts_s), np.searchsorted(times_s, ends_s)
         whole[:, column] = (
             (ends - firsts >= np.maximum(slots, 1))

@@ -163,6 +163,7 @@ class SiteLogger:
             {name: field.unit for name, field in self._station.fields.items()},
             one.trust_units,
             self._told.shown,
+            decimals=self._told.decimals,
         )
         values = read_as(told)
         has_codes = any(field.error_codes for field in self._station.fields.values())

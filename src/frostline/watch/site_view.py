@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 from frostline.drone.archive import Readings, open_archive
 from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.sites import records, tables
-from frostline.sites.gaps import CAUSES
+from frostline.sites.gaps import CAUSES, Gap
 from frostline.sites.history import History, Holdings, history_of, unread_in
+from frostline.sites.series import has_a_slot
 from frostline.sites.stations import Site, Station, name_channel
 from frostline.watch import figures
 from frostline.watch.profiles import Series
@@ -43,18 +44,14 @@ class SiteView:
                 history = history_of(site, station, holdings)
                 rows.append(tables.station_row(history))
                 self.is_whole &= not history.gaps
-                giving = set(history.raw.deployments.tolist()) if len(history.series.times_s) else set()
+                giving = set(history.raw.deployments[has_a_slot(history.raw, history.raw_flags)].tolist())
                 if flown and any(
                     place not in giving and one.from_s + one.every_s < flown.timestamp()
                     for place, one in enumerate(station.deployments)
                     if not giving or flown.timestamp() < one.until_s
                 ):
                     self.empty.append(station.name)
-                # One record may merely be on its way from the logger.
-                if flown and any(
-                    gap.until_s >= flown.timestamp() and gap.records > 1 and gap.mote is not None
-                    for gap in history.gaps
-                ):
+                if flown and _has_stopped(history.gaps, flown.timestamp()):
                     self.stopped.append(station.name)
             self.unread = list(unread_in(site, holdings))
         self.is_whole &= not (self.empty or self.unread)
@@ -156,6 +153,17 @@ class SiteView:
         with open_archive(self._archive) as archive, archive.snapshot():
             archive.check({mote for one in stations for mote in one.motes})  # before their accounts are read
             yield Holdings.of(archive, self._metadata.or_else(archive.start(), archive.depths_m()))
+
+
+def _has_stopped(gaps: Iterable[Gap], flown_s: float) -> bool:
+    """One record may merely be on its way from the logger. Gaps that touch count as one."""
+    lacking: dict[tuple[int | None, str, int], int] = {}  # by logger, up to each time
+    for gap in gaps:
+        before = lacking.get((gap.mote, gap.logger, gap.from_s), 0)
+        lacking[gap.mote, gap.logger, gap.until_s] = before + gap.records
+    return any(
+        mote is not None and until_s >= flown_s and count > 1 for (mote, _, until_s), count in lacking.items()
+    )
 
 
 def _by_heading(header: str, rows: Iterable[tables.Row]) -> list[dict[str, Any]]:

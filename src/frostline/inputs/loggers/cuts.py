@@ -90,13 +90,26 @@ class Decimals:
                 self._within |= {decimals} if place != last else set()
                 self._pads |= cell.endswith("0") and decimals > 1
 
-    def short_ones(self) -> dict[int, str]:
-        """By line, once all are noted. Many, three in a row, or a fixed count of digits are another habit."""
-        if not (self._pads and self._lasts) or len(self._within) > 1:
-            return {}
-        decimals = {line: _decimals_of(cell) for line, cell in self._lasts.items()}
-        [(usual, rows)] = Counter(decimals.values()).most_common(1)
-        if rows < max(_ROWS_FOR_A_HABIT, _SHARE_OF_A_HABIT * len(decimals)) or rows == len(decimals):
+    def habit(self, known: int = 0) -> int:
+        """The decimals that each line's last value should have, or 0. An earlier file's may be `known`.
+
+        A logger that drops zeros has a tenth of its values one decimal short, and none padded.
+        """
+        if not (counts := Counter(map(_decimals_of, self._lasts.values()))):
+            return known
+        [(usual, rows)] = counts.most_common(1)
+        if rows < _ROWS_FOR_A_HABIT:
+            return known
+        short = sum(count for decimals, count in counts.items() if decimals < usual)
+        padded = sum(cell.endswith("0") and _decimals_of(cell) == usual for cell in self._lasts.values())
+        others_pad = self._pads and self._within == {usual} and not counts[usual - 1]
+        is_shown = padded > max(short - 1, 1) or others_pad or (usual == known and short < _RUN_OF_A_HABIT)
+        return usual if is_shown and rows >= _SHARE_OF_A_HABIT * counts.total() else 0
+
+    def short_ones(self, usual: int) -> dict[int, str]:
+        """By line. Three in a row are another habit, and so is a fixed count of digits."""
+        decimals = {line: _decimals_of(cell) for line, cell in self._lasts.items()} if usual else {}
+        if min(decimals.values(), default=usual) >= usual:
             return {}
         digits = {_digits_of(cell) for line, cell in self._lasts.items() if decimals[line] == usual}
         runs = (

@@ -17,11 +17,12 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.errors import UserError
-from frostline.inputs.loggers.profiles import Logged, LoggedRow
+from frostline.inputs.loggers.profiles import Logged, LoggedRow, line_of
 from frostline.inputs.loggers.table import excerpts, lines_in
 
 _HELD_MAX = 4  # a logger may write on after its file was renamed
 _BLIND_S = 10.0  # after so long with no look, a whole file may have come and gone
+_WAS_TAKEN = "That row was taken before this showed, so discard it by a correction if it is wrong"
 _SUBMIT = "submit any older files without --follow, which takes no row twice"
 
 
@@ -51,6 +52,7 @@ class Part:
     unread: str = ""  # what is left out if it ends as it is
     latest_s: float = 0
     said: set[str] = field(default_factory=set)
+    named: set[int] = field(default_factory=set)  # the lines of bad rows
     mark: _Mark | None = None
 
 
@@ -195,6 +197,7 @@ class Followed:
         for other in self._held if not mark else ():
             if other.latest_s and other.is_read and _goes_on(other.lines, lines):
                 before, part.said, part.latest_s = other.lines, other.said, other.latest_s
+                part.named = other.named
         part.lines, part.version = lines, version
         rows = self._rows_of(part, before) if any(lines) else []
         part.latest_s = max([part.latest_s, *(row.time.timestamp() for row in rows)])
@@ -231,8 +234,12 @@ class Followed:
             self._cannot_read(part, error)
             return []
         part.is_read, part.unread = True, logged.cut
-        for words in *logged.notes, *(f"{fault}. That row is left out" for fault in logged.faults):
+        for words in logged.notes:
             self._tell_once(part, words)
+        for fault in logged.faults:
+            if (line := line_of(fault, self._path)) not in part.named:
+                part.named.add(line)
+                self._tell(f"{fault}. {_WAS_TAKEN if line < len(before) else 'That row is left out'}")
         return logged.rows
 
     def _added_in(self, before: list[str], lines: list[str]) -> Logged | None:

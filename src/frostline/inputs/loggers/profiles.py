@@ -28,7 +28,7 @@ from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.cuts import Decimals, name_lines
 from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
-from frostline.inputs.loggers.time_columns import CLOCK, is_past_midnight, passed_over
+from frostline.inputs.loggers.time_columns import CLOCK, is_past_midnight, may_be_its_half, passed_over
 from frostline.inputs.loggers.times import (
     ShownOrder,
     UnclearDates,
@@ -67,6 +67,7 @@ class Told(NamedTuple):
     trust_units: bool = False  # that the columns are in those, where the file leaves a doubt
     shown: ShownOrder | None = None  # of dates, by the earlier files of a logger that is followed
     with_events: bool = False  # as rows of missing values, for one who needs their times
+    decimals: dict[str, int] | None = None  # by heading, as the earlier files of a followed logger had them
 
 
 UNTOLD = Told()
@@ -290,7 +291,11 @@ class _Reader:
         read |= {place for place, heading in enumerate(table.headings) if _bare(heading) in wanted}
         are_whole, need = table.is_toa5, ""
         may_be_hours = {place: True for place in range(len(table.headings)) if place not in read}
+        halves, has_rows = set(may_be_hours), False
         for row in table.rows:
+            if halves and len(row.cells) >= len(table.headings) and row.line != table.unended:
+                time = " ".join(row.cells[place] for place in table.time_columns)
+                halves, has_rows = {at for at in halves if may_be_its_half(row.cells[at], time)}, True
             if not are_whole and len(row.cells) > max(table.time_columns):
                 time = " ".join(row.cells[place] for place in table.time_columns)
                 are_whole = is_past_midnight(time)
@@ -303,6 +308,11 @@ class _Reader:
                         f" line {row.line}, so write each time as 2026-08-01T14:00, or take that column out"
                     )
             yield row
+        if halves and has_rows:
+            self._needs.append(
+                f"`{table.headings[min(halves)]:.50}` may hold the half of the day, so head it AM/PM, or"
+                " take it out"
+            )
         if need and not are_whole:
             self._needs.append(need)
         elif not are_whole:
@@ -372,7 +382,12 @@ class _Reader:
                     continue
                 if None not in values or self._are_marks(line, own, values, columns):
                     lines.append(_Line(line, " ".join([cells[at] for at in times]), values))
-        for line, cell in decimals.short_ones().items():
+        habits, heading = (
+            self._told.decimals if self._told.decimals is not None else {},
+            table.headings[needed - 1],
+        )
+        habits[heading] = decimals.habit(habits.get(heading, 0))
+        for line, cell in decimals.short_ones(habits[heading]).items():
             self._faults[line] = (
                 f"{cell!r:.20} has fewer decimals than the others, so it may be cut; if it is whole, add"
                 " zeros"

@@ -78,3 +78,8 @@ def passed_over(headings: Sequence[str], cells: list[str], time: str, read: Coll
 
 def is_past_midnight(time: str) -> bool:
     return bool(_HAS_A_CLOCK.search(time)) and not _MIDNIGHT.search(time)
+
+
+def may_be_its_half(cell: str, time: str) -> bool:
+    hour = re.search(r"(\d\d?):", time)
+    return bool(_HALF.fullmatch(cell) and hour and 1 <= int(hour[1]) <= 12)
