@@ -61,6 +61,16 @@ def test_or_that_fails_only_at_the_sync(board, monkeypatch):
     assert for_the_drone(board) == readings
 
 
+def test_a_block_that_comes_back_is_noticed_beside_one_that_stays_bad(board, monkeypatch):
+    flash = board.daemon._flash
+    fail_at(monkeypatch, "pread", 40 * BLOCK_BYTES)
+    with monkeypatch.context() as passing:
+        fail_at(passing, "pread", 30 * BLOCK_BYTES)
+        flash.skip_bad_blocks()
+        assert not flash.is_whole_again()
+    assert flash.is_whole_again()
+
+
 def test_an_unreadable_byte_hides_two_readings_at_most(board, monkeypatch):
     readings = {board.offer() for _ in range(40)}
     fail_at(

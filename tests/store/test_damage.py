@@ -215,6 +215,19 @@ def test_pages_that_one_boot_could_not_read_come_back(blocks):
     assert logger.pages() == list(range(100))
 
 
+def test_an_unread_block_comes_back_though_the_worn_one_before_it_names_no_successor():
+    logger = Logger(blank(FLASH_BYTES))
+    start = address_of(logger.store.readings.stream, logger.log()) // BLOCK_BYTES * BLOCK_BYTES
+    logger.flash.unwritable = range(start, start + BLOCK_BYTES)
+    start = address_of(logger.store.readings.stream, logger.log()) // BLOCK_BYTES * BLOCK_BYTES
+    logger.flash.unreadable = range(start, start + BLOCK_BYTES)
+    logger.boot()
+    logger.log_segments(3)
+    logger.flash.unreadable = range(0)
+    logger.boot()
+    logger.check()
+
+
 def test_a_worn_segment_is_used_again_once_it_works():
     logger = Logger(blank(FLASH_BYTES))
     logger.flash.unwritable = range(2 * BLOCK_BYTES, 5 * BLOCK_BYTES)

@@ -89,7 +89,7 @@ class _Device:
         """Whether it was read-only or had bad blocks, and a boot would now find it otherwise."""
         if self._is_read_only:
             return succeeds(lambda: os.close(os.open(self.path, os.O_RDWR)), tries=1)
-        return bool(self.bad_blocks) and all(map(self._can_read, self.bad_blocks))
+        return any(map(self._can_read, self.bad_blocks))
 
     def _can_read(self, block: int) -> bool:
         return succeeds(partial(self._read, block * BLOCK_BYTES, BLOCK_BYTES), _READS_MAX)

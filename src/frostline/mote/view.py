@@ -98,7 +98,10 @@ class MoteView:
 
     def health(self) -> bytes:
         self._state.tell_of_damage()
-        self._state.store.is_damage_untold = False
+        if self._state.store.is_damage_untold:
+            self._state.store.is_damage_untold = False
+            with suppress(OSError):
+                self._state.store.save_marks()
         count = self._telemetry.count
         vitals = Vitals(
             blocks_written=self._state.store.blocks_written,

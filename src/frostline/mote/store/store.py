@@ -97,6 +97,7 @@ class Store:
                 stream.has_lost_newest or (stream is self.pages and not stream.segments)
             ):
                 stream.skip(len(chip.unread) * chip.blocks_each)
+        own.unread_segments = self.pages.unread_segments = len(chip.unread)  # a bad block shows no successor
         chip.is_frozen = bool(chip.unread) and not streams[REGISTERS].segments  # or two histories would meet
         self.is_damage_untold = bool(untold)  # to the drone. Each boot tells it again until a visit
         chip.is_damaged |= self.is_damage_untold

@@ -92,6 +92,7 @@ class Stream:
         self.segment_bytes = chip.blocks_each * BLOCK_BYTES
         self.note = 0  # for the headers of new blocks
         self.flagged_elsewhere = b""  # the `span_of` each row of entries whose own flags cannot be set
+        self.unread_segments = 0  # that may follow its newest, so the next one leaves out their numbers
         self.has_lost_newest = False  # blocks, as the boot found
         self._chip = chip
         self._kind = kind
@@ -470,8 +471,9 @@ class Stream:
                 self.skip(1)
                 raise
         else:
-            header.block = block = -(-block // chip.blocks_each) * chip.blocks_each
+            header.block = block = (self.unread_segments - -block // chip.blocks_each) * chip.blocks_each
             self.segments.append(Segment(block // chip.blocks_each, chip.open_segment(header), header))
+            self.unread_segments = 0
         self._block, self._head, self._last_end, self._link = block, ROOM_START, ROOM_START, header.checksum()
         if previous < block and self._header_of(previous):
             with suppress(BadBlock):
