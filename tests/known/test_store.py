@@ -4,11 +4,11 @@ from contextlib import closing, suppress
 
 from frostline.device.first_image import first_image, prepare_flash
 from frostline.device.flash import open_flash
-from frostline.formats.limits import FLASH_BYTES, HOUR_S
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.mote.retry import succeeds
 from frostline.mote.store.room import RECORD_HEAD_BYTES
 from frostline.mote.store.store import NoRoom
-from frostline.sim.flash import blank
+from frostline.sim.flash import blank, deployed
 from tests.device.board import CONFIG
 from tests.device.test_worn_flash import fail_at
 from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
@@ -62,6 +62,15 @@ def test_an_unreadable_block_that_is_in_use_stops_no_upgrade(tmp_path, monkeypat
         fail_at(monkeypatch, "pread", 20)
         with promised():
             assert succeeds(flash.skip_bad_blocks)
+
+
+@known_bug("M35")
+def test_a_mote_whose_registers_stay_unreadable_logs_on():
+    logger = Logger(deployed())
+    logger.flash.unreadable = range(BLOCK_BYTES)
+    logger.boot()
+    with promised():
+        assert succeeds(logger.log)
 
 
 @known_bug("S20")
