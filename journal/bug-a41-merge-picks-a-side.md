@@ -17,6 +17,7 @@
 - Whoever flew last gave the layout. Now the team that has mended it most often does, and the merge names what differs.
 - A recovery explained an old archive only until the next change of key.
 - One team's lost table of flights voided every verdict of the other's sound archive. If its record shows no further doubt, only its own covers are now voided.
+- A team that had met the other's next key noted a missed visit that no merge could explain, so the next roll call withdrew that key. An independent test showed it. The note now names the key.
 - `fly --out` took a copy from between two sorties for the newest archive.
 - A newcomer's doubt of every mote outlasted the merge that explained it (A30). It goes if the other team was in the air for all the visits that it had missed, and a flash counts from its first meeting with either team.
 

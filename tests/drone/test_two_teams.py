@@ -131,6 +131,17 @@ def test_nor_does_a_team_whose_archive_is_damaged(tmp_path, monkeypatch, table):
     assert lost in home(teams, "a")
 
 
+@pytest.mark.parametrize("maker", "ac")
+def test_a_key_that_a_team_has_met_is_explained_only_by_its_makers_archive(teams, maker):
+    for team in "bc":
+        teams.copy("a", team)
+    teams.fly(maker, "--new-key", over=[0, 1])
+    teams.fly("b")
+    assert teams.merge("a", "b").orders.rosters.may_lack_retirements == (maker == "c")
+    teams.fly("a", "--roll-call")
+    assert bool(teams.told("a")["rosters"].key_epoch) == (maker == "a")
+
+
 def test_a_third_teams_roster_is_not_explained_by_another_of_its_version(teams):
     for team in "bc":
         teams.copy("a", team)

@@ -243,7 +243,7 @@ class Rosters:
                 met_s = self.set_s.get(mote, 0)
                 landings_s = (end_s for start_s, end_s in self.in_the_air_s.items() if start_s <= met_s + 1)
                 self.note_missed_flight(max(landings_s, default=0), take_off_s)
-            self.missed_visits_s.add(UNKNOWN_VISIT_S)
+            self.missed_visits_s.add(visit_that_gave(told.epoch))
 
     def may_leave_key(self, told: KeyReport) -> bool:
         """Whether a stray key may be another team's, whose roll call counts on the mote's having it."""
@@ -803,6 +803,11 @@ class Rosters:
         if self._may_reopen(survey, closed):
             closed.closed_s = date_of(now_s) if is_open else closed.closed_s
             self.presumed_closed.append(closed)
+
+
+def visit_that_gave(epoch: int) -> int:
+    """It stands for a missed visit that is known only by its key. The record which made that explains it."""
+    return UNKNOWN_VISIT_S - 1 - epoch
 
 
 def _replaced(survey: Survey, roster: Roster) -> OpenRoster:

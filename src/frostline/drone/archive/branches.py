@@ -24,7 +24,7 @@ from frostline.drone.archive.saves import Saves, lacking_in
 from frostline.drone.archive.tables import Row
 from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import date_of
-from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters
+from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, visit_that_gave
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
 from frostline.geo.places import Places
@@ -230,10 +230,13 @@ def _has_made_all_that_was_strange(maker: Rosters, record: Rosters) -> bool:
     )
 
 
-def _missed_by_all(record: Rosters, others: Iterable[Rosters]) -> set[int]:
+def _missed_by_all(record: Rosters, others: Sequence[Rosters]) -> set[int]:
     """The visits that it has missed, and that none of the others was in the air for."""
     flown = {sortie for one in others for sortie in one.in_the_air_s.items()} - record.in_the_air_s.items()
-    return {at_s for at_s in record.missed_visits_s if not any(a - 1 <= at_s <= b for a, b in flown)}
+    of_keys = {visit_that_gave(epoch) for one in others for epoch in one.key_epochs}
+    return {
+        at_s for at_s in record.missed_visits_s - of_keys if not any(a - 1 <= at_s <= b for a, b in flown)
+    }
 
 
 def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
