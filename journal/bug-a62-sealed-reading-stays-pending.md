@@ -6,7 +6,7 @@
 
 **Cause.** A visit lists only what follows the last notice, and left later seals to the pages.
 
-**Mend.** A source that has fewer pending readings than the archive kept from before the last flight lists all of its readings.
+**Mend.** A source lists all of its readings if, but for new ones, it has fewer pending than the archive has, and one of those is from before the last flight. At first new ones counted too, and an independent test showed that they hid the seals.
 
 **Test.** `test_a_sources_word_seals…`, in `tests/drone/test_own_readings.py`.
 

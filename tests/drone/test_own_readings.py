@@ -36,7 +36,8 @@ def test_two_pending_readings_with_one_time_and_one_mac_both_come_home(
     assert desk.export()[0] == {first, *pair}
 
 
-def test_a_sources_word_seals_what_it_gave_as_pending_if_no_page_has(tmp_path, monkeypatch):
+@pytest.mark.parametrize("logging", [[], [3]])
+def test_a_sources_word_seals_what_it_gave_as_pending_if_no_page_has(tmp_path, monkeypatch, logging):
     teams = Teams(tmp_path, monkeypatch)
     teams.desk.apart = {3}
     teams.log(0.1, [3])
@@ -44,5 +45,6 @@ def test_a_sources_word_seals_what_it_gave_as_pending_if_no_page_has(tmp_path, m
     teams.desk.apart = set()
     teams.log(6, ())
     for _ in range(2):
+        teams.log(0, logging)
         teams.fly("a", over=[3])
-    assert [one.state for one in teams.told("a")["readings"]] == ["sealed"]
+    assert teams.told("a")["readings"][0].state == "sealed"

@@ -151,11 +151,14 @@ class Collector:
     def pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
         """The mote's own readings that the archive lacks, or does not know to have sealed."""
         mote = client.mote
-        is_recent = self._sent_its_last_notice(client) and not self._knows_of_older_seals(client)
+        for is_recent in self._sent_its_last_notice(client), False:
+            request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * is_recent)
+            listings, end = yield from read_listings(client, request, self._survey.flash_bytes)
+            new = sum(bool(head) and not marks & FLAGGED for one in listings for head, marks in one.heads)
+            if not (is_recent and self._knows_of_older_seals(client, new)):
+                break
         # One with an earlier stamp is at worst fetched again.
         self._listed_since_s[mote] = self._starts.visited_s[mote] - HOUR_S if is_recent else -inf
-        request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * is_recent)
-        listings, end = yield from read_listings(client, request, self._survey.flash_bytes)
         listed = Counter(short_id for listing in listings for short_id, _ in listing.heads if short_id)
         are_sealed = self._own_in_archive(mote) if listed else {}
         left = set()
@@ -182,12 +185,13 @@ class Collector:
         is_recent &= client.mote not in self._with_failed_flash  # which ignore a notice, and keep any earlier
         return is_recent and 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
-    def _knows_of_older_seals(self, client: VisitClient) -> bool:
-        """Whether it has fewer pending readings than the last flight's pages left so in the archive."""
+    def _knows_of_older_seals(self, client: VisitClient, new: int) -> bool:
+        """Whether, but for so many new ones, it has fewer pending readings than the archive has."""
         pending = self._archive.pending_or_since(client.mote, inf)
         pairs = zip(pending.at_s, pending.flight, strict=True)
-        older = sum(at_s >= self.window_start_s and flight < self._flight - 1 for at_s, flight in pairs)
-        return client.freshness.pending < older
+        flights = [flight for at_s, flight in pairs if at_s >= self.window_start_s]
+        has_waited = any(flight < self._flight - 1 for flight in flights)  # so no page of the last one told
+        return has_waited and client.freshness.pending - new < len(flights)
 
     def _own_in_archive(self, mote: int) -> dict[bytes, bool]:
         """By short id of those that it may have listed: whether it is known to have sealed.
