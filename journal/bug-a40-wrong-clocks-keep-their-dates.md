@@ -29,6 +29,9 @@ An independent test of the first mend found six holes in it:
 - A dispute named only a time, which a later flight could cover too. It now names the sortie.
 - The loss of the record gave a wrong clock its dates back. A landing now marks those rows as well.
 
+A second test found four more. One mote that was put right by hand cleared a wrong clock, which now takes more motes than disputed it. One mote beside a blank one still undated a survey. A sortie that was later outvoted had displaced flights, which now waits until its clock is sure.
+The fourth is open, in `tests/known/test_unseen_jumps.py`. A mote names its last setting only by its time, so where two clocks have shown that time, a flight that agrees with it is linked to neither. The record should keep each mote's last sortie.
+
 **Tests.** `tests/device/test_wrong_clocks.py`, with real archives of 0.4.0, and the drawn histories of `tests/device/test_drawn_flights.py`.
 
 **Cost.** A slow clock now loses its own verdicts, which later flights give again as far as the motes reach back. If a survey's clocks rest on one `--trust-clock`, and most motes later jump ahead by one amount, all flights since lose their dates.

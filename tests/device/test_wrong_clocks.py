@@ -211,9 +211,10 @@ def test_a_confirmed_clock_from_before_good_flights_undates_them_only_while_it_s
 def test_the_first_motes_of_a_sortie_do_not_outvote_the_rest(tmp_path, monkeypatch, lead_hours):
     field = Field(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 4, "--holders", 3))
     field.log(3)
+    field.fly("--trust-clock")
     field.restart(0, 1, jump_hours=lead_hours)
     assert not field.facts("--sortie", "1/3", route=range(5), lead_hours=lead_hours)["is_dated"]
-    assert undated(field) == [0] and not any(host.mote.clock.correction_s for host in field.hosts.values())
+    assert undated(field) == [1] and not any(host.mote.clock.correction_s for host in field.hosts.values())
 
 
 def test_sorties_set_clocks_with_no_word_from_the_operator(tmp_path, monkeypatch):
@@ -235,6 +236,23 @@ def test_a_wrong_clock_at_the_first_flight_after_an_upgrade_does_not_put_the_num
     field.fly("--trust-clock")
     field.log(1, 5)
     assert "MISSING: motes 5 took 1 readings" in field.fly().stdout
+
+
+def test_one_mote_that_is_put_right_by_hand_clears_no_wrong_clock(field: Field):
+    field.fly("--trust-clock", lead_hours=2)
+    field.log(3)
+    field.fly("--trust-clock", route=range(5))
+    field.restart(5, down_hours=1, jump_hours=-2)
+    assert field.facts()["is_dated"] and undated(field) == [2]
+
+
+def test_one_mote_beside_a_blank_one_undates_nothing(field: Field):
+    field.restart(*field.all, jump_hours=2)
+    field.fly("--trust-clock")
+    field.restart(5, down_hours=1, jump_hours=-2)
+    field.restart(4, jump_hours=-2, wipes=True)
+    field.fly("--trust-clock", route=[4, 5])
+    assert not undated(field)
 
 
 def test_a_mote_that_falls_back_twice_withdraws_no_verdict(field: Field):

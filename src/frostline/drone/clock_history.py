@@ -53,7 +53,8 @@ class Dispute(NamedTuple):
     motes: tuple[int, ...]  # as many of them as it takes
     is_steady: bool  # that many have had no restart and no step since
     setter: int | None = None  # the sortie of `set_s`, if the record had it then
-    is_alone: bool = False  # the sortie met no other mote
+    is_alone: bool = False  # hardly any other mote upheld the sortie's clock
+    out: int = _WITNESSES  # so many motes in all
 
 
 class Finding(NamedTuple):
@@ -146,6 +147,7 @@ class ClockHistory:
         alone = ClockHistory(self.unproved, (*self.disputes, *filter(None, found)))
         upheld = {clock: len(check.agreeing.intersection(motes)) for clock, motes in keeping.items()}
         agreeing = len(check.agreeing) - sum(upheld.values())
+        agreeing -= sum(by == 0 for _, by in check.last_set.values())  # an unproved clock may have set those
         free = len(check.leads_s) - sum(map(len, keeping.values()))
         if check.do_most_agree and 2 * agreeing > free and agreeing >= min(_WITNESSES, len(check.leads_s)):
             return alone
@@ -158,9 +160,13 @@ class ClockHistory:
         def as_one(clocks: set[int]) -> ClockHistory:
             return ClockHistory(_joined(self.unproved | {sortie: own}, {sortie, *clocks}), alone.disputes)
 
-        same = {clock for clock in same if clock >= 0}
+        def out(clock: int) -> int:
+            return sum(one.out for one in alone.disputes if alone._disputed_by(one, in_the_air) == clock)
+
+        wrong = alone.findings(in_the_air).keys()
+        same = {clock for clock in same if clock >= 0 and (clock not in wrong or upheld[clock] > out(clock))}
         if min([sortie, *same]) in as_one(same).findings(in_the_air):
-            same -= alone.findings(in_the_air).keys()  # which stay wrong
+            same -= wrong  # which stay wrong
         return as_one(same)
 
     def setter_of(self, in_the_air: InTheAir, set_s: int, witness: int, lead_s: float | None) -> int | None:
@@ -249,7 +255,15 @@ def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | 
     set_s, setter = min((check.last_set[mote] for mote in alike), key=lambda pair: pair[0])
     is_steady = len(check.steady.intersection(alike)) >= _WITNESSES
     return Dispute(
-        set_s, sortie, lead_s, within_s, tuple(alike[:_WITNESSES]), is_steady, setter, len(check.leads_s) == 1
+        set_s,
+        sortie,
+        lead_s,
+        within_s,
+        tuple(alike[:_WITNESSES]),
+        is_steady,
+        setter,
+        len(check.agreeing) < _WITNESSES,
+        len(alike),
     )
 
 

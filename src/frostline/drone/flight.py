@@ -468,8 +468,7 @@ class Flight:
             check.keyless |= paused.keyless
 
     def _date_once_trusted(self) -> None:
-        self._is_dated &= self.clock.is_trusted
-        if self.clock.is_trusted and not self._is_dated:
+        if self.clock.is_sure and not self._is_dated:
             self._is_dated = True
             with self._archive.saving():
                 self._dated_after += self._archive.date_flight(self.at_s)
@@ -490,9 +489,13 @@ class Flight:
         if self._is_real and clock.is_trusted:
             now_s = date_of(self._link.now_s())
             has_news |= rosters.note_in_the_air(min(self._began_s, now_s), now_s)
-            if self._votes != (votes := len(clock.leads_s) + len(clock.last_set) + len(clock.steady)):
-                self._votes, flight_s = votes, self._take_off_s
-                clocks = self._clocks_before.after(clock, self._began_s, flight_s, rosters.in_the_air_s)
+        votes = len(clock.leads_s) + len(clock.last_set) + len(clock.steady) + clock.is_sure
+        has_set_any = clock.is_trusted or self._votes > 0
+        if self._is_real and has_set_any and self._votes != votes:
+            self._votes, before = votes, self._clocks_before
+            clocks = before.after(clock, self._began_s, self._take_off_s, rosters.in_the_air_s)
+            if not clock.is_sure:  # so it may yet be outvoted
+                clocks = replace(clocks, disputes=before.disputes)
         is_disputing = clocks.disputes != rosters.clocks.disputes
         if clocks != rosters.clocks:
             rosters.note_clocks(clocks)
