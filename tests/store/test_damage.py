@@ -228,6 +228,20 @@ def test_an_unread_block_comes_back_though_the_worn_one_before_it_names_no_succe
     logger.check()
 
 
+def test_the_newest_block_comes_back_though_it_is_unread_at_boot_after_boot():
+    logger = Logger(blank(FLASH_BYTES))
+    logger.log_segments(1)
+    for readings in 10, 250:
+        start = address_of(logger.store.readings.stream, logger.log()) // BLOCK_BYTES * BLOCK_BYTES
+        logger.flash.unreadable = range(start, start + BLOCK_BYTES)
+        logger.boot()
+        for _ in range(readings):
+            logger.log()
+    logger.flash.unreadable = range(0)
+    logger.boot()
+    logger.check()
+
+
 def test_a_worn_segment_is_used_again_once_it_works():
     logger = Logger(blank(FLASH_BYTES))
     logger.flash.unwritable = range(2 * BLOCK_BYTES, 5 * BLOCK_BYTES)

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import BadBlock
+from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
 from frostline.mote.store.ages import Ages
 from frostline.mote.store.chip import SEGMENTS, Chip, past_bad_blocks
@@ -89,8 +90,8 @@ class Store:
         self.copies = streams[_COPIES]
         own = streams[_READINGS]
         settled, expired, fetched, note, self._last_reading, self._own_segments, untold = self._recall_marks()
+        reached = max(settled, fetched, self._last_reading, own.end)
         if chip.unread and (own.has_lost_newest or not own.segments):  # they may be read again one day
-            reached = max(settled, fetched, self._last_reading, own.end)
             own.skip(-(-(reached - own.end) // BLOCK_BYTES) + len(chip.unread) * chip.blocks_each)
         for stream in streams if chip.unread else []:
             if stream is not own and (
@@ -98,6 +99,8 @@ class Store:
             ):
                 stream.skip(len(chip.unread) * chip.blocks_each)
         own.unread_segments = self.pages.unread_segments = len(chip.unread)  # a bad block shows no successor
+        if chip.unread:  # whose own numbers may follow a gap
+            own.unread_segments += max(reached // own.segment_bytes - own.end // own.segment_bytes, 0)
         chip.is_frozen = bool(chip.unread) and not streams[REGISTERS].segments  # or two histories would meet
         self.is_damage_untold = bool(untold)  # to the drone. Each boot tells it again until a visit
         chip.is_damaged |= self.is_damage_untold
@@ -164,7 +167,12 @@ class Store:
     def add_reading(self, raw: bytes, now_s: int, is_upload: bool = False) -> int:
         """An upload leaves room for an hour of the usual readings, or a quarter of it if that is less."""
         kept = min(self.room.readings_per_hour, self.room.pending_max // 4) if is_upload else 0
+        stream = self.readings.stream
+        next_number = stream.segments[-1].number + 1 if stream.segments else 0
         self._newest_reading = past_bad_blocks(lambda: self._add_reading(record_of(raw, now_s), now_s, kept))
+        if self._newest_reading // stream.segment_bytes > next_number:  # only the marks can tell of this gap
+            self._last_reading = self._newest_reading
+            succeeds(self.save_marks, tries=1)
         return self._newest_reading
 
     def _add_reading(self, record: bytes, now_s: int, kept: int) -> int:
