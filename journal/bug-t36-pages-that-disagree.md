@@ -18,3 +18,4 @@ The chart follows the mote that is picked, names the boreholes that it leaves ou
 **An independent test of this mend** found no word of a borehole's second logger that never gave a row. Each deployment is now looked at.
 
 **A second such test** found no warning of a logger with only error codes or doubtful times. Gaps that touch now count as one, and only records with a slot count as data.
+A wipe before the first record shows as a silence, which is still left out (`tests/known/test_files.py`). Counting any silence after hour 0, or any that has an end, gave the guide's crushed mote a false gap, and was undone. A borehole is compared only at the depths that its series has.

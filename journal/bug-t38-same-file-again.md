@@ -11,3 +11,5 @@
 **Cost.** One number in the mote's RAM.
 
 **Tests.** Time is not tested in CI. The test that found it, which compares 400 rows with 4,000, was run again and passed.
+
+**What is left.** An independent test found that two commands at once defeat the one position. `tests/known/test_files.py` counts the looks.

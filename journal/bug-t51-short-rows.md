@@ -15,3 +15,4 @@
 **Tests.** `tests/inputs/test_drawn_files.py`.
 
 **An independent test of this mend** found two rows that ran together and fitted the header. A second time, where most rows have none, now makes a bad row. A cut within a station's name no longer refuses the file.
+A later test found a time in a note taken for such a row, so a number must follow it.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `tests/sites/test_risks.py`.
+
+A later test found that four minutes of jitter left no steps even. They may now differ by almost a third.

@@ -229,7 +229,8 @@ def test_a_row_that_only_notes_an_event_is_named(tmp_path) -> None:
 def test_a_depth_of_snow_does_not_make_a_row_for_each_depth(tmp_path) -> None:
     text = "TOA5,a\nTIMESTAMP,T_10cm,Depth\nTS,C,m\n,Avg,Avg\n2025-08-01 06:00:00,5,0.41\n"
     assert read(tmp_path, text).channels == [0.1]
-    assert read(tmp_path, "Date/Depth (in),10\n2025-08-01,5\n").channels == [0.254]
+    for unit in "in", "in.":
+        assert read(tmp_path, f"Date/Depth ({unit}),10\n2025-08-01,5\n").channels == [0.254]
 
 
 @pytest.mark.parametrize(("year", "slip"), [("26", "31/09/26"), ("2026", "09/13/2026"), ("26", "41/09/26")])
@@ -321,3 +322,8 @@ def test_the_last_column_is_judged_by_its_own_decimals(tmp_path, first, last) ->
 def test_an_afternoon_does_not_pass_for_a_morning(tmp_path) -> None:
     with pytest.raises(UserError, match="`Daypart` may hold the half of the day"):
         read(tmp_path, "Date,Time,Daypart,T\n2025-08-01,1:00,PM,1\n", Told(UTC, by_heading={"T": 0}))
+
+
+def test_a_time_in_a_note_is_no_row_that_ran_on(tmp_path) -> None:
+    rows = (f"{n},2025-08-01 0{n}:00,1,{'2025-08-01 01:30' * (n == 2)}\n" for n in range(6))
+    assert len(read(tmp_path, "No,Time,0,notes\n" + "".join(rows)).rows) == 6

@@ -130,9 +130,12 @@ def test_in_a_browser_the_keyboard_reads_every_depth(camp):
         assert read == {(str(depth), str(depth)) for depth in depths}
 
 
-def test_no_curve_is_drawn_across_holes_that_follow_each_other(camp):
+@pytest.mark.parametrize("jitter", [0, 1 / 15])
+def test_no_curve_is_drawn_across_holes_that_follow_each_other(camp, jitter):
     lacking = 6, 7, 9, 11, 12, 14, 16, 17
-    camp.submit(0, table("0", {hour: 1 for hour in range(24) if hour not in lacking}), site=False)
+    camp.submit(
+        0, table("0", {hour + hour % 2 * jitter: 1 for hour in range(24) if hour not in lacking}), site=False
+    )
     camp.fly()
     curve = Watched(camp.folder).traces("temperatures", mote=0)["0 m"]["y"]
     assert [len(list(run)) for value, run in groupby(curve) if value] == [6, 1, 1, 1, 1, 6]
@@ -150,3 +153,10 @@ def test_rows_with_no_good_value_are_no_sign_of_life(camp):
     camp.submit(1, table("9", {-24 * 365 * 25: 1}))
     camp.fly()
     assert Watched(camp.folder).metric("at_risk", by="risk").keys() == {"site_stopped", "site_no_data"}
+
+
+def test_a_borehole_is_compared_only_at_depths_that_it_still_has(camp):
+    bring_about(camp, "", True)
+    heave = '[[borehole.correction]]\nname = "heave"\ndepths_m = [0.5]\ntrue_depths_m = [0.4]\n'
+    camp.site.write_text(ONE + heave + other(0))
+    assert "Beside the others at 0 m 2 m" in Watched(camp.folder).words("site")

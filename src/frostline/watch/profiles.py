@@ -24,7 +24,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
 from frostline.report.states import Fate, Whereabouts
 
-_EVEN_STEPS = 1.1  # the longest of a run of steps to its shortest, with a clock's jitter
+_EVEN_STEPS = 1.32  # the longest of a run of steps to its shortest: jitter, but not four slots to three
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
 _INTERVAL_STEPS = 4  # so many long steps in a row are a new interval, and fewer are missed profiles
 _LEAD_MAX_S = 24 * HOUR_S  # of a sensor's time on its mote's stamp. It allows for a logger in any zone

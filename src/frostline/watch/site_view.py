@@ -93,7 +93,7 @@ class SiteView:
         ]
         shared = {
             name_channel(depth): depth
-            for depth in station.fields
+            for depth in self._shown(station, "")["channels"]  # which a correction may have moved
             if any(depth in one.fields for one in others)
         }
         if beside not in shared:

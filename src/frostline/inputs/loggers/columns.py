@@ -18,7 +18,7 @@ _LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
 _DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
 _LENGTH_ALONE = re.compile(
     r"(?:(?<![a-z\d])|(?<=depth))(?<!\d )"
-    r"(cm|centimet|mm|millimet|ft|feet|inch|(?<=[(\[_])in(?=[)\]]|$))(?:res?|ers?|es)?\b"
+    r"(cm|centimet|mm|millimet|ft|feet|inch|(?<=[(\[_])in(?=\.?(?:[)\]]|$)))(?:res?|ers?|es)?\b"
 )
 _DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t[sg]?|[sg]t|depth|[sgdz]$|at|avg|mean|smp)*")
 _MISSING = re.compile(

@@ -170,6 +170,7 @@ def _without_run_ons(
         if any(
             abs(len(cell) - len(cells[date])) <= 2
             and begins_as_a_date(cell)
+            and _numbers_in(cells[at + 1 :])  # or it is a note
             and 2 * dated[at] <= len(firsts)
             and _DIGITS.sub("", cell).replace("P", "A") == _DIGITS.sub("", cells[date]).replace("P", "A")
             for at, cell in enumerate(cells[date + 1 :], date + 1)

@@ -72,7 +72,7 @@ async function drawMap(ranges) {
   const isFirst = !map.on;
   // Until it is zoomed, a finger on the map scrolls the page.
   await draw(map, figure, moves, zoom > 1 && "pan");
-  if (isFirst) map.on("plotly_click", event => pickOnTheMap(event.points[0].customdata));
+  if (isFirst) map.on("plotly_click", event => pickMote(event.points[0].customdata));
 }
 
 function zoomBy(factor) {
@@ -166,7 +166,7 @@ function choose(choices) {
 }
 
 // Without a station of its own choice, the page shows the mote's.
-function pickOnTheMap(mote) {
+function pickMote(mote) {
   choose(chosen.get("station") ? { mote, station: "" } : { mote });
 }
 
@@ -207,7 +207,8 @@ document.addEventListener("click", ({ target }) => {
 document.addEventListener("submit", event => {
   event.preventDefault();
   const { name, value } = event.target.querySelector("input");
-  choose({ [name]: value.trim() });
+  if (name === "mote") pickMote(value.trim());
+  else choose({ [name]: value.trim() });
 });
 element("workings").addEventListener("toggle", refresh);
 addEventListener("popstate", followTheAddress);
@@ -215,7 +216,7 @@ addEventListener("popstate", followTheAddress);
 readByKeys(map, {
   move: ({ x, y }, point) => drawMap(rangesAround([x[point], y[point]])),
   zoom: zoomBy,
-  pick: ({ customdata }, point) => pickOnTheMap(customdata[point]),
+  pick: ({ customdata }, point) => pickMote(customdata[point]),
 });
 for (const chart of ["station", "temperatures", "comparison"].map(name => element(`${name}-figure`))) {
   readByKeys(chart, {
