@@ -30,7 +30,7 @@ An independent test of the first mend found six holes in it:
 - The loss of the record gave a wrong clock its dates back. A landing now marks those rows as well.
 
 A second test found four more. One mote that was put right by hand cleared a wrong clock, which now takes more motes than disputed it. One mote beside a blank one still undated a survey. A sortie that was later outvoted had displaced flights, which now waits until its clock is sure.
-The fourth is open, in `tests/known/test_unseen_jumps.py`. A mote names its last setting only by its time, so where two clocks have shown that time, a flight that agrees with it is linked to neither. The record should keep each mote's last sortie.
+And a slow clock that showed an earlier flight's time proved itself, since a mote names its last setting only by its time. Where two sorties have had that time, the record now notes which set the mote.
 
 **Tests.** `tests/device/test_wrong_clocks.py`, with real archives of 0.4.0, and the drawn histories of `tests/device/test_drawn_flights.py`.
 

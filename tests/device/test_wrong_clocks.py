@@ -268,3 +268,15 @@ def test_a_mote_that_falls_back_twice_withdraws_no_verdict(field: Field):
     field.log(1, 0)
     field.fly()
     assert 9 in before and before.keys() <= field.hold().keys()
+
+
+def test_a_slow_clock_that_shows_an_earlier_flights_time_is_found_out(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch)
+    field.log(1)
+    field.fly("--trust-clock")
+    field.log(3)
+    for _ in range(2):
+        field.fly("--trust-clock", lead_hours=-2.995)
+        field.log(1)
+    named = field.facts("--trust-clock")["clock"]["misdated_flights"]
+    assert named == [1, 2]

@@ -106,6 +106,9 @@ class Rosters:
     set_in_ram_s: dict[int, int] = field(
         default_factory=dict
     )  # its time then, if its flash did not take that
+    set_by: dict[int, tuple[int, int]] = field(
+        default_factory=dict
+    )  # a time of two sorties, and which set it
     set_in_ram_flight: dict[int, int] = field(default_factory=dict)  # the first that found it so
     doubts: dict[int, list[Doubt]] = field(default_factory=dict)  # of its readings' times
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
@@ -269,6 +272,12 @@ class Rosters:
         if is_news := self.in_the_air_s.get(since_s, -1) < now_s:
             self.in_the_air_s[since_s] = now_s + _AHEAD_S
         return is_news
+
+    def note_set(self, mote: int, at_s: int, sortie: int) -> None:
+        self.set_s[mote] = at_s
+        self.set_by.pop(mote, None)
+        if self.clocks.setter_of(self.in_the_air_s, at_s, sortie, None) is not None:
+            self.set_by[mote] = at_s, sortie
 
     def note_clocks(self, clocks: ClockHistory) -> None:
         self.clocks, self.slow_clocks = clocks, clocks.doubts(self.in_the_air_s)

@@ -274,7 +274,7 @@ class VisitClient:
         if self.was_told_time:
             self._note_setting(is_same_flash)
         if self.was_told_time and self.report.life:
-            rosters.set_s[self.mote] = sync.earliest_s
+            rosters.note_set(self.mote, sync.earliest_s, context.clock.began_s)
         now_s = context.trusted_now_s()
         if not is_strange:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
@@ -393,7 +393,9 @@ class VisitClient:
         clock, rosters = self._context.clock, self._context.rosters
         lead_s = None if self.mote in clock.agreeing else clock.leads_s.get(self.mote)
         setter = rosters.clocks.setter_of(rosters.in_the_air_s, set_s, clock.began_s, lead_s)
-        clock.note_last_setting(self.mote, set_s, setter)
+        at_s, sortie = rosters.set_by.get(self.mote, (0, clock.began_s))
+        is_noted = sortie != clock.began_s and abs(set_s - at_s) <= _PROMPT_S
+        clock.note_last_setting(self.mote, set_s, sortie if is_noted else setter)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
         context, rosters = self._context, self._context.rosters
