@@ -14,7 +14,7 @@
 
 A mote that 0.4.0 dismissed is bound to its own radio by that very dismissal, and needs only a restart.
 
-**A wrong guess.** At first a radio from the ledger counted as the operator's word. An independent test of the mend showed that it then undid a correction made from a copy of the folder. It now yields to `bound.toml`.
+**A wrong guess.** At first a radio from the ledger counted as the operator's word. An independent test of the mend showed that it then undid a correction made from a copy of the folder. It now yields to `bound.toml`. A second test showed the price: a new radio that was named only in settings that were never installed is refused, aloud. To take the ledger's radio where the board has it was tried and undone, since it lets the corrected slip run again. Such a move takes `--moved-to`, like any other.
 
 **Weighed and dropped.** To print `--eui64s` in the advice mends only those who still have the table, and the table is wrong after a move. A binding on the flash would go with a wipe.
 

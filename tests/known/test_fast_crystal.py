@@ -8,7 +8,7 @@ from tests.support.known import known_bug, promised
 @known_bug("M39")
 def test_a_crystal_that_is_far_out_moves_no_reading_that_was_dated_rightly(tmp_path, monkeypatch):
     desk = begun(tmp_path, monkeypatch, 0)
-    desk.wait(100)
+    desk.wait(HOUR_S)
     desk.fly("--trust-clock")
     desk.awake()[2].mote.doubt_clock()  # as at a reboot with no real-time clock
     taken = offer(desk)
