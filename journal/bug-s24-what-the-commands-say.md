@@ -17,3 +17,6 @@ A flash must now also have room for what all loggers give at one moment.
 The limit on k still rests on one seed (K26), and `plan` still simulates an even load.
 
 **What it costs.** After motes have been added, `survey change --every` needs `--boreholes`.
+
+**Still open.** An independent test of this mend, on real daemons, cut a mote off together with one idle neighbour. On the flash that `survey new` had picked without a warning, it refused from hour 45 or 46 of 48. Alone it refused nothing.
+By reading, `_shortfalls` allows for the mote's own readings only, while a pair also stores thick shares of them. In `tests/known/test_spreading.py`, which expects to fail, the mote takes 1,794 of 1,920. No mend has been tried.

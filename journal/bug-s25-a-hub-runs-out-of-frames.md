@@ -13,3 +13,6 @@
 **A wrong guess.** Leaves were to share one train. But on a radio that overhears, a train names at most three motes, so that would cost more than their pieces.
 
 **What it costs.** Such a flood takes up to a minute longer. A hub whose neighbours do not hear each other must still send each its piece.
+
+**Still open.** An independent test of this mend, on real daemons, made it 13 camps of three. In two runs 695 and 740 of 1,079 readings were late, and the backlog grew. With five camps none was.
+By reading, the fix leaves the hub one child for each camp, and each is still sent its own pieces. `tests/known/test_spreading.py` shows it in the simulator, and expects to fail. No mend has been tried.
