@@ -23,6 +23,7 @@ An upgrade goes on without worn blocks and unused unreadable ones, and puts noth
 The first of those mends brought a worse fault. It skipped to any unreadable block, even a blank one, and the registers were then read from the three blank blocks before that. They are now read from the last three that exist, and a boot skips only if the newest block that it can read has a successor.
 The same test found that unreadable blocks cornered the registers too, and stopped the hourly check of pages.
 A mote that can read none of its registers writes nothing, and refuses readings aloud. Every stream skips the numbers that an unread segment may have. Pages and readings do so whatever the block before says, since a bad one names no successor. An unread segment may itself follow such a gap, so the marks are saved at once after one.
+If a number is given twice even so, the pending readings of the segment that loses it are moved before it is erased. Pages that lose theirs count as a lost block.
 Still open, and not tried: readings that cannot be read while their neighbours are spread pass for spread.
 
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. An unreadable block that 0.3.0 had used still stops the upgrade. At first it did not, and a review showed that a passing error then lost a pending reading for good.

@@ -242,6 +242,24 @@ def test_the_newest_block_comes_back_though_it_is_unread_at_boot_after_boot():
     logger.check()
 
 
+def test_readings_whose_segment_has_lost_its_number_are_taken_in():
+    logger = Logger(blank(FLASH_BYTES))
+    for _ in range(30):
+        place = address_of(logger.store.readings.stream, logger.log()) // BLOCK_BYTES
+    block = logger.flash.snapshot()[place]
+    logger.flash.overwrite(place * BLOCK_BYTES, b"\xff" * BLOCK_BYTES)
+    logger.boot().chip.free.remove(place)
+    logger.log()
+    logger.flash.overwrite(place * BLOCK_BYTES, block)
+    logger.boot()
+    logger.flash.arm(20, random.Random(1))
+    with pytest.raises(PowerCut):
+        logger.store.tidy(logger.now_s)
+    logger.boot().tidy(logger.now_s)
+    logger.check()
+    assert logger.store.readings.pending_count == 31 and place in logger.store.chip.free
+
+
 def test_a_worn_segment_is_used_again_once_it_works():
     logger = Logger(blank(FLASH_BYTES))
     logger.flash.unwritable = range(2 * BLOCK_BYTES, 5 * BLOCK_BYTES)

@@ -44,7 +44,7 @@ def lead_s(record: bytes, now_s: int) -> int:
     return max(-age_s(record, now_s) % (60 * _MINUTES) - now_s % 60, 0)
 
 
-def _next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
+def next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
     for one in entries:
         if one.record == record:
             return one
@@ -259,7 +259,7 @@ class Readings:
         start = self._moves.get(segment.number, -1)
         copies = self.stream.entries(start) if start >= 0 else None
         for one in pending:
-            yield one, _next_with(copies, one.record) if copies else None
+            yield one, next_with(copies, one.record) if copies else None
 
     def _undo_move(self, segment: Segment) -> bool:
         """Torn writes can use up a move's room. It gets back a segment that has only its copies."""

@@ -8,6 +8,7 @@ What is to spare follows from the pages on flash and their ages. No sum is kept 
 """
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
@@ -18,7 +19,7 @@ from frostline.mote.store import registers
 from frostline.mote.store.ages import Ages
 from frostline.mote.store.chip import SEGMENTS, Chip, past_bad_blocks
 from frostline.mote.store.entry import OVERHEAD_BYTES
-from frostline.mote.store.readings import READING_FOOTPRINT, Readings, record_of
+from frostline.mote.store.readings import READING_FOOTPRINT, Readings, next_with, record_of
 from frostline.mote.store.registers import Registers
 from frostline.mote.store.room import DATA_SEGMENTS, READING_SEGMENTS_MIN, Room
 from frostline.mote.store.stream import Entry, Segment, Stream
@@ -89,6 +90,7 @@ class Store:
         self.roster = streams[_ROSTER]
         self.copies = streams[_COPIES]
         own = streams[_READINGS]
+        chip.free = [place for place in chip.free if place not in list(own.displaced)]
         settled, expired, fetched, note, self._last_reading, self._own_segments, untold = self._recall_marks()
         reached = max(settled, fetched, self._last_reading, own.end)
         if chip.unread and (own.has_lost_newest or not own.segments):  # they may be read again one day
@@ -143,6 +145,8 @@ class Store:
         """Now and then. A boot can then tell the loss of readings from a torn write, and from an erasure."""
         self.ages.advance(now_s)
         self._finish_moves(now_s)
+        with suppress(NoRoom, BadBlock):
+            self._take_in_displaced(now_s)
         self._last_reading = self._newest_reading
         if not (self.has_expired or self.readings.half_moved()):
             self._own_segments = len(self.readings.stream.segments)
@@ -299,6 +303,22 @@ class Store:
         )
 
     # Erasure
+
+    def _take_in_displaced(self, now_s: int) -> None:
+        """Such a segment is erased only once the stream has each of its pending readings."""
+        stream = self.readings.stream
+        while stream.displaced:
+            place, other = stream.displaced[0], Stream(self.chip, _READINGS)
+            if header := self.chip.header_in(place, True):
+                other.claim(place, header)
+                other.find_head()
+            copies = stream.entries()  # of an earlier try, which lie in the same order
+            for one in other.entries(is_strict=True):
+                if one.record and not one.is_flagged and not next_with(copies, one.record):
+                    self._make_room(stream, len(one.record), now_s)
+                    self.readings.add(one.record, now_s)
+            stream.displaced = stream.displaced[1:]
+            self.chip.release(place)
 
     def _finish_moves(self, now_s: int) -> None:
         """Before any new reading takes the room that they need."""

@@ -93,6 +93,7 @@ class Stream:
         self.note = 0  # for the headers of new blocks
         self.flagged_elsewhere = b""  # the `span_of` each row of entries whose own flags cannot be set
         self.unread_segments = 0  # that may follow its newest, so the next one leaves out their numbers
+        self.displaced = b""  # the places of segments that have entries, but lost their number to another
         self.has_lost_newest = False  # blocks, as the boot found
         self._chip = chip
         self._kind = kind
@@ -117,6 +118,7 @@ class Stream:
             if (has_entries(new.place), new.stamp_s) <= (has_entries(old.place), old.stamp_s):
                 new, old = old, new
             self._chip.free.append(old.place)
+            self.displaced += bytes((old.place,)) * has_entries(old.place)
         self.segments.append(new)
         self.segments.sort(key=lambda one: one.number)
 
