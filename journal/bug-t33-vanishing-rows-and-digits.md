@@ -15,6 +15,6 @@ A value that would lose over a billionth is a bad row, and lesser rounding is to
 
 **Tests.** `tests/inputs/test_drawn_files.py` cuts 2,400 files. Also `tests/sites/test_own_rows.py` and `tests/inputs/test_tables.py`.
 
-**An independent test of this mend** found that a cut in the first eight rows hid all later ones, and that `-888.88` was called cut. The habit is now judged on the whole file, without error codes. It also found that 5.6e-17, printed for 0, had become a bad row. A value under 1e-12 of its column's largest is now rounded, with the note that says so.
+**An independent test of this mend** found that a cut in the first eight rows hid all later ones, and that `-888.88` was called cut. The habit is now judged on the whole file, without error codes. It also found that 5.6e-17, printed for 0, had become a bad row. A value under 1e-12 of its column's median is now rounded, with the note that says so. Going by the largest was wrong: one large value had true small ones rounded, and a test's data was changed to fit until a review caught it.
 
 **A second such test** found cuts missed at one decimal or beside other columns' habits, and a tenth of a sound file called cut for one padded value. The last column is now judged by its own padded and short values. `--follow` keeps the habit from file to file, and says so if it took a row before its fault showed.

@@ -67,10 +67,10 @@ def test_a_file_that_is_given_again_at_once_is_not_withdrawn_with_the_wrong_one(
 
 def test_a_value_that_a_record_cannot_hold_is_named(camp):
     camp.site.write_text(CELL)
-    done = camp.submit(0, table("k", {0: 1.234e-14, 1: 3.2e-16, 2: 5e-12, 3: 1e-5 + 2e-5}), "--skip-bad-rows")
+    done = camp.submit(0, table("k", {0: 1.234e-14, 1: 3.2e-16, 2: 5e-12, 3: 0.1 + 0.2}), "--skip-bad-rows")
     assert all(f"line {line}" in done.stderr for line in (2, 3, 5))
     camp.fly()
-    assert camp.series("Cell") == {2: [5e-12], 3: [3e-5]}
+    assert camp.series("Cell") == {2: [5e-12], 3: [0.3]}
 
 
 def test_a_vast_error_code_costs_no_other_value(camp):

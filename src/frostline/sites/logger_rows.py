@@ -5,6 +5,7 @@ from contextlib import suppress
 from datetime import datetime
 from itertools import combinations, zip_longest
 from pathlib import Path
+from statistics import median_high
 from typing import TypeVar
 
 import numpy as np
@@ -26,7 +27,7 @@ from frostline.sites import records
 from frostline.sites.stations import Channel, Deployment, Site, name_channel
 
 _ROWS_AT_ONCE = 512
-_NOISE = 1e-12  # as a part of its column's largest value
+_NOISE = 1e-12  # as a part of its column's median value
 _Option = TypeVar("_Option")
 
 
@@ -186,8 +187,8 @@ class SiteLogger:
         its_own = [
             (time, line, self._without_vast_codes(values.channels, cells)) for time, line, cells in its_own
         ]
-        largest = [
-            max(map(abs, filter(None, column)), default=0)
+        median = [
+            median_high([abs(cell) for cell in column if cell] or [0.0])
             for column in zip(*(row[2] for row in its_own), strict=True)
         ]
         for first in range(0, len(its_own), _ROWS_AT_ONCE):
@@ -196,7 +197,7 @@ class SiteLogger:
             for (time, line, cells), body in zip_longest(some, bodies):
                 try:
                     body = body or self._station.body_of(
-                        one, dict(zip(values.channels, map(_without_noise, cells, largest), strict=True))
+                        one, dict(zip(values.channels, map(_without_noise, cells, median), strict=True))
                     )
                     as_before = (records.split(its, time, body) for its in former)  # under an earlier name
                     taken = next((parts for parts in as_before if any(map(self._is_taken, parts))), None)
@@ -234,9 +235,9 @@ class SiteLogger:
         return []
 
 
-def _without_noise(value: float | None, largest: float) -> float | None:
+def _without_noise(value: float | None, median: float) -> float | None:
     """A program prints 0.1 + 0.2 - 0.3 as 5.6e-17. That is rounded aloud, and costs no row."""
-    return round(value, records.DIGITS_MAX) if value and abs(value) < _NOISE * largest else value
+    return round(value, records.DIGITS_MAX) if value and abs(value) < _NOISE * median else value
 
 
 def _either(given: _Option | None, declared: _Option | None, key: str) -> _Option | None:
