@@ -329,6 +329,7 @@ Only those in [the known issues](../README.md#known-issues) are open now.
 ## Since release 0.4.0
 One decision stands behind several of these: [what may free room](what-may-free-room.md).
 
+- [A30: a newcomer's archive left every mote `behind`](bug-a30-newcomers-doubt.md)
 - [A32: sound verdicts fell, and hours stayed `undecodable` with everything home](bug-a32-sound-verdicts-fell.md)
 - [A34: a second recovery failed half of the time](bug-a34-second-recovery.md)
 - [A40: what a wrong drone's clock had dated was not taken back](bug-a40-wrong-clocks-keep-their-dates.md)
@@ -344,10 +345,16 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A49: after a routine flight, `status` said that nothing seals](bug-a49-routine-flight.md)
 - [A50: a flight never ended if its radio's clock stopped](bug-a50-stopped-radio-clock.md)
 - [A51, A55, A59: what the archive had lost was misjudged](bug-a51-what-damage-took.md)
+- [A52: a merge dropped a backup's shares, and a corrected layout](bug-a52-merge-drops-shares-and-layout.md)
+- [A53: one mote's clock passed for a slow drone's](bug-a53-one-mote-passes-for-a-slow-drone.md)
 - [A54: `fly` kept quiet about an untold key and an unnamed mote](bug-a54-flight-keeps-quiet.md)
+- [A55: damage left a corrected hour falsely `complete`](bug-a55-corrected-hour-stays-complete.md)
 - [A56: the other team's routine flight split the mesh at a change of key](bug-a56-other-team-takes-the-key-back.md)
+- [A57: an old backup forked a recovered archive](bug-a57-old-backup-forks-a-recovery.md)
 - [A58: after damage, an undated flight put the deadline off](bug-a58-undated-flight-after-damage.md)
+- [A59: one read error after a restore hid readings for good](bug-a59-read-error-after-a-restore.md)
 - [A60: the lost start of a boot was misplaced, and its count passed for exact](bug-a60-lost-start-of-a-boot.md)
+- [A62: a sealed reading stayed `pending` in the archive](bug-a62-sealed-reading-stays-pending.md)
 - [A64: a slow leader's page hid earlier pages from every flight](bug-a64-slow-leader-hides-pages.md)
 - [A65: ids that `--first-id` skipped passed for dead motes](bug-a65-skipped-ids.md)
 - [K34: a second archive gave no export](bug-k34-second-archive.md)
@@ -385,10 +392,12 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T38: giving a file again took the square of its rows](bug-t38-same-file-again.md)
 - [T39: a waypoint could have the altitude 0](bug-t39-altitude-zero.md)
 - [T40: ordinary input was refused, and vast input late](bug-t40-ordinary-input.md)
+- [T42: an export overlooked damage, and deleted the only copy](bug-t42-export-overlooks-damage.md)
 - [T43: one mistyped date picked the order of all](bug-t43-one-date-picks-the-order.md)
 - [T44: a period with error codes was complete](bug-t44-period-with-error-codes.md)
 - [T45: a later deployment's bad rows passed as not deployed](bug-t45-bad-rows-of-a-deployment.md)
 - [T46: an error code in °F flagged good values](bug-t46-codes-in-fahrenheit.md)
+- [T47: an interrupted export mixed two instants](bug-t47-torn-export.md)
 - [T48: a stopped logger past the fiftieth was not warned of](bug-t48-stations-past-the-fiftieth.md)
 - [T49: a long table mixed boreholes](bug-t49-long-table-mixes-boreholes.md)
 - [T50: rows counted as taken wrongly, or as new](bug-t50-what-counts-as-taken.md)

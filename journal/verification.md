@@ -3,6 +3,27 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## The first mends after release 0.4.0
+| check | commit | result |
+| --- | --- | --- |
+| the 114 scripts of the independent tests of 0.4.0 | 9faca226 | 102 hold, with all those of the worst rank. 11 show M4, M40, M42 and T41. One of M15 could not load its mote in time, on a busy machine |
+| `.ci/run` | 311add97 | **2 failed:** two sorties in one second disputed each other's clock, which was mended, and one case of S5 had begun to pass |
+| three rough sites of 3,000 motes, simulated for 50 hours on the board | f0602b5a | every promise kept. The busiest 1%'s radios spent 122.5 to 124.0 mJ an hour, where an independent test gave 122 to 124 for 0.4.0 |
+| twelve weathers on each of a rough and a harsh site of 3,000, for 14 hours | 9faca226 | all rough and ten harsh ones were in time, where that test gave nine. **Harsh flicker had 80.1% in time, against its 83%, and harsh fog 872 of a backlog late, against its 480** (S5, not traced) |
+| recorded histories of real daemons, by an independent checker | 9f07b3d6 | two, with 9,735 readings, 31 flights and 36 faults, broke no rule |
+| the tortures, `make history`, `blackbox`, `model`, `devices`, `fuzz` and `upgrade` | | not run whole |
+
+Independent tests attacked the mends twice, and both times found holes in those of M35, A40 and T33, some of them new losses. Each bug's page has them. What was mended after the second time has had no such test.
+Those tests only read the mends of M31 to M33, M37, M43, T39, T44, T48, A43, A46, A54, A58, A60 and A64.
+
+`benchmarks/long_survey.py --thin 10`, a year of 3,000 motes, ran three times on each commit in turn. The host was noisy, so these are the median and the range, in seconds.
+
+| | b0a62ed1 | fcfaa19a |
+| --- | --: | --: |
+| `fly` | 4.7 (4.0 to 5.6) | 5.6 (4.3 to 5.7) |
+| `health` | 0.7 (0.7 to 1.2) | 1.1 (1.0 to 1.6) |
+| `export` | 12.3 (10.5 to 17.3) | 16.6 (12.1 to 21.3) |
+
 ## Release 0.4.0
 The closing checks are of 3a03e2a1. Two mends of the mote followed, b4b80d03 and 959168a9. Each check has a page:
 [the tortures](closing-tortures.md), [the black box, the devices and the upgrades](closing-checks-from-outside.md), [recorded histories](recorded-histories-of-the-release.md) and [many machines](pages-on-many-machines.md).
