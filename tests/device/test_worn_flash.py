@@ -97,7 +97,9 @@ def test_a_block_that_cannot_be_read_only_during_an_upgrade_loses_no_reading(tmp
     assert kept == {reading_id(one.raw) for one in former.readings.values()}
 
 
-@pytest.mark.parametrize(("call", "block"), [("pread", 40), *(("pwrite", one) for one in (0, 1, 2, 40))])
+@pytest.mark.parametrize(
+    ("call", "block"), [("pread", 2), ("pread", 40), *(("pwrite", one) for one in (0, 1, 2, 40))]
+)
 def test_a_bad_byte_stops_no_upgrade(tmp_path, monkeypatch, block, call):
     folder = mote_of("0.3.0-coded", 3, tmp_path)
     config, former = read_settings(folder.settings).config, FormerMote(folder.flash.read_bytes())

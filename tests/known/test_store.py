@@ -74,6 +74,18 @@ def test_a_mote_whose_registers_stay_unreadable_logs_on():
 
 
 @known_bug("S20")
+def test_with_one_clock_no_pending_reading_expires_while_older_pages_stay():
+    desk = Desk()
+    for number in range(39):
+        desk.add_page(number)
+    while not desk.store.has_expired:
+        desk.now_s += HOUR_S
+        desk.add_reading(desk.now_s // HOUR_S)
+    with promised():
+        assert 0 not in desk.pages()
+
+
+@known_bug("S20")
 def test_a_mote_with_one_clock_that_no_drone_meets_stores_half_the_load_for_months():
     desk, missed = Desk(900), 0
     for hour in range(2_500):

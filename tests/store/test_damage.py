@@ -151,7 +151,10 @@ def test_a_read_error_at_a_boot_loses_nothing_once_it_has_passed(times, blocks, 
         assert logger.boot().registers.get(registers.KEYS) == b"the key" or logger.store.chip.is_frozen
         if logger.store.chip.is_frozen:
             assert blocks > times
-            continue
+            with pytest.raises(OSError):
+                logger.log()
+            logger.flash.unreadable = range(0)
+            assert logger.boot().registers.get(registers.KEYS) == b"the key"
         for _ in range(150):
             logger.flash.unreadable = range(0) if passes_at_once else logger.flash.unreadable
             logger.log()
