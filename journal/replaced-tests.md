@@ -880,8 +880,8 @@ Four of those pass an option that has gone, and so prove less. The five forms on
 | T3, `watch` opens another mote | it reads a field that the chart no longer has | `test_an_id_never_opens_the_mote_that_has_it_for_a_name` |
 
 ## Since release 0.4.0
-An independent reading covered every change to an existing test or checker from b0a62ed1 to d5fb0751. Where reading could not decide, the old test or its fault was played on the new code.
-No checker and no promise was eased, no seed moved, and no test that passed is now expected to fail. New tests were read only where they replace an old one.
+An independent reading covered every change to an existing test or checker from b0a62ed1 to 2603bb0e, in two parts that meet at d5fb0751. Where reading could not decide, the old test or its fault was played on the new code.
+No checker and no promise was eased, and no seed moved. Five tests were weakened, and [three cases that once passed](#steps-back) are now expected to fail. New tests were read only where they replace an old one.
 
 ### Weaker at d5fb0751, and to be restored
 | test | what the change hid |
@@ -889,6 +889,24 @@ No checker and no promise was eased, no seed moved, and no test that passed is n
 | `upgrade/test_power_cuts`: nine unreadable blocks, where it had one | A loss. With block 1 unreadable only during the upgrade, the mote's one pending reading was gone once reads worked again. 0.4.0 refused that upgrade. The new test of an upgrade that goes on fails only one byte |
 | `mote/test_source`: an unreadable reading's expiry is told after a reboot | The old test was right. A window after reads worked again, the reading was neither pending, nor given to the drone, nor told as expired. After five hours a daemon still answered "cannot read" |
 | `store/test_erasure`, the order of erasure: a second clock | With one sound clock, pending readings now expire while pages of over 1,000 hours stay. M33 forces it to keep those pages, but promise 3 has pending readings go last. No test or known issue had that case |
+
+The first two are **restored,** and pass because the store was mended. A new test fails each of twelve blocks only during an upgrade, and no reading is lost.
+The third has its case with one clock again, but **not its old assertion.** It holds the store to today's order, which breaks promise 3.
+
+### Weakened after d5fb0751
+| test | what the change hid | since then |
+| --- | --- | --- |
+| `sites/test_own_rows`: 3e-5 in a column that had 0.3 | With the old data, one large value made the small ones pass for noise. 3.2e-16 was stored as 0, under a note that named another line | The data are restored, and noise is judged by the column's median |
+| `store/test_damage`: it skipped a boot that can read no register | No loss, but four cases no longer checked for one there | That boot must refuse a reading. Once reads work, the next must have the key, log on and lose nothing |
+
+### Steps back
+Each passed until a fix for a loss broke it. Each now has a plain test of what happens instead, a test that is expected to fail, and a known issue.
+
+| case | when it passed | what happens now |
+| --- | --- | --- |
+| With one clock, pages go before pending readings (S20) | in 0.4.0 | Old pending readings expire while older pages stay, since [one clock may erase no page](what-may-free-room.md#what-is-left) |
+| An upgrade goes on past an unreadable block that is in use (M35) | at d5fb0751, in `test_worn_flash` | It is refused aloud, as in 0.4.0 |
+| A mote logs on though it can read no register (M35) | at d5fb0751, in `test_damage` | It refuses readings until reads work and it restarts. A daemon restarts by itself. A bare mote still refused after five hours |
 
 ### Rightly changed
 | test or rule | verdict |
@@ -904,3 +922,6 @@ No checker and no promise was eased, no seed moved, and no test that passed is n
 | The marks of A30, A31, A34, M15's pages and one case of S5 are off | Stricter. That case of S5 passes by a changed run, and not by a mend |
 | `check` tests promise 3's 99%; C39 and S7; the RAM's tables; files of 0.4.0 | Stricter |
 | Format numbers, side files, signatures, the limit on motes, links, and the lists of long tests | They follow the product |
+| `test_bad_blocks`: a report of health ends the telling of damage, where any visit did | A flight asks for that report, and the test's visit does not. The setting of a clock must now leave the damage to be told |
+| `drone/test_own_readings`: newer pending readings hide no seal | A case is added. The old one asserts the same state, but no longer that there is just one reading |
+| S15 of the outside check; more cases in `test_gis_paths`, `test_drawn_files` and `test_risks` | Stricter |
