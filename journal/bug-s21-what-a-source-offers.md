@@ -30,13 +30,6 @@ Rests of 2, 4, 4, 8 and so on sent one reading eight times among neighbours that
 Nor can pages repeat any backlog within three hours. Of 36 drawn histories of cuts, crashes and fog, 35 brought home all that was owed. In the other, three motes joined after twelve hours, every hurried page was full from then on, and 263 of 346 came home. That one is a test that is expected to fail.
 
 **Neighbours that take turns.** An independent test of this mend, on real daemons, let three groups store a source's readings one after another, each in a page of its own. Then all three were in reach for four hours, and nothing went again.
-The source died, and a flight over that quorum brought home none of 12, in one run of two. `Span.joined` united the holders of different pages, whose shares do not add up.
-The simulator lost nothing with that test's groups of four, in four seeds, since its pages spared four strangers. With groups of five it lost all 12, in each of three.
+The source died, and a flight over that quorum brought home none of 12, in one run of two. By reading, `Span.joined` unites the holders of different pages, whose shares do not add up. That is part of M21, and `tests/known/test_spreading.py` shows it.
 
-| mend | what came of it |
-| --- | --- |
-| A quorum's page replaces the holders before it | Pairs that take turns are sent it at every turn: 46, 45 and 18 copies in 90 rounds, where the test allows 5, 3 and 3 |
-| **A span keeps the holders of four pages apart, and one page must do for the quorum** | All 12 come home, for one more copy. Groups that only take turns still get one each |
-
-`tests/store/test_turns.py` shows it. It costs 294 bytes of packed RAM. The register keeps its layout, and has only the newest page's holders, so after a boot the other groups may be sent it again, from the spare room.
-A fifth page unites the holders as before, since forgetting one would bring back the first mend's flood. That is still M21, with a test in `tests/known/test_spreading.py`. Holders that were already united in a register stay so.
+**An attempt that is not in.** 35364da3 keeps the holders of four pages apart, and in the simulator brought home 12 of 12 readings of groups that take turns. It was taken out again unjudged: neither all the tests nor the script on real daemons had run with it. 25431062 has its notes.

@@ -5,9 +5,7 @@ keeps a company for each span of its readings, and an empty one for a span that 
 goes again only when the last round's company has *outgrown* its own, which it then joins.
 
 - A company is outgrown once a quorum of the motes that are there now might not decode its page.
-- Shares of different pages do not add up, so the holders of a span's pages are kept apart, up to `PAGES_MAX`.
-  One page more unites them, or groups that take turns would be sent it for ever. A boot keeps the newest.
-- No reading is sent twice for the same motes in one boot, unless there are more spans than a register holds.
+- No reading is sent twice for the same motes, unless there are more spans than a register holds.
 - Spans that are merged keep only what both can claim. So no reading passes for better spread than it is.
 """
 
@@ -23,7 +21,6 @@ from frostline.mote.store.stream import Entry
 
 SAMPLE_BITS = 49  # as many as one integer of a frame has
 _SPANS_MAX = 12  # so that they fit a register
-PAGES_MAX = 4
 # By the tries in a row that reached nobody new. After two, the next still comes within three hours.
 _RESTS = 0, 2, 4, 16, 64
 
@@ -46,7 +43,7 @@ def _bits(sample: int) -> int:
 class Span:
     """From its `start` in the readings stream to the next one's.
 
-    A quorum decodes its readings if no more than `spared` of that quorum are outside one of its `pages`.
+    A quorum decodes its readings if no more than `spared` of that quorum are outside its company.
     """
 
     def __init__(self, start: int, motes: int = 0, sample: int = 0, spared: int = 0) -> None:
@@ -54,29 +51,17 @@ class Span:
         self.motes = motes
         self.sample = sample
         self.spared = spared
-        self.pages: tuple[int, ...] = (sample,)  # a sample of each page's holders, newest first
 
     def joined(self, other: "Span", start: int) -> "Span":
         """Both companies have stored the readings from there on."""
         spared = min(self.spared, other.spared) if other.motes else self.spared
         if other.motes >= self.motes and not self.sample & ~other.sample:  # so its page alone will do
             spared = other.spared
-        both = Span(start, max(self.motes, other.motes), self.sample | other.sample, spared)
-        older = tuple(page for page in self.pages if other.strangers(page))
-        pages = other.pages + older if other.motes else self.pages
-        if len(pages) <= PAGES_MAX:
-            both.pages = pages
-        return both
+        return Span(start, max(self.motes, other.motes), self.sample | other.sample, spared)
 
     def merged(self, later: "Span") -> "Span":
         motes, spared = min(self.motes, later.motes), min(self.spared, later.spared)
-        both = Span(self.start, motes, self.sample & later.sample, spared)
-        both.pages = tuple(max([page & own for own in self.pages], key=_bits) for page in later.pages)
-        return both
-
-    def strangers(self, sample: int) -> int:
-        """How many of these ids lack the page that most of them have."""
-        return min(_bits(sample & ~page) for page in self.pages)
+        return Span(self.start, motes, self.sample & later.sample, spared)
 
 
 _NOBODY = Span(0)
@@ -136,7 +121,6 @@ class Spreading:
         new = _bits(by.sample & ~span.sample)
         if has_grown(span.motes, by.motes, self._quorum) or 0 < _bits(by.sample) <= 2 * new:
             return True
-        new = max([new] + [span.strangers(page) for page in by.pages])
         return by.motes >= self._quorum and max(by.motes - span.motes, new * self._stands_for) > span.spared
 
     def _is_due(self, span: Span) -> bool:
@@ -207,6 +191,6 @@ class Spreading:
     def save(self) -> None:
         fields = [self.until]
         for span in self._spans:
-            fields += [span.start, span.spared * PLACES_MAX + span.motes % PLACES_MAX, span.pages[0]]
+            fields += [span.start, span.spared * PLACES_MAX + span.motes % PLACES_MAX, span.sample]
         if (packed := pack_integers(fields)) != self._store.registers.get(registers.SPREAD):
             self._store.registers.put(registers.SPREAD, packed)
