@@ -14,3 +14,5 @@ An outage counts once [two visits and the hardware clock agree on it](what-may-f
 **A wrong guess.** An outage first counted for the lesser of the drone's time and the hardware clock's. An older test, with a clock that leaves 1970 and a drone that is two windows fast, showed that the two must also agree.
 
 **What it costs.** Some twenty more saves in a boot's first hours. A boot of under two minutes with no offer still counts for nothing. Ages that 0.4.0 saved are taken as they are, without its `ages.txt`.
+
+**A test that passed by luck.** `test_its_ages_need_no_file_but_the_flash` failed in a whole run. Ages were saved only with the frame budget, which a lone mote renews every six hours or so, and a restart lost the rest. The daemon now saves them every half hour, which costs one small write. The test is unchanged.

@@ -53,6 +53,7 @@ from frostline.mote.time.clock import LAST_S
 
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
+_SAVE_EVERY_S = HOUR_S // 2
 _LEAVE_AFTER_REAL_S = 10.0  # the drone's last frame, so that an emptied board can repeat its last reply
 _SET_BACK_REAL_S_MAX = 10.0  # that leaves a reading's time good to a minute
 
@@ -157,6 +158,7 @@ class Daemon:
         self._mote = self._host.mote
         saved = self._mote.state.store.registers
         self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
+        self._saved_s = self._mote.state.now_s
         ages = self._mote.state.store.ages
         ages.hold_to(lambda: uptime_s() * settings.clock.speed, self._mote.state.now_s)
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
@@ -212,7 +214,11 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        """Only the testbed has a use for it."""
+        """A quiet mote seldom saves its state, and a restart makes all that it holds younger by the rest."""
+        state = self._mote.state
+        if state.now_s >= self._saved_s + _SAVE_EVERY_S:
+            self._saved_s = state.now_s
+            succeeds(state.save_state, tries=1)
 
     def _tend(self) -> None:
         self._host.later(_TEND_EVERY_REAL_S, self._tend)
