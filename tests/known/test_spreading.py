@@ -4,37 +4,15 @@ from contextlib import suppress
 from random import Random
 
 from frostline.formats.limits import BLOCK_BYTES
-from frostline.formats.survey import Survey
 from frostline.mote.ports import Refused
 from frostline.sim.flash import deployed
 from tests.mote import test_offers
 from tests.store.chips import BadFlash
+from tests.store.test_turns import TWENTY, rounds_among
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 from tests.support.stored import blocks_of
-
-TWENTY = Survey("twenty", 20, 12, "guided", bytes(32), 48, 9, 4).config_of(0)
-
-
-def rounds_among(host, *motes):
-    """Five that cannot seal. Return the positions of the readings that went in them."""
-    sent = set()
-    for _ in range(5):
-        readings, _ = host.mote.source.choose(False, 1)
-        host.mote.source.note_spread(readings, len(motes), sum(1 << mote for mote in motes))
-        sent |= {one.address for one in readings}
-    return sent
-
-
-@known_bug("M21")
-def test_a_reading_goes_again_to_a_quorum_whose_parts_hold_different_pages_of_it():
-    host = MoteHost(config=TWENTY)
-    host.offer()
-    for first in 7, 10, 13:
-        assert rounds_among(host, *range(7), *range(first, first + 3))
-    with promised():
-        assert rounds_among(host, 0, *range(7, 16))
 
 
 @known_bug("M35")

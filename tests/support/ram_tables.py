@@ -235,7 +235,10 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Refill._marks": SmallTable(2 * asking._LISTED_MAX, 8),
         "Refill._newcomers": SmallTable(asking._PEERS, 20),
         "Refill._unstored": SmallTable(2 + 255, 8),
-        "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 2 * 16 + spreading.SAMPLE_BITS),
+        "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 16 + spreading.SAMPLE_BITS),
+        "Span.companies": SmallTable(
+            spreading._SPANS_MAX * spreading.COMPANIES_MAX, 2 * 16 + spreading.SAMPLE_BITS
+        ),
         "PageRounds._branches": SmallTable(waves, 8 * 200),  # its wave, its terms and its counts
         "Callers._asked": SmallTable(ASKED_MAX, 16 + 30 + 8 * 40),  # a wave, without its outcomes
         "Branch._last_peers": SmallTable(waves * branch._CHILDREN_MAX, 16),

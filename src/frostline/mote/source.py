@@ -24,7 +24,7 @@ from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
 from frostline.mote.store.readings import age_s, reading_in
-from frostline.mote.store.spreading import Span, Spreading
+from frostline.mote.store.spreading import Company, Spreading
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry, Segment
 from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
@@ -326,8 +326,8 @@ class Source:
             self._save_sent()
 
     def note_spread(self, passed: list[OwnReading], motes: int, sample: int, spared: int = 0) -> None:
-        """That company has stored those that `passed`, in a round that could not seal (see `Span`)."""
-        self._spreading.note_round({reading.address for reading in passed}, Span(0, motes, sample, spared))
+        """That company has stored those that `passed`, in a round that could not seal (see `Company`)."""
+        self._spreading.note_round({reading.address for reading in passed}, Company(motes, sample, spared))
         self._sent_until = self._spreading.until
         succeeds(self._spreading.save, tries=1)
 

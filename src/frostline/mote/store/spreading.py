@@ -1,12 +1,14 @@
 """Which pending readings no other mote has, and which go again, while nothing can seal (promise 3).
 
-A round's *company* is the motes that stored it, known by their number and by a sample of their ids. A source
-keeps a company for each span of its readings, and an empty one for a span that no round has stored. A span
-goes again only when the last round's company has *outgrown* its own, which it then joins.
+A round's *company* is the motes that stored its page, known by their number and by a sample of their ids. A
+source keeps the companies of each span of its readings, and none for a span that no round has stored. A span
+goes again only when the last round's company has *outgrown* it.
 
-- A company is outgrown once a quorum of the motes that are there now might not decode its page.
-- No reading is sent twice for the same motes, unless there are more spans than a register holds.
-- Spans that are merged keep only what both can claim. So no reading passes for better spread than it is.
+- A span is outgrown once a quorum of the motes that are there now might decode none of its pages. Shares of
+  different pages do not add up, so one company must do for that quorum by itself.
+- Whatever does not fit is forgotten: the oldest company, all but one at a boot, and what only one of two
+  merged spans can claim. That may cost a copy, but no reading passes for better spread than it is.
+- Otherwise no reading is sent twice for the same motes.
 """
 
 from collections.abc import Iterator
@@ -21,6 +23,7 @@ from frostline.mote.store.stream import Entry
 
 SAMPLE_BITS = 49  # as many as one integer of a frame has
 _SPANS_MAX = 12  # so that they fit a register
+COMPANIES_MAX = 4  # of a span. More groups that take turns are sent it at each turn, while room is to spare
 # By the tries in a row that reached nobody new. After two, the next still comes within three hours.
 _RESTS = 0, 2, 4, 16, 64
 
@@ -40,31 +43,51 @@ def _bits(sample: int) -> int:
     return bin(sample).count("1")
 
 
-class Span:
-    """From its `start` in the readings stream to the next one's.
+class Company:
+    """A quorum decodes their page if no more than `spared` of that quorum are strangers to them."""
 
-    A quorum decodes its readings if no more than `spared` of that quorum are outside its company.
-    """
-
-    def __init__(self, start: int, motes: int = 0, sample: int = 0, spared: int = 0) -> None:
-        self.start = start
+    def __init__(self, motes: int = 0, sample: int = 0, spared: int = 0) -> None:
         self.motes = motes
         self.sample = sample
         self.spared = spared
 
-    def joined(self, other: "Span", start: int) -> "Span":
-        """Both companies have stored the readings from there on."""
-        spared = min(self.spared, other.spared) if other.motes else self.spared
-        if other.motes >= self.motes and not self.sample & ~other.sample:  # so its page alone will do
-            spared = other.spared
-        return Span(start, max(self.motes, other.motes), self.sample | other.sample, spared)
+    def shared_with(self, other: "Company") -> "Company":
+        motes, spared = min(self.motes, other.motes), min(self.spared, other.spared)
+        return Company(motes, self.sample & other.sample, spared)
+
+    def nearest_of(self, others: "list[Company]") -> "Company":
+        return others[min([(_bits(self.sample ^ one.sample), at) for at, one in enumerate(others)])[1]]
+
+
+class Span:
+    """From its `start` in the readings stream to the next one's. Its `companies` are newest first.
+
+    It has `reached` as many as its largest company had, and the ids of all. That shows only whether a change
+    is great, and never that anybody can decode it.
+    """
+
+    def __init__(self, start: int, reached: Company, companies: list[Company]) -> None:
+        self.start = start
+        self.reached = reached
+        self.companies = companies
+
+    def joined(self, company: Company) -> "Span":
+        reached = Company(max(self.reached.motes, company.motes), self.reached.sample | company.sample)
+        older = [one for one in self.companies if one.motes > company.motes or one.sample & ~company.sample]
+        return Span(self.start, reached, [company] + older[: COMPANIES_MAX - 1])
 
     def merged(self, later: "Span") -> "Span":
-        motes, spared = min(self.motes, later.motes), min(self.spared, later.spared)
-        return Span(self.start, motes, self.sample & later.sample, spared)
+        own = self.companies
+        both = [one.shared_with(one.nearest_of(own)) for one in later.companies if own]
+        return Span(self.start, self.reached.shared_with(later.reached), both)
 
 
-_NOBODY = Span(0)
+def _saved_span(start: int, sizes: int, sample: int) -> Span:
+    company = Company(sizes % PLACES_MAX, sample, sizes // PLACES_MAX)
+    return Span(start, company, [company] if company.motes else [])
+
+
+_NOBODY = Span(0, Company(), [])
 
 
 class Spreading:
@@ -75,22 +98,21 @@ class Spreading:
         self._stands_for = 2 * -(-deployed // SAMPLE_BITS) - 1
         self.until = 0  # no round that could not seal has stored a reading from here on
         self._spans: list[Span] = []
-        self._last = Span(0)  # the company of the last round since the boot
+        self._last = Company()  # of the last round since the boot
         self._misses = 0  # tries in a row that reached nobody new
         self._rest = 0  # rounds in a row that must want readings again, before the next try
         with suppress(Malformed, IndexError):
             saved = unpack_integers(store.registers.get(registers.SPREAD))
             if saved[0] <= store.readings.stream.end and not store.registers.is_damaged:
                 self._spans = [
-                    Span(saved[at], saved[at + 1] % PLACES_MAX, saved[at + 2], saved[at + 1] // PLACES_MAX)
-                    for at in range(1, len(saved), 3)
+                    _saved_span(saved[at], saved[at + 1], saved[at + 2]) for at in range(1, len(saved), 3)
                 ]
                 self.until = saved[0]
 
     def unstored(self) -> Iterator[Entry]:
         """The readings that no other mote is known to have, oldest first."""
         for place, span in enumerate(self._spans):
-            if not span.motes:
+            if not span.companies:
                 yield from self._pending_of(place)
         yield from self._store.readings.pending(self.until)
 
@@ -101,7 +123,7 @@ class Spreading:
                 yield from self._pending_of(place)
 
     def is_stored(self, position: int) -> bool:
-        return bool(self._span_at(position).motes)
+        return bool(self._span_at(position).companies)
 
     def _span_at(self, position: int) -> Span:
         for span in reversed(self._spans):
@@ -116,20 +138,23 @@ class Spreading:
                 return
             yield one
 
-    def _is_outgrown(self, span: Span, by: Span) -> bool:
+    def _is_outgrown(self, span: Span, by: Company) -> bool:
         """Short of a quorum nothing is owed, and only a great change is worth another copy."""
-        new = _bits(by.sample & ~span.sample)
-        if has_grown(span.motes, by.motes, self._quorum) or 0 < _bits(by.sample) <= 2 * new:
+        new = _bits(by.sample & ~span.reached.sample)
+        if has_grown(span.reached.motes, by.motes, self._quorum) or 0 < _bits(by.sample) <= 2 * new:
             return True
-        return by.motes >= self._quorum and max(by.motes - span.motes, new * self._stands_for) > span.spared
+        return by.motes >= self._quorum and all(
+            max(by.motes - one.motes, _bits(by.sample & ~one.sample) * self._stands_for) > one.spared
+            for one in span.companies
+        )
 
     def _is_due(self, span: Span) -> bool:
         """Growth by leaps ends by itself. Other changes need not, so they take only room that is to spare."""
-        if not (span.motes and self._is_outgrown(span, self._last)):
+        if not (span.companies and self._is_outgrown(span, self._last)):
             return False
-        return has_grown(span.motes, self._last.motes, self._quorum) or self._store.spare_bytes() > 0
+        return has_grown(span.reached.motes, self._last.motes, self._quorum) or self._store.spare_bytes() > 0
 
-    def note_round(self, stored: set[int], company: Span) -> None:
+    def note_round(self, stored: set[int], company: Company) -> None:
         """That company has stored the readings at these positions, in a round that could not seal."""
         tried = [
             one
@@ -145,7 +170,7 @@ class Spreading:
         else:
             self._rest = max(self._rest - 1, 0)
 
-    def _spans_with(self, stored: set[int], company: Span) -> list[Span]:
+    def _spans_with(self, stored: set[int], company: Company) -> list[Span]:
         """Those that have pending readings, cut where the round stored only some. The last is of nobody."""
         readings = self._store.readings
         spans: list[Span] = []
@@ -154,11 +179,12 @@ class Spreading:
         for one in readings.pending():
             span, is_stored = self._span_at(one.position), one.position in stored
             if (span, is_stored) != run:
-                spans.append(span.joined(company if is_stored else _NOBODY, one.position))
+                part = Span(one.position, span.reached, span.companies)
+                spans.append(part.joined(company) if is_stored else part)
                 run = span, is_stored
             if one.position > last:
                 break
-        spans.append(Span(readings.stream.end))
+        spans.append(Span(readings.stream.end, Company(), []))
         return spans
 
     def _keep(self, spans: list[Span]) -> None:
@@ -166,8 +192,8 @@ class Spreading:
         kept = spans[:1]
         for span in spans[1:]:
             before = kept[-1]
-            merged, everyone = before.merged(span), before.joined(span, 0)
-            is_alike = not (everyone.motes and self._is_outgrown(merged, everyone))
+            merged = before.merged(span)
+            is_alike = not any(self._is_outgrown(merged, one) for one in before.companies + span.companies)
             if is_alike and self._need_of(merged) == self._need_of(before) == self._need_of(span):
                 kept[-1] = merged
             else:
@@ -186,11 +212,14 @@ class Spreading:
         self._spans, self.until = kept[:-1], kept[-1].start
 
     def _need_of(self, span: Span) -> tuple[bool, bool]:
-        return not span.motes, self._is_outgrown(span, self._last)
+        return not span.companies, self._is_outgrown(span, self._last)
 
     def save(self) -> None:
+        """With the newest company of each span that was a quorum, or else its largest."""
         fields = [self.until]
         for span in self._spans:
-            fields += [span.start, span.spared * PLACES_MAX + span.motes % PLACES_MAX, span.sample]
+            enough = min(max([0] + [one.motes for one in span.companies]), self._quorum)
+            best = ([one for one in span.companies if one.motes >= enough] + [Company()])[0]
+            fields += [span.start, best.spared * PLACES_MAX + best.motes % PLACES_MAX, best.sample]
         if (packed := pack_integers(fields)) != self._store.registers.get(registers.SPREAD):
             self._store.registers.put(registers.SPREAD, packed)
