@@ -29,7 +29,4 @@ Rests of 2, 4, 4, 8 and so on sent one reading eight times among neighbours that
 **What is left** is M21: [holders that never stay for two rounds, or a flash with nothing to spare](spreading-again.md#what-no-mend-can-reach). Beyond 49 motes a replacement that keeps their number is seen only in a sample of the ids, and with stripes not at all.
 Nor can pages repeat any backlog within three hours. Of 36 drawn histories of cuts, crashes and fog, 35 brought home all that was owed. In the other, three motes joined after twelve hours, every hurried page was full from then on, and 263 of 346 came home. That one is a test that is expected to fail.
 
-**Neighbours that take turns.** An independent test of this mend, on real daemons, let three groups store a source's readings one after another, each in a page of its own. Then all three were in reach for four hours, and nothing went again.
-The source died, and a flight over that quorum brought home none of 12, in one run of two. By reading, `Span.joined` unites the holders of different pages, whose shares do not add up. That is part of M21, and `tests/known/test_spreading.py` shows it.
-
-**An attempt that is not in.** 35364da3 keeps the holders of four pages apart, and in the simulator brought home 12 of 12 readings of groups that take turns. It was taken out again unjudged: neither all the tests nor the script on real daemons had run with it. 25431062 has its notes.
+An independent test of this mend found that [neighbours that take turns](bug-m21-neighbours-take-turns.md) passed for one company.

@@ -148,6 +148,7 @@ Only those in [the known issues](../README.md#known-issues) are open now.
 - [M18: after an upgrade, motes that flights had passed by doubted their roster](bug-m18-upgrade-doubts-unvisited-motes.md)
 - [M19: a full flash gives up the pending readings of other motes](bug-m19-full-flash-drops-unsealed-rounds.md)
 - [M21: a pending reading is not spread again when others take its holders' place](bug-m21-holders-are-replaced.md)
+- [M21: pending readings passed for spread among motes that could not decode them](bug-m21-neighbours-take-turns.md)
 - [M23: a doubt of the clock was lost if the host's was put right before a restart](bug-m23-doubt-lost-when-the-host-is-put-right.md)
 - [Means followed the rate of logging](bug-means-followed-the-logging-rate.md)
 - [A change of key put motes on the roster that never got the key](bug-members-without-the-key.md)

@@ -3,29 +3,10 @@
 from contextlib import suppress
 from random import Random
 
-from frostline.formats.limits import BLOCK_BYTES
 from frostline.mote.ports import Refused
-from frostline.sim.flash import deployed
 from tests.mote import test_offers
-from tests.store.chips import BadFlash
-from tests.store.test_turns import TWENTY, rounds_among
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
-from tests.support.stored import blocks_of
-
-
-@known_bug("M35")
-def test_readings_that_could_not_be_read_while_the_others_were_spread_follow_them():
-    host = MoteHost(BadFlash(deployed()), config=TWENTY)
-    for _ in range(120):
-        host.offer()
-    start = blocks_of(host.mote.state.store.readings.stream)[1] * BLOCK_BYTES
-    host.flash.unreadable = range(start, start + BLOCK_BYTES)
-    assert len(sent := rounds_among(host, *range(10))) == 120 - 46
-    host.flash.unreadable = range(0)
-    with promised():
-        assert len(sent | rounds_among(host, *range(10))) == 120
 
 
 @known_bug("S24")

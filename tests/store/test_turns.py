@@ -1,25 +1,30 @@
-"""Groups that were in reach by turns hold different pages of a reading, and do not pass for one company."""
+"""No pending reading passes for spread among motes that lack it, whoever came and went."""
 
 from collections import defaultdict
 from random import Random
 
 import pytest
 
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.survey import Survey
 from frostline.mote.store.spreading import COMPANIES_MAX
 from frostline.mote.store.store import Store
+from frostline.sim.flash import deployed
 from tests.mote.test_offers import assert_all_home, destroy, outliving
+from tests.store.chips import BadFlash
 from tests.support.mote_host import MoteHost
+from tests.support.stored import blocks_of
 
 TWENTY = Survey("twenty", 20, 12, "guided", bytes(32), 48, 9, 4).config_of(0)
 
 
-def rounds_among(host, *motes):
-    """Five that cannot seal. Return the positions of the readings that went in them."""
+def rounds_among(host, *motes, rounds=5, is_busy=True):
+    """They cannot seal. Return the positions of the readings that went in them."""
     sent = set()
-    for _ in range(5):
+    for _ in range(rounds):
         readings, _ = host.mote.source.choose(False, 1)
-        host.mote.source.note_spread(readings, len(motes), sum(1 << mote for mote in motes))
+        sample = sum(1 << mote for mote in motes)
+        host.mote.source.note_spread(readings, len(motes), sample, has_page=is_busy or bool(readings))
         sent |= {one.address for one in readings}
     return sent
 
@@ -67,6 +72,49 @@ def test_whoever_came_and_went_one_page_of_each_reading_does_for_a_quorum_that_s
         assert len(pages) == host.mote.source.pending_count
         for its_pages in pages.values() if len(motes) >= TWENTY.quorum else ():
             assert any(len(motes - holders) <= spared for holders, spared in its_pages)
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+@pytest.mark.parametrize("stays", [[1] * 6, [1, 3, 5, 17], [1, 3, 4, 4, 4]])
+def test_however_often_newcomers_left_too_soon_they_get_it_within_three_hours_of_staying(stays, is_busy):
+    """Each stay is of other newcomers. In a mesh that `is_busy`, every round has a page."""
+    host = MoteHost(config=TWENTY)
+    host.offer()
+    assert rounds_among(host, *range(10))
+    for newcomer, rounds in enumerate(stays, 10):
+        rounds_among(host, *range(10), newcomer, rounds=rounds, is_busy=is_busy)
+        rounds_among(host, *range(10), rounds=2, is_busy=is_busy)
+    assert rounds_among(host, *range(10), 19, is_busy=is_busy)
+
+
+def test_a_mote_that_is_present_and_never_stores_costs_few_copies():
+    host, copies = MoteHost(config=TWENTY), 0
+    host.offer()
+    for _ in range(90):
+        readings, _ = host.mote.source.choose(False, 1)
+        motes, copies = 10 if readings else 11, copies + len(readings)
+        host.mote.source.note_spread(readings, motes, (1 << motes) - 1, has_page=bool(readings))
+    assert copies <= 5
+
+
+@pytest.mark.parametrize("was_spread", [False, True])
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("bad", [range(BLOCK_BYTES), range(1_024, 1_536)], ids=["block", "sector"])
+@pytest.mark.parametrize("block", range(3))
+def test_readings_that_could_not_be_read_while_others_were_spread_follow(block, bad, restarts, was_spread):
+    host = MoteHost(BadFlash(deployed()), config=TWENTY)
+    for _ in range(120):
+        host.offer()
+    if was_spread:
+        rounds_among(host, 0, *range(10, 19))
+    start = blocks_of(host.mote.state.store.readings.stream)[block] * BLOCK_BYTES
+    host.flash.unreadable = range(start + bad.start, start + bad.stop)
+    sent = rounds_among(host, *range(10))
+    assert 60 < len(sent) < 120 and not rounds_among(host, *range(10))
+    host.flash.unreadable = range(0)
+    host = host.reboot() if restarts else host
+    later = rounds_among(host, *range(10))
+    assert len(sent | later) == 120 == len(sent) + len(later)
 
 
 def test_readings_outlive_their_source_in_what_is_left_of_three_groups(tmp_path):

@@ -325,9 +325,12 @@ class Source:
             self._unanswered = 0
             self._save_sent()
 
-    def note_spread(self, passed: list[OwnReading], motes: int, sample: int, spared: int = 0) -> None:
-        """That company has stored those that `passed`, in a round that could not seal (see `Company`)."""
-        self._spreading.note_round({reading.address for reading in passed}, Company(motes, sample, spared))
+    def note_spread(
+        self, passed: list[OwnReading], motes: int, sample: int, spared: int = 0, has_page: bool = True
+    ) -> None:
+        """That company has stored those that `passed`, in a round that could not seal (see `Spreading`)."""
+        stored = {reading.address for reading in passed}
+        self._spreading.note_round(stored, Company(motes, sample, spared), has_page)
         self._sent_until = self._spreading.until
         succeeds(self._spreading.save, tries=1)
 

@@ -251,7 +251,7 @@ class Stakes:
             stake.offered, self.failures = [], 0
             self._note_fresh(name, terms)
             if not terms.forecast.can_seal:
-                self._mote.source.note_spread([], max(terms.ids, 1), terms.sample)
+                self._mote.source.note_spread([], max(terms.ids, 1), terms.sample, has_page=False)
 
     def _note_twin(self, name: bytes, is_named: bool) -> None:
         """A reboot, its own or a relay's, can double a lone device once. Twice running is a twin."""

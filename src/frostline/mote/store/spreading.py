@@ -8,6 +8,7 @@ goes again only when the last round's company has *outgrown* it.
   different pages do not add up, so one company must do for that quorum by itself.
 - Whatever does not fit is forgotten: the oldest company, all but one at a boot, and what only one of two
   merged spans can claim. That may cost a copy, but no reading passes for better spread than it is.
+- Readings that cannot be read during a round gain nothing by it.
 - Otherwise no reading is sent twice for the same motes.
 """
 
@@ -18,6 +19,7 @@ from frostline.formats.malformed import Malformed
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.mote.store import registers
+from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.store import Store
 from frostline.mote.store.stream import Entry
 
@@ -26,6 +28,8 @@ _SPANS_MAX = 12  # so that they fit a register
 COMPANIES_MAX = 4  # of a span. More groups that take turns are sent it at each turn, while room is to spare
 # By the tries in a row that reached nobody new. After two, the next still comes within three hours.
 _RESTS = 0, 2, 4, 16, 64
+_STAYED_ROUNDS = 4  # in which the same newcomers were there. That ends any rest, again within three hours
+_HOLES_MAX = 4  # which leaves spans for the readings between them
 
 
 def sample_of(mote: int, deployed: int) -> int:
@@ -101,6 +105,9 @@ class Spreading:
         self._last = Company()  # of the last round since the boot
         self._misses = 0  # tries in a row that reached nobody new
         self._rest = 0  # rounds in a row that must want readings again, before the next try
+        self._stayers = Company()  # those that were in each of the last rounds,
+        self._stayed = 0  # so many of which have wanted readings again for their sake
+        self._may_be_unable = False  # those that the last try missed: they may be there, and store nothing
         with suppress(Malformed, IndexError):
             saved = unpack_integers(store.registers.get(registers.SPREAD))
             if saved[0] <= store.readings.stream.end and not store.registers.is_damaged:
@@ -154,8 +161,11 @@ class Spreading:
             return False
         return has_grown(span.reached.motes, self._last.motes, self._quorum) or self._store.spare_bytes() > 0
 
-    def note_round(self, stored: set[int], company: Company) -> None:
-        """That company has stored the readings at these positions, in a round that could not seal."""
+    def note_round(self, stored: set[int], company: Company, has_page: bool) -> None:
+        """That company has stored the readings at these positions, in a round that could not seal.
+
+        Unless the round `has_page`, its company is only those that were present.
+        """
         tried = [
             one
             for one in self._spans
@@ -163,29 +173,71 @@ class Spreading:
         ]
         self._last = company
         self._keep(self._spans_with(stored, company))
+        is_wanted = any(self._is_due(span) for span in self._spans)
         if tried:
             self._misses = 0 if all(self._is_outgrown(one, company) for one in tried) else self._misses + 1
-        if tried or not any(self._is_due(span) for span in self._spans):
-            self._rest = _RESTS[min(self._misses, len(_RESTS) - 1)]
+            self._may_be_unable = self._misses > 0
+        elif has_page == is_wanted:  # so they have stored another's page, or have really gone
+            self._may_be_unable = False
+        if tried or not is_wanted:
+            self._rest, self._stayed = _RESTS[min(self._misses, len(_RESTS) - 1)], 0
         else:
-            self._rest = max(self._rest - 1, 0)
+            self._note_stayers(company)
+            has_stayed = self._stayed >= _STAYED_ROUNDS and not self._may_be_unable
+            self._rest = 0 if has_stayed else max(self._rest - 1, 0)
+
+    def _note_stayers(self, company: Company) -> None:
+        stayers = company.shared_with(self._stayers)
+        if self._stayed and any(one.companies and self._is_outgrown(one, stayers) for one in self._spans):
+            self._stayers, self._stayed = stayers, self._stayed + 1
+        else:
+            self._stayers, self._stayed = company, 1
 
     def _spans_with(self, stored: set[int], company: Company) -> list[Span]:
         """Those that have pending readings, cut where the round stored only some. The last is of nobody."""
-        readings = self._store.readings
         spans: list[Span] = []
         run: tuple[Span, bool] | None = None
         last = max([self.until] + sorted(stored))
-        for one in readings.pending():
-            span, is_stored = self._span_at(one.position), one.position in stored
+        for position in self._positions():
+            span, is_stored = self._span_at(position), position in stored
             if (span, is_stored) != run:
-                part = Span(one.position, span.reached, span.companies)
+                part = Span(position, span.reached, span.companies)
                 spans.append(part.joined(company) if is_stored else part)
                 run = span, is_stored
-            if one.position > last:
+            if position > last:
                 break
-        spans.append(Span(readings.stream.end, Company(), []))
+        spans.append(Span(self._store.readings.stream.end, Company(), []))
         return spans
+
+    def _positions(self) -> Iterator[int]:
+        """Those of the pending readings in order, and one for each span's part of a hole."""
+        edges = [span.start for span in self._spans] + [self.until]
+        unread: list[int] = []
+        for start, end in self._holes():
+            unread += [start] + [at for at in edges if start < at < end]
+        for one in self._store.readings.pending():
+            while unread and unread[0] <= one.position:
+                yield unread.pop(0)
+            yield one.position
+        yield from unread
+
+    def _holes(self) -> list[tuple[int, int]]:
+        """The starts and ends of the newest stretches that the flash will not give now, but may later."""
+        chip, readings = self._store.chip, self._store.readings
+        holes: list[tuple[int, int]] = []
+        start = readings.settled
+        for one in readings.stream.entries(start, skips_unread=True) if chip.failures else ():
+            if one.before and start < one.position and not self._is_readable(start, one.position):
+                holes = holes[1 - _HOLES_MAX :] + [(start, one.position)]
+            start = one.position + len(one.record) + OVERHEAD_BYTES
+        return holes
+
+    def _is_readable(self, start: int, end: int) -> bool:
+        try:
+            any(one.position >= end for one in self._store.readings.stream.entries(start, is_strict=True))
+        except OSError:
+            return False
+        return not self._store.chip.unread
 
     def _keep(self, spans: list[Span]) -> None:
         """Neighbours are merged if that sends nothing again, and then the cheapest until the rest fit."""
