@@ -371,6 +371,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [M37, A62: a flight passed over some of a source's own readings](bug-m37-two-readings-one-short-id.md)
 - [M38: Damage to the newest pending reading passed for a torn write](bug-m38-newest-reading.md)
 - [M39: readings were misdated with no mark](bug-m39-misdated-unmarked.md)
+- [M40: a recording or a fast clock kept the drone from a mote](bug-m40-openings.md)
 - [M41: Failing reads stopped a refill until the next boot](bug-m41-refill-after-failing-reads.md)
 - [M43: A mote on a read-only disk did not start](bug-m43-read-only-disk.md)
 - [M44: A failed write made the archive name a missing reading](bug-m44-failed-write-uses-a-number.md)

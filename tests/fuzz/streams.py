@@ -262,10 +262,9 @@ def _besiege(rng: random.Random, reached: Counter[str]) -> None:
     store, key = mote.state.store, config.own_key
     likely = [0, 1, 2, *(one.position for stream in store._streams for one in list(stream.entries())[::20])]
     pending = mote.source.pending_count
-    for _ in range(_CASES_PER_SIEGE):
-        # No earlier than the last, as a drone's openings are, or it would be taken for a replay.
-        time = mote._visit_server._nonce.ljust(visit.NONCE_TIME_BYTES, b"\0")[: visit.NONCE_TIME_BYTES]
-        opening = visit.OpenRequest(FORMAT, time + rng.randbytes(8))
+    for case in range(_CASES_PER_SIEGE):
+        # Later than the last, as a drone's openings are, or it would be taken for a replay.
+        opening = visit.OpenRequest(FORMAT, case.to_bytes(visit.NONCE_PART_BYTES) + rng.randbytes(8))
         assert list(mote.handle_request(Exchange(key, b"", opening).request_frame(0), clock_s))
         kind = rng.choice([visit.LogRequest, rng.choice(visit.Request.__args__)])
         request = invent(rng, kind, likely)

@@ -21,6 +21,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.version import FORMAT
 from frostline.mote.protocols import protocol_names
+from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
 from frostline.sim.replayed_motes import AnswerView
 from tests.drone.flights import fly, served_by
@@ -50,10 +51,11 @@ def _besiege_a_mote(rng: random.Random, recorded: Recording, cases: int, reached
     host.play(trace.events[: rng.randrange(len(trace.events))])
     key = host.config.own_key
     likely = [0, 1, 255, *(one.position for one in host.mote.state.pages.entries(0))]
-    for _ in range(cases):
-        # No earlier than the last, as a drone's openings are, or it would be taken for a replay.
-        time = host.mote._visit_server._nonce.ljust(visit.NONCE_TIME_BYTES, b"\0")[: visit.NONCE_TIME_BYTES]
-        opening = visit.OpenRequest(FORMAT, time + rng.randbytes(8))
+    for case in range(cases):
+        # Later than the last, as a drone's openings are, or it would be taken for a replay.
+        opening = visit.OpenRequest(
+            FORMAT, (LAST_S + case).to_bytes(visit.NONCE_PART_BYTES) + rng.randbytes(8)
+        )
         assert host.call("handle_request", Exchange(key, b"", opening).request_frame(0))
         challenge = host.mote._visit_server._challenge
         request = invent(rng, rng.choice(get_args(visit.Request)), likely)

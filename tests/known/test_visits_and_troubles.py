@@ -7,26 +7,10 @@ import pytest
 
 from frostline.device.key_watch import KeyWatch
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted, Sensor
-from frostline.formats.call import pack_call
 from frostline.formats.frames import Hello, pack_frame
 from frostline.testbed.live import control
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import blank, call_on
-
-
-@known_bug("M40")
-def test_calls_with_no_key_take_a_fifth_of_the_budget_at_most_even_during_a_visit(host):
-    answers = []
-
-    def ask(frame):
-        answers.extend(one for _ in range(20) for one in host.ask(pack_call([])))
-        return host.ask(frame)
-
-    for _ in range(2_000):
-        host.offer()
-    assert call_on(ask, host.config, host.clock_s)
-    with promised():
-        assert len(answers) <= 300
+from tests.support.mote_host import blank
 
 
 @known_bug("M42")

@@ -10,7 +10,7 @@ from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, deployed
 from tests.mote.test_source import PartlyUnreadable
 from tests.store.chips import BadFlash
-from tests.support.mote_host import MARGIN_S, MoteHost
+from tests.support.mote_host import MARGIN_S, MoteHost, begin_visit
 from tests.support.small_mesh import fail
 from tests.support.stored import address_of, blocks_of, held, overwrite, registers_of, vote_in, write_blocks
 
@@ -101,7 +101,7 @@ def test_the_drone_has_not_fetched_what_could_not_be_read():
     start = blocks_of(host.mote.state.store.readings.stream)[1] * BLOCK_BYTES
     host.flash.unreadable = range(start, start + BLOCK_BYTES)
     mote = host.reboot().mote
-    mote._view.begin_visit()
+    begin_visit(mote)
     mote._view.take_archived(mote.state.store.readings.stream.end)
     assert mote.state.store.readings.fetched <= BLOCK_BYTES
 

@@ -90,6 +90,25 @@ def test_a_bare_quorum_is_sure_of_all_though_some_of_it_missed_rounds():
     assert field.fly(range(QUORUM - 1)).horizon_s > field.now_s - QUORUM
 
 
+@pytest.mark.parametrize("story", [[2, 1, 0], [0, 7, 8, 9, 2], [7, 8, 9, *range(20, 60)], [1, 3, 2]])
+def test_retired_motes_witness_no_order_of_pages(story):
+    field = Field()
+    for _ in range(2):
+        field.seal()
+    field.boot(range(2))
+    field.seal()
+    field.seal(range(2, MOTES))
+    true = field.fly(range(5))
+    thief = Pages(Desk().store)
+    for page in story:
+        thief.add_share(page.to_bytes(7), [bytes(240)], True, 0)
+    items = b"".join(page_log.pack_item(one.record, one.marks) for one in thief.entries(0))
+    logs = field.logs | dict.fromkeys((5, 6), MoteLog.of(items, field.now_s, is_retired=True))
+    told = Coverage(logs, dict.fromkeys(range(5), 0) | {5: inf, 6: inf}, QUORUM, field.now_s)
+    assert (told.chain, told.horizon_s, told.frontier()) == (true.chain, true.horizon_s, true.frontier())
+    assert told.horizons_s() == true.horizons_s() | {5: inf, 6: inf}
+
+
 def test_restarts_in_turn_cost_no_verdict_and_only_a_mote_that_missed_a_round_is_behind():
     field = Field()
     field.seal()

@@ -21,9 +21,11 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import TimeSync, in_pieces
 from frostline.mote.mote import Mote
+from frostline.mote.openings import LATEST
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import LAST_S
+from frostline.mote.visit import Visit
 from frostline.sim.flash import MemoryFlash, deployed
 from tests.support.small_mesh import SURVEY
 
@@ -86,6 +88,12 @@ def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:
     answer = call_on(lambda frame: list(mote.handle_request(frame, clock_s)), config, max(clock_s, 0))
     assert answer, "the mote did not answer the drone"
     return answer
+
+
+def begin_visit(mote: Mote) -> None:
+    """As an opening and its first request do."""
+    mote._view.note_opening(one := Visit(b"", LATEST, b""))
+    mote._view.begin_visit(one)
 
 
 class MoteHost:
@@ -181,7 +189,7 @@ class MoteHost:
     def tell_time(self, now_s: float) -> None:
         """What a visit does to the clock, without the visit."""
         self.call("handle_timer")
-        self.mote._view.begin_visit()
+        begin_visit(self.mote)
         self.mote._view.take_time_sync(blank(TimeSync, earliest_s=date_of(now_s), latest_s=date_of(now_s)))
 
     def _collect(self) -> None:

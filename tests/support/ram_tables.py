@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, get_args
 from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
+from frostline.formats.visit import NONCE_BYTES
 from frostline.formats.waves import SUMS, Offer
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import QUEUED_MAX, MoteEvent
@@ -27,6 +28,7 @@ from frostline.mote.link_layers.csl.peers import PEERS_MAX
 from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
+from frostline.mote.openings import LATEST, SORTIES_MAX
 from frostline.mote.pages import branch, courier, rounds, search, stakes, ways
 from frostline.mote.pages.callers import ASKED_MAX
 from frostline.mote.pages.context import HELD_BYTES_MAX
@@ -230,6 +232,9 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Pages.recent": SmallTable(pages._RECENT_MAX, 56),
         "Source.refusals": SmallTable(SPELLS_MAX, 2 * 29 + 24),
         "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
+        "Nonces._last": SmallTable(SORTIES_MAX, 3 * 32),
+        # One of each rank, and one proven: nonce, challenge, digest, two moments, stamp, rank and replies.
+        "VisitServer._visits": SmallTable(LATEST + 2, 8 * (NONCE_BYTES + 16) + 2 * 40 + 24 + 2 + 11),
         "Timers._deadlines": SmallTable(_TIMED_METHODS + transfers, 30),
         "Refill._peers": SmallTable(asking._TRIED_MAX, 20),
         "Refill._marks": SmallTable(2 * asking._LISTED_MAX, 8),

@@ -41,6 +41,7 @@ class MoteLog:
     series: list[list[bytes]] = field(default_factory=lambda: [[]])  # of pages that are surely in order
     dates_s: dict[bytes, float] = field(default_factory=dict)  # by page: it was assigned by then
     unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
+    is_witness: bool = True  # of the order of pages, for other motes
 
     @classmethod
     def of(
@@ -79,7 +80,7 @@ class MoteLog:
                     log.unsealed.add(name)
             elif kind == page_log.OUTCOME and not page_log.sealed_in(record):
                 log.unsealed.add(name)
-        return cls(log.runs, log.series) if is_retired else log
+        return cls(log.runs, log.series, is_witness=False) if is_retired else log
 
 
 class Frontier(NamedTuple):
@@ -105,7 +106,8 @@ class Coverage:
     ) -> None:
         self._logs = logs
         self._on_rosters_s = on_rosters_s
-        self.chain = _chain_of(logs.values(), min(_WITNESSES_OF_ORDER, quorum), frontiers)
+        self._witnesses = [log for log in logs.values() if log.is_witness]
+        self.chain = _chain_of(self._witnesses, min(_WITNESSES_OF_ORDER, quorum), frontiers)
         self._places = {page: place for place, page in enumerate(self.chain)}
         self._dates_s = self._dates_of_stretches(now_s)
         self._quorum = quorum
@@ -190,7 +192,7 @@ class Coverage:
     def _stretches_of_pages(self) -> dict[bytes, slice]:
         """Those in which each may have been assigned."""
         stretches = {page: slice(place, place + 1) for page, place in self._places.items()}
-        for series in (series for log in self._logs.values() for series in log.series):
+        for series in (series for log in self._witnesses for series in log.series):
             if not stretches.keys() >= set(series):
                 start, between = 0, []
                 for page in series:

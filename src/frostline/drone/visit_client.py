@@ -23,7 +23,6 @@ from frostline.formats.refusals import parse_spells
 from frostline.formats.survey import Survey
 from frostline.formats.version import FORMAT, NewerFormat
 from frostline.formats.visit import (
-    CHALLENGE_BYTES,
     STAMP_MAX,
     STAMP_S,
     Data,
@@ -38,13 +37,15 @@ from frostline.mote.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import NO_TIME_S
 
-ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit, or hear an old `OpenRequest` replayed
+ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit
 _VALID_REAL_S = 5  # more than twice the longest that the drone waits for a reply
 _BAD_REPLIES_MAX = 3
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
 _WHICH_KEY = KeyGrant(0, 0, 0, b"")  # epoch 0 is new to no mote, so it only tells its newest
 
-_OPENINGS = count()  # which orders those of one second
+# A process flies one sortie. By these a mote tells its openings from recordings, whatever its clock shows.
+_SORTIE = secrets.token_bytes(visit.NONCE_PART_BYTES)
+_OPENINGS = count()
 
 _Result = TypeVar("_Result")
 _Reply = TypeVar("_Reply", OpenReply, FreshnessReport, Data, KeyReport)
@@ -511,8 +512,9 @@ class VisitClient:
 
 
 def _nonce_at(now_s: float) -> bytes:
-    began = min(max(date_of(now_s), 0), LAST_S).to_bytes(visit.NONCE_TIME_BYTES)
-    return began + next(_OPENINGS).to_bytes(4) + secrets.token_bytes(CHALLENGE_BYTES)
+    size = visit.NONCE_PART_BYTES
+    began = min(max(date_of(now_s), 0), 256**size - 1).to_bytes(size)
+    return began + next(_OPENINGS).to_bytes(size) + _SORTIE + secrets.token_bytes(size)
 
 
 def probe_for(survey: Survey, now_s: float, mote: int) -> Exchange:

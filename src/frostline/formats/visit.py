@@ -22,8 +22,8 @@ from frostline.formats.named import named
 from frostline.formats.packing import Codec, pack_integers
 
 CHALLENGE_BYTES = 8
-NONCE_TIME_BYTES = 4
-NONCE_BYTES = NONCE_TIME_BYTES + 4 + CHALLENGE_BYTES  # of an opening: the drone's time, a counter and chance
+NONCE_PART_BYTES = 4
+NONCE_BYTES = 4 * NONCE_PART_BYTES  # of an opening: the drone's time, a count, its sortie's name, and chance
 PROBE_MARK = b"?"  # after those
 DIGEST_BYTES = 8
 STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell two frames apart counts on
@@ -56,6 +56,12 @@ class OpenRequest(NamedTuple):
     def is_probe(self) -> bool:
         """A *probe* opens nothing. Its reply has no challenge, and only shows that the mote is in reach."""
         return self.nonce[NONCE_BYTES:] == PROBE_MARK
+
+
+def parts_of_nonce(nonce: bytes) -> tuple[bytes, bytes, bytes]:
+    """The drone's time, the count and the sortie's name. They compare as the numbers do."""
+    size = NONCE_PART_BYTES
+    return nonce[:size], nonce[size : 2 * size], nonce[2 * size : 3 * size]
 
 
 @named("earliest_s latest_s newest")

@@ -33,8 +33,8 @@ from frostline.mote.state import State
 from frostline.mote.store.readings import MINUTE_BYTES
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry
-from frostline.mote.time.clock import LAST_S
-from frostline.mote.visit import NO_TIME_S, cut_entries
+from frostline.mote.time.clock import LAST_S, ClockSample
+from frostline.mote.visit import NO_TIME_S, Visit, cut_entries
 
 
 class MoteView:
@@ -64,18 +64,24 @@ class MoteView:
         self._source = source
         self._failures_before = 0  # this visit
 
-    def begin_visit(self) -> None:
-        self._opened = self._clock.sample()
+    def note_opening(self, one: Visit) -> None:
+        one.opened, one.roster_digest = self._clock.sample(), self._roster.digest
+
+    def begin_visit(self, one: Visit) -> None:
+        self._opened = one.opened
         self._visited_s = self._clock.visited_s
-        self._roster.is_as_visit_found_it = True
+        self._roster.is_as_visit_found_it = one.roster_digest == self._roster.digest
         self._failures_before = self._state.store.chip.failures
 
-    def open_for_s(self) -> float:
-        clock = self._clock
-        return max(clock.monotonic_s - self._opened.monotonic_s, clock.hardware_s - self._opened.hardware_s)
+    def open_for_s(self, one: Visit) -> float:
+        return self._since_s(one.opened)
 
-    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
-        return self._budget.take_unproven(is_new, is_probe)
+    def _since_s(self, opened: ClockSample) -> float:
+        clock = self._clock
+        return max(clock.monotonic_s - opened.monotonic_s, clock.hardware_s - opened.hardware_s)
+
+    def take_unproven(self, is_new: bool, is_probe: bool, is_latest: bool, is_due: bool) -> bool:
+        return self._budget.take_unproven(is_new, is_probe, is_latest, is_due)
 
     def refund_unproven(self, frames: int) -> None:
         self._budget.refund_unproven(frames)
@@ -161,7 +167,7 @@ class MoteView:
             with suppress(OSError, NoRoom):
                 state.save_setting()
                 # A page may have been stored since the opening, and that is all that the drone has dated.
-                latest_s = sync.latest_s + ceil(self.open_for_s())
+                latest_s = sync.latest_s + ceil(self._since_s(self._opened))
                 state.store.note_visit(sync.earliest_s, latest_s, int(clock.hardware_s), state.now_s)
                 state.pages.note_visit(latest_s, state.now_s)
         if sync.newest:

@@ -7,9 +7,13 @@ drone can vanish at any frame.
 Frames to the drone are outside the transmit budget only if the real drone is known to be asking. A request
 shows that by the challenge and by a new stamp that has not passed, so a visit is over when the drone stops
 sending. A call or an opening cannot show it, so the reply to one is *unproven* and comes out of the budget.
+
+For the same reason an opening ends no visit. It *waits* until its first request proves it, and only that ends
+those that were opened before it. One that waits gives way only to a later one of its own rank (openings.py).
 """
 
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from itertools import islice
 from typing import Protocol
 
@@ -24,7 +28,6 @@ from frostline.formats.page_log import BEFORE_BITS, HEADS, KIND_BITS, OUTLINE, R
 from frostline.formats.refusals import pack_spells
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
-    NONCE_TIME_BYTES,
     PAGE_BYTES,
     POSITION_BYTES,
     STAMP_S,
@@ -34,13 +37,11 @@ from frostline.formats.visit import (
     OpenReply,
     TimeSync,
 )
+from frostline.mote.openings import LATEST, OLD, Nonces
 from frostline.mote.store.stream import Entry
-from frostline.mote.time.clock import LAST_S
+from frostline.mote.time.clock import LAST_S, ClockSample
 
 NO_TIME_S = 0, LAST_S - 1  # the `TimeSync` of a drone that doubts its own clock
-# A visit *goes on* for a while after each frame. A drone whose clock was set back outlasts that by its tries.
-_GOES_ON_S = 1.0  # after its opening
-_GOES_ON_SHARE = 0.2  # of the time for which a request is valid
 # What is given of each record, by stream and form.
 _PARTS: dict[tuple[int, int], Callable[[bytes], bytes]] = {
     (page_log.PAGES, WHOLE): bytes,
@@ -54,16 +55,32 @@ _PARTS: dict[tuple[int, int], Callable[[bytes], bytes]] = {
 }
 
 
+class Visit:
+    """What the mote remembers of one."""
+
+    def __init__(self, nonce: bytes, rank: int, challenge: bytes) -> None:
+        self.nonce = nonce
+        self.rank = rank
+        self.challenge = challenge
+        self.stamp = 0  # of its last request, or 0 while it waits
+        self.unproven = 0  # replies to its opening
+        self.opened = ClockSample(0, 0)
+        self.roster_digest = b""  # as the opening found it
+
+
 class StoreView(Protocol):
     """What a mote has to give the drone, and what it takes from it."""
 
-    def begin_visit(self) -> None:
-        """Note the instant, and look for damage."""
+    def note_opening(self, one: Visit) -> None:
+        """Fill in the instant and the roster. It may be a recording, so nothing else changes."""
 
-    def open_for_s(self) -> float:
-        """How long ago the visit began."""
+    def begin_visit(self, one: Visit) -> None:
+        """All further requests are of this one."""
 
-    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
+    def open_for_s(self, one: Visit) -> float:
+        """How long ago it was opened."""
+
+    def take_unproven(self, is_new: bool, is_probe: bool, is_latest: bool, is_due: bool) -> bool:
         """Whether the reply to an opening or a probe may go. If so, it is counted."""
 
     def refund_unproven(self, frames: int) -> None:
@@ -100,47 +117,66 @@ class VisitServer:
         self._own_key = own_key
         self._view = view
         self._rng = rng
-        self._nonce = b""
-        self._greatest_nonce = b""
-        self._challenge = b""
-        self._stamp = 0  # of the last request of this visit
-        self._goes_on_until_s = 0.0  # from its opening
-        self._unproven = 0  # replies to its opening
+        self._nonces = Nonces()
+        self._visits: list[Visit] = []  # in the order of their openings. Only the first can be proven
+        self._challenge = b""  # for the reply to the last opening
         self.answer_for_board: Callable[[bytes], bytes] = lambda _: b""  # only a real device has one
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
         """The frames that answer this one. Raises `Malformed` if it deserves none."""
-        exchange, had, stamp = visit.parse_request_frame(self._own_key, self._challenge, frame)
+        one, exchange, had, stamp = self._parse(frame)
         if isinstance(exchange.request, visit.OpenRequest):
-            nonce, is_probe = exchange.request.nonce, exchange.request.is_probe
-            is_new = nonce > self._greatest_nonce  # which a recording can be only once
-            self._greatest_nonce = max(nonce, self._greatest_nonce)
-            is_replay = not is_probe and self._would_break_off(nonce)
-            if is_replay or not self._view.take_unproven(is_new, is_probe):
-                raise Malformed("an opening is a replay, or one too many")
-        elif stamp <= self._stamp or self._view.open_for_s() > stamp * STAMP_S:
+            self._open(exchange.request)
+        elif one is None or stamp <= one.stamp or self._view.open_for_s(one) > stamp * STAMP_S:
             raise Malformed("a request is a replay, or was held back")
         else:
-            self._view.refund_unproven(self._unproven)
-            # The real drone is asking, so a nonce that is far later than its own was of a wrong clock.
-            if _time_of(self._greatest_nonce) > _time_of(self._nonce) + HOUR_S:
-                self._greatest_nonce = self._nonce
-            self._stamp, self._unproven = stamp, 0
-            now_s = self._view.open_for_s()
-            self._goes_on_until_s = now_s + (stamp * STAMP_S - now_s) * _GOES_ON_SHARE
+            self._prove(one, stamp)
         return exchange.fragments(self._reply(exchange.request), had)
 
-    def _would_break_off(self, nonce: bytes) -> bool:
-        """Whether it is this visit's own opening over again, or an earlier one while the visit goes on."""
-        if nonce == self._nonce:
-            return self._stamp > 0
-        is_earlier = _time_of(nonce) < _time_of(self._nonce)
-        return is_earlier and self._view.open_for_s() < self._goes_on_until_s
+    def _parse(self, frame: bytes) -> "tuple[Visit | None, visit.Answering, int, int]":
+        for one in self._visits:
+            with suppress(Malformed):
+                exchange, had, stamp = visit.parse_request_frame(self._own_key, one.challenge, frame)
+                return one, exchange, had, stamp
+        exchange, had, stamp = visit.parse_request_frame(self._own_key, b"", frame)
+        return None, exchange, had, stamp
+
+    def _open(self, request: visit.OpenRequest) -> None:
+        view, is_probe = self._view, request.is_probe
+        rank, is_first_of_its_second = self._nonces.hear(request.nonce)
+        is_due = is_first_of_its_second or not is_probe
+        # A repeat must not undo the reply that got through.
+        same = [one for one in self._visits if one.nonce == request.nonce]
+        if (same and same[0].stamp) or not view.take_unproven(rank != OLD, is_probe, rank == LATEST, is_due):
+            raise Malformed("an opening is a replay, or one too many")
+        if request.format > FORMAT:
+            view.note_refusal(request.format)
+        elif not is_probe:
+            opened = same[0] if same else self._let_wait(request.nonce, rank)
+            opened.unproven += 1
+            self._challenge = opened.challenge
+
+    def _let_wait(self, nonce: bytes, rank: int) -> Visit:
+        self._visits = [one for one in self._visits if one.stamp or one.rank != rank]
+        opened = Visit(nonce, rank, self._rng.randbytes(CHALLENGE_BYTES))
+        self._view.note_opening(opened)
+        self._visits.append(opened)
+        return opened
+
+    def _prove(self, one: Visit, stamp: int) -> None:
+        view = self._view
+        if not one.stamp:
+            del self._visits[: self._visits.index(one)]
+            self._nonces.prove(one.nonce)
+            view.begin_visit(one)
+        view.refund_unproven(one.unproven if view.open_for_s(one) < HOUR_S else 0)  # or they count no more
+        one.stamp, one.unproven = stamp, 0
 
     def _reply(self, request: visit.Request) -> Iterator[bytes]:
         view = self._view
         if isinstance(request, visit.OpenRequest):
-            return visit.pack_reply(self._open(request))
+            opens = request.format <= FORMAT and not request.is_probe
+            return visit.pack_reply(view.report()._replace(challenge=self._challenge if opens else b""))
         if isinstance(request, KeyGrant):
             return visit.pack_reply(view.take_key_grant(request))
         if isinstance(request, TimeSync):
@@ -177,21 +213,6 @@ class VisitServer:
         links = sorted([link for link in self._view.links() if link.neighbour >= first])
         return [pack_integers(link) for link in links[:LINKS_PER_REPLY]]
 
-    def _open(self, request: visit.OpenRequest) -> OpenReply:
-        if request.format > FORMAT:
-            self._view.note_refusal(request.format)
-        if request.format > FORMAT or request.is_probe:
-            return self._view.report()
-        nonce = request.nonce
-        if nonce != self._nonce or not self._challenge:  # a repeat must not undo the reply that got through
-            self._challenge = b""  # a challenge stands for one instant, even if the flash now fails
-            self._stamp = self._unproven = 0
-            self._view.begin_visit()
-            self._nonce, self._goes_on_until_s = nonce, _GOES_ON_S
-            self._challenge = self._rng.randbytes(CHALLENGE_BYTES)
-        self._unproven += 1
-        return self._view.report()._replace(challenge=self._challenge)
-
     def _take_time_sync(self, sync: TimeSync) -> FreshnessReport:
         if not sync.earliest_s <= sync.latest_s < LAST_S:
             raise Malformed("the drone's time is not a time")
@@ -213,10 +234,6 @@ class VisitServer:
             if size >= PAGE_BYTES:
                 break
         yield position.to_bytes(POSITION_BYTES)
-
-
-def _time_of(nonce: bytes) -> int:
-    return int.from_bytes((nonce + bytes(NONCE_TIME_BYTES))[:NONCE_TIME_BYTES])
 
 
 def _picked(entries: Iterator[Entry], bitmap: bytes) -> Iterator[Entry]:

@@ -28,7 +28,7 @@ from frostline.inputs.layouts import layout_of_run
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.view import last_page_by
-from frostline.mote.visit import VisitServer
+from frostline.mote.visit import Visit, VisitServer
 from frostline.record.run_folder import ROSTERS, require_whole
 from frostline.sim.drone_link import DroneLink
 from frostline.sim.random_streams import stream
@@ -145,13 +145,16 @@ class AnswerView:
     def note_refusal(self, drone_format: int) -> None:
         pass
 
-    def begin_visit(self) -> None:
+    def note_opening(self, one: Visit) -> None:
         pass
 
-    def open_for_s(self) -> float:
+    def begin_visit(self, one: Visit) -> None:
+        pass
+
+    def open_for_s(self, one: Visit) -> float:
         return 0
 
-    def take_unproven(self, is_new: bool, is_probe: bool) -> bool:
+    def take_unproven(self, is_new: bool, is_probe: bool, is_latest: bool, is_due: bool) -> bool:
         return True
 
     def refund_unproven(self, frames: int) -> None:

@@ -4,6 +4,8 @@ Frames are *reserved* on flash before they go, a few at a time, so no crash can 
 While the flash takes no reservation, the budget counts as spent.
 *Bulk* frames carry readings or codewords, and may not take the last of the budget. *Unproven* frames
 answer what may be the drone or a recording of it (mote/visit.py), and have a few kept for them.
+Only time earns the replies to calls and recordings, so these take a fifth of the budget at most, and they
+can take none of those that are kept for requests that the mote has never heard.
 """
 
 from math import ceil
@@ -28,13 +30,16 @@ _RESERVED_MAX = 64
 _SLOTS_SAVED_AS_ONE = 5
 # A drone that flies past hears a mote at least this often, and a replay takes at most a fifth of the budget.
 _UNPROVEN_EVERY_S = 15
-_UNPROVEN_AT_ONCE = 60
-_KEPT_FOR_NEW = 10  # of either limit, or calls and replays would keep the drone from opening a visit
-_KEPT_FOR_OPENINGS = 4  # of those, or its own probes would
+_UNPROVEN_AT_ONCE = 53
+# Each kind of request leaves so many of the last frames, or it would keep the drone from its next step.
+_LEFT_BY_CALL = 10
+_LEFT_BY_OLD_PROBE = 9
+_LEFT_BY_OLD_OPENING = 7
+_LEFT_BY_NEW_PROBE = 5
+_LEFT_BY_LATEST_PROBE = 4
 # The drone may not hear the answers to its calls until it is overhead, so most of them are spread out.
 _ANSWERS_AT_ONCE = 12
 _ANSWER_EVERY_S = 2.5
-_PROBE_EVERY_S = 1.5  # a little more often than the drone probes a mote that it has not heard
 _LAST_AT_ONCE = 4  # of the frames beyond the mesh's budget, for a drone that hears the mote at once
 
 
@@ -56,6 +61,8 @@ class TxBudget:
         self._spent = 0
         self._slot_ends_s = 0.0  # in monotonic time. Until then no frame ceases to count
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
+        self._kept_for_new = TokenBucket(_LEFT_BY_CALL, 1 / _UNPROVEN_EVERY_S)
+        self._owes_answer = False  # to the first call after a visit
         self._unproven_s = 0.0  # when the last went, in monotonic time
         self._answered_s = self._probed_s = 0.0  # likewise, of those to a call and to a new probe
         self._reported_slot = -1
@@ -132,10 +139,10 @@ class TxBudget:
         """Whether the answer to a call may go. If so, it is charged."""
         now_s = self._clock.monotonic_s
         is_early = self._unproven.tokens(int(now_s)) > _UNPROVEN_AT_ONCE - _ANSWERS_AT_ONCE
-        is_due = is_early or now_s >= self._unproven_s + _ANSWER_EVERY_S
-        if not (is_due and self._can_spare_another(self._answered_s) and self.take_unproven(is_new=False)):
+        is_due = is_early or self._owes_answer or now_s >= self._unproven_s + _ANSWER_EVERY_S
+        if not (is_due and self._can_spare_another(self._answered_s) and self._take_earned(_LEFT_BY_CALL)):
             return False
-        self._answered_s = now_s
+        self._answered_s, self._owes_answer = now_s, False
         return True
 
     def _can_spare_another(self, last_s: float) -> bool:
@@ -143,33 +150,56 @@ class TxBudget:
         apart_s = min((self.spent() - _BUDGET - _LAST_AT_ONCE) * _ANSWER_EVERY_S, _UNPROVEN_EVERY_S)
         return self._clock.monotonic_s >= last_s + apart_s
 
-    def take_unproven(self, is_new: bool, is_probe: bool = False) -> bool:
+    def take_unproven(
+        self, is_new: bool, is_probe: bool = False, is_latest: bool = True, is_due: bool = False
+    ) -> bool:
         """Whether the reply to a probe, or to the opening of a visit, may go. If so, it is charged.
 
-        Either `is_new` if it is later than any that the mote has heard.
+        mote/openings.py says what `is_new` and `is_latest`. It `is_due` by the drone's own pace.
         """
-        now_s = int(self._clock.monotonic_s)
-        left = min(self._unproven.tokens(now_s), FRAMES_PER_HOUR - self.spent())
-        kept = (_KEPT_FOR_OPENINGS if is_probe else 0) if is_new else _KEPT_FOR_NEW
-        has_token = left >= 1 + kept
-        # A recording of a probe is new only once, so a mote that has frames to spare goes on answering them.
-        is_due = is_new and is_probe and self._clock.monotonic_s >= self._probed_s + _PROBE_EVERY_S
-        if not (has_token or (is_due and not self.is_half_spent)):
+        if not is_new:
+            return self._take_earned(_LEFT_BY_OLD_PROBE if is_probe else _LEFT_BY_OLD_OPENING)
+        now_s = self._clock.monotonic_s
+        left = (_LEFT_BY_LATEST_PROBE if is_latest else _LEFT_BY_NEW_PROBE) if is_probe else 0
+        # A recording is new only once, so a mote that has frames to spare goes on answering. So does one
+        # whose clock has stopped, since it earns nothing and holds no rounds.
+        has_stopped = is_due and now_s == self._unproven_s
+        is_spared = has_stopped or (is_due and not self.is_half_spent)
+        is_too_soon = is_probe and not has_stopped and not self._can_spare_another(self._probed_s)
+        if is_too_soon or FRAMES_PER_HOUR - self.spent() <= left:
             return False
-        if is_new and is_probe:
-            if not self._can_spare_another(self._probed_s):
-                return False
-            self._probed_s = self._clock.monotonic_s
+        # Where both have one, both pay, so that they earn no more together than each alone.
+        has_earned = is_probe and self._take_token(self._unproven, _LEFT_BY_CALL - _LEFT_BY_OLD_OPENING)
+        if not (self._take_token(self._kept_for_new, left) or has_earned or is_spared):
+            return False
+        self._charge_unproven()
+        if is_probe:
+            self._probed_s = now_s
+        return True
+
+    def _take_earned(self, left: int) -> bool:
+        has_room = FRAMES_PER_HOUR - self.spent() > left
+        if is_taken := has_room and self._take_token(self._unproven, left - _LEFT_BY_OLD_OPENING):
+            self._charge_unproven()
+        return is_taken
+
+    def _take_token(self, bucket: TokenBucket, left: int) -> bool:
+        now_s = int(self._clock.monotonic_s)
+        if has_one := bucket.tokens(now_s) >= 1 + left:
+            bucket.spend(now_s, 1)
+        return has_one
+
+    def _charge_unproven(self) -> None:
         self._unproven_s = self._clock.monotonic_s
-        self._unproven.spend(now_s, int(has_token))
         self.charge()
         self.reserve()
-        return True
 
     def refund_unproven(self, frames: int) -> None:
         """The real drone is here, and so many of the frames lately charged were for it."""
         self.proofs += 1
-        self._unproven.fill()
+        if frames:
+            self._kept_for_new.fill()
+            self._owes_answer = True
         self._sent -= frames
         for slot in reversed(self._slots):
             refunded = min(slot[1], frames)

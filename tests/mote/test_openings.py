@@ -1,0 +1,189 @@
+"""Nothing forged, recorded or wrongly dated keeps the real drone from a mote, or passes a budget."""
+
+import random
+from collections.abc import Callable
+from itertools import count, cycle
+
+import pytest
+
+from frostline.drone import visit_client
+from frostline.drone.visit_client import probe_for
+from frostline.formats.call import pack_call
+from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
+from frostline.formats.visit import STAMP_S, OpenRequest
+from tests.drone.flights import kind_of_request
+from tests.mote.test_replays import open_a_visit
+from tests.support.mote_host import MoteHost, call_on
+from tests.support.small_mesh import SURVEY
+
+CALL = pack_call([])
+DAY_S = 24 * HOUR_S
+FIFTH = FRAMES_PER_HOUR // 5
+MANY = 40  # sorties, which is more than a mote remembers
+
+
+class Sky:
+    """One mote, the sorties over it, and somebody who records their openings and probes."""
+
+    def __init__(self, patch: pytest.MonkeyPatch) -> None:
+        self.now_s = 100.0 * DAY_S
+        self.host = MoteHost(clock_s=self.now_s)
+        self.rate = 1.0  # of the mote's clock
+        self.recorded: list[bytes] = []
+        self.meddle: Callable[[], object] = lambda: None  # before and after each frame of the drone's
+        self._patch, self._sorties = patch, count()
+
+    def wait(self, seconds: float) -> None:
+        self.now_s += seconds
+        self.host.wait(seconds * self.rate)
+
+    def replay(self, frames: list[bytes], at_once: int = 3) -> None:
+        turns = cycle(frames)
+        self.meddle = lambda: [self.host.ask(next(turns)) for _ in range(at_once)]
+
+    def spend(self, frames: int) -> None:
+        budget = self.host.mote.radio.budget
+        budget.charge(max(frames - budget.spent(), 0))
+
+    def take_off(self) -> None:
+        self._patch.setattr(visit_client, "_SORTIE", next(self._sorties).to_bytes(4), raising=False)
+        self._patch.setattr(visit_client, "_OPENINGS", count())
+
+    def probe(self, lead_s: float = 0) -> bytes:
+        return probe_for(SURVEY, self.now_s + lead_s, 0).request_frame(0)
+
+    def fly(self, lead_s: float = 0, unheard_s: int = 0, link_s: float = 0.02) -> bool:
+        """Whether one try at a visit came to its end, after a probe had its reply in 20 s overhead."""
+        self.take_off()
+        for passed_s in range(0, unheard_s + 20, 2):
+            for _ in range(8):
+                self.host.ask(CALL)
+                self.wait(0.25)
+            if self._ask(self.probe(lead_s), 0) and passed_s >= unheard_s:
+                now_s, config = self.now_s + lead_s, self.host.config
+                return bool(call_on(lambda frame: self._ask(frame, link_s), config, now_s))
+        return False
+
+    def _ask(self, frame: bytes, link_s: float) -> list[bytes]:
+        self.meddle()
+        self.recorded += [frame] * (kind_of_request(frame) is OpenRequest)
+        reply = self.host.ask(frame)
+        self.wait(link_s)
+        self.meddle()
+        return reply
+
+
+@pytest.fixture
+def sky(monkeypatch: pytest.MonkeyPatch) -> Sky:
+    return Sky(monkeypatch)
+
+
+@pytest.mark.parametrize("link_s", [0.02, 2])
+@pytest.mark.parametrize("lead_s", [-DAY_S, 0, 600, DAY_S])
+def test_a_recorded_opening_breaks_off_no_visit_whatever_its_date(sky: Sky, lead_s: int, link_s: float):
+    assert sky.fly(lead_s)
+    sky.replay(sky.recorded[-1:])
+    assert sky.fly(link_s=link_s) and sky.fly(link_s=link_s)
+    assert len(sky.recorded) == 6  # a probe and an opening each
+
+
+@pytest.mark.parametrize("spent", [0, 1_000])
+@pytest.mark.parametrize("leads_s", [[DAY_S, 0], [0, -DAY_S], [DAY_S] * MANY + [0], [0] * MANY + [-DAY_S]])
+def test_a_mote_is_visited_after_a_long_approach_whatever_the_clocks(sky: Sky, leads_s, spent: int):
+    assert all(map(sky.fly, leads_s[:-1]))
+    sky.spend(spent)
+    assert sky.fly(leads_s[-1], unheard_s=300)
+
+
+@pytest.mark.parametrize(("rate", "spent"), [(0, 0), (0, 1_000), (0.01, 0)])
+def test_and_though_its_own_has_stopped(sky: Sky, rate: float, spent: int):
+    sky.rate = rate
+    sky.spend(spent)
+    assert all(sky.fly(unheard_s=200) for _ in range(3))
+
+
+def test_but_within_the_budget_of_the_hour_at_which_it_stopped(sky: Sky):
+    sky.rate = 0
+    replies = sum(sky.wait(2) or len(sky.host.ask(sky.probe()) + sky.host.ask(CALL)) for _ in range(2_000))
+    assert replies + len(sky.host.sent) <= FRAMES_PER_HOUR
+
+
+def test_the_probes_of_a_sortie_that_never_came_in_reach_do_not_hide_a_busy_mote(sky: Sky):
+    sky.take_off()
+    sky.replay([sky.probe(lead_s) for lead_s in range(-DAY_S, HOUR_S - DAY_S, 2)])
+    sky.spend(1_000)
+    assert sky.fly(unheard_s=120)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_drone_with_a_right_clock_visits_after_any_history(sky: Sky, seed: int):
+    """A boot, or a visit with a slow clock, makes recordings new once more. Each may then take a reply that
+    a busy mote needs 15 s to earn again, and only for those does the drone get more tries."""
+    rng, are_new = random.Random(seed), set()
+    frames = []
+    for _ in range(MANY):
+        lead_s = rng.choice([0] * 9 + [-50 * DAY_S, -600, 90, HOUR_S, DAY_S, 900 * DAY_S])
+        sky.spend(rng.choice([0, 0, 900]))
+        if not sky.fly(lead_s, rng.choice([0, 0, 10, 120]), rng.choice([0.02, 2])) and not lead_s:
+            assert are_new.intersection(frames) and sky.host.mote.radio.budget.is_half_spent
+            assert any(sky.fly() for _ in range(6))
+        sky.wait(rng.choice([2, 600, 2 * HOUR_S]))
+        frames = rng.sample(sky.recorded, min(rng.choice([1, 2, 30, 300]), len(sky.recorded)))
+        sky.replay([*frames, CALL])
+        if reboots := rng.random() < 0.05:
+            sky.host = sky.host.reboot(down_s=0)
+        if reboots or lead_s < 0:
+            are_new.update(sky.recorded)
+
+
+@pytest.mark.parametrize("spent", [0, 1_000])
+def test_and_at_its_first_try_while_all_that_was_ever_heard_is_replayed(sky: Sky, spent: int):
+    for sortie in range(MANY):
+        sky.spend(spent)
+        assert sky.fly(DAY_S * (sortie % 4 == 0), unheard_s=60 * (sortie % 3))
+        sky.replay([*sky.recorded, CALL], at_once=10)
+        sky.wait(600)  # forty approaches in an hour would spend all its frames
+
+
+def test_calls_with_no_key_take_a_fifth_of_the_budget_at_most_even_during_a_visit(host: MoteHost):
+    answers = []
+
+    def ask(frame):
+        answers.extend(one for _ in range(20) for one in host.ask(pack_call([])))
+        return host.ask(frame)
+
+    for _ in range(2_000):
+        host.offer()
+    assert call_on(ask, host.config, host.clock_s)
+    assert len(answers) <= 300
+
+
+def test_and_so_do_they_with_recordings_however_many_visits_an_hour_has(sky: Sky):
+    assert sky.fly(DAY_S) and sky.fly()
+    frames, replies = [*sky.recorded, CALL], []
+    sky.meddle = lambda: replies.extend(one for frame in frames for one in sky.host.ask(frame))
+    for _ in range(12):
+        assert sky.fly()
+        for _ in range(280):
+            sky.meddle()
+            sky.wait(1)
+    assert FIFTH // 2 < len(replies) <= FIFTH
+
+
+def test_a_visit_ends_all_that_were_opened_before_it(host: MoteHost):
+    going_on = open_a_visit(host, (1).to_bytes(8))
+    assert host.ask(going_on.request_frame(0, stamp=1))
+    waiting, last = open_a_visit(host, (0).to_bytes(8)), open_a_visit(host, (3).to_bytes(8))
+    assert host.ask(going_on.request_frame(0, stamp=2)) and host.ask(last.request_frame(0, stamp=1))
+    assert not host.ask(going_on.request_frame(0, stamp=3)) and not host.ask(
+        waiting.request_frame(0, stamp=3)
+    )
+
+
+def test_a_drone_that_was_paused_for_hours_refunds_no_frame_of_the_mesh(host: MoteHost):
+    for _ in range(180):
+        request = open_a_visit(host)
+        host.wait(60)
+    budget = host.mote.radio.budget
+    budget.charge(500)
+    assert host.ask(request.request_frame(0, stamp=round(4 * HOUR_S / STAMP_S))) and budget.spent() >= 500
