@@ -18,3 +18,14 @@ A value that would lose over a billionth is a bad row, and lesser rounding is to
 **An independent test of this mend** found that a cut in the first eight rows hid all later ones, and that `-888.88` was called cut. The habit is now judged on the whole file, without error codes. It also found that 5.6e-17, printed for 0, had become a bad row. A value under 1e-12 of its column's median is now rounded, with the note that says so. Going by the largest was wrong: one large value had true small ones rounded, and a test's data was changed to fit until a review caught it.
 
 **A second such test** found cuts missed at one decimal or beside other columns' habits, and a tenth of a sound file called cut for one padded value. The last column is now judged by its own padded and short values. `--follow` keeps the habit from file to file, and says so if it took a row before its fault showed.
+
+**The habit became a vote.** Each of those mends had added a threshold: eight rows, a share of 80%, runs of three, a fixed count of digits. Reading them again showed what each let through.
+Three cuts in a row were "another habit", as a dying battery makes them. A logger that was given other decimals in mid-file had no habit at all. `1.230` passed for `1.230E-05`. In a table with a row for each depth, only the deepest was judged.
+And an error code of 0 that the site file declared was called cut, which stopped the test of T46.
+
+`inputs/loggers/last_numbers.py` replaces them. A padded number says that the logger writes nothing shorter, a shorter number says that it does, and the nine nearest of those vote. The other columns, or the last followed file, count for three.
+A logger that drops its zeros gives no such sign. There a number is named if it is the start of the one beside it, and lies over 0.5 and over ten of the nearby steps from all its neighbours. So the cut that does most harm, `-1` for `-12.73` in steady ground, is caught for any logger.
+I tried to spare a number that no value of its column could begin with, such as 0 among 32.0, and dropped that on paper: it would pass `-12` of a true -12.73 among -1.50.
+
+What still passes cannot be told from a whole number: a small or unsteady change from a logger that drops zeros, a table of under eight values, and cuts that outnumber the padded numbers around them.
+`tests/inputs/test_last_numbers.py` draws 600 whole files in ten ways of writing numbers, of which no row is named, and 240 with cuts, all of which are.

@@ -78,7 +78,7 @@ def logger_file(
     depths = None if of_csv["depths"] is None else list(map(_depth_in, of_csv["depths"].split(",")))
     if depths and set(depths) == {None}:
         raise UserError("--depths leaves every column out; give a depth for one at least")
-    told = Told(zone, of_csv["dates"], depths, of_csv["unit"], shown=ShownOrder(), decimals={})
+    told = Told(zone, of_csv["dates"], depths, of_csv["unit"], shown=ShownOrder(), habits={})
     logger, taken = None, Taken(record_for(*mote))
     if of_csv["site"]:
         from frostline.sites.logger_rows import SiteLogger

@@ -164,7 +164,8 @@ class SiteLogger:
             {name: field.unit for name, field in self._station.fields.items()},
             one.trust_units,
             self._told.shown,
-            decimals=self._told.decimals,
+            habits=self._told.habits,
+            codes={channel: field.error_codes for channel, field in self._station.fields.items()},
         )
         values = read_as(told)
         has_codes = any(field.error_codes for field in self._station.fields.values())

@@ -1,11 +1,12 @@
 """A table with a row for each time and depth, as GTN-P and `tsp` may write it, made into the usual one."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.columns import depth_in, is_missing, is_optional, value_in
+from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.table import Table, is_cut_from
 from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.loggers.units import said_of, without_units
@@ -21,7 +22,9 @@ def is_of_a_long_table(heading: str) -> bool:
     return bool(_DEPTH.fullmatch(heading) or _TEMPERATURE.match(heading))
 
 
-def widened(table: Table, path: Path, has_depths: bool, notes: list[str]) -> Table:
+def widened(
+    table: Table, path: Path, has_depths: bool, notes: list[str], codes: Collection[float], habits: Habits
+) -> Table:
     """Any other is given back as it is, though it may log the depth of snow. The user `has_depths` for it."""
     depth, value = (
         [place for place, heading in enumerate(table.headings) if is_one(heading)]
@@ -41,6 +44,7 @@ def widened(table: Table, path: Path, has_depths: bool, notes: list[str]) -> Tab
             f"these columns are left out: {', '.join(f'`{one:.60}`' for one in others.values()):.600}"
         )
     table = table._replace(rows=_of_one_series(table, depth[0], others, path))
+    table = table._replace(rows=_uncut(table, depth[0], value[0], LastNumbers(True, codes), habits))
     rows, unended = _by_time(table, depth[0], value[0])
     depths = sorted({one for _, _, by_depth in rows for one in by_depth})
     if len(depths) > _DEPTHS_MAX:
@@ -56,7 +60,11 @@ def widened(table: Table, path: Path, has_depths: bool, notes: list[str]) -> Tab
         ],
         [],
         tuple(range(len(times))),
-        (Record(line, [*time, *(by_depth.get(one, "") for one in depths)]) for line, time, by_depth in rows),
+        # The last cell says that no number is left to judge.
+        (
+            Record(line, [*time, *(by_depth.get(one, "") for one in depths), ""])
+            for line, time, by_depth in rows
+        ),
         unended,
         [],
         [[]] * len(times) + [list(said.stated.values())] * len(depths),
@@ -84,6 +92,16 @@ def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path)
                     " or if all are one borehole's temperatures, take that column out"
                 )
         yield Record(line, cells)
+
+
+def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: Habits) -> Iterator[Record]:
+    """Every depth's numbers may end lines. They are judged as one column, a depth after another."""
+    rows = list(table.rows)
+    ending = (one for one in rows if len(one.cells) == value + 1 > depth and one.line != table.unended)
+    for line, cells in sorted(ending, key=lambda one: one.cells[depth]):
+        numbers.note(line, cells[value:], [value_in(cells[value])], 0)
+    table.broken.update(cut := numbers.faults(habits, table.headings[value]))
+    return (one for one in rows if one.line not in cut)
 
 
 _Profile = tuple[int, tuple[str, ...], dict[float, str]]  # its first line, its time, and a cell by depth

@@ -5,7 +5,7 @@ Each row is given back, or is named as left out. A time, unit or depth that is o
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, tzinfo
 from functools import cache, partial
 from math import log10
@@ -25,7 +25,8 @@ from frostline.formats.probe import (
 )
 from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
-from frostline.inputs.loggers.cuts import Decimals, name_lines
+from frostline.inputs.loggers.cuts import name_lines
+from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
 from frostline.inputs.loggers.table import HEADER, Table, read_table
 from frostline.inputs.loggers.time_columns import CLOCK, is_past_midnight, may_be_its_half, passed_over
@@ -67,7 +68,8 @@ class Told(NamedTuple):
     trust_units: bool = False  # that the columns are in those, where the file leaves a doubt
     shown: ShownOrder | None = None  # of dates, by the earlier files of a logger that is followed
     with_events: bool = False  # as rows of missing values, for one who needs their times
-    decimals: dict[str, int] | None = None  # by heading, as the earlier files of a followed logger had them
+    habits: Habits | None = None
+    codes: Mapping[float | str, Collection[float]] | None = None  # of errors, by depth or field
 
 
 UNTOLD = Told()
@@ -157,11 +159,12 @@ class _Reader:
         self._events: list[int] = []
         self._beside_dates: dict[str, bool] = {}  # with no time of day: whether each may have hours
         self._cut = ""
+        self._habits = {} if told.habits is None else told.habits
         table = read_table(path, text)
         if told.by_heading is None:
-            table = widened(
-                table._replace(rows=self._with_whole_times(table)), path, told.depths is not None, self._notes
-            )
+            table = table._replace(rows=self._with_whole_times(table))
+            codes = {code for its in (told.codes or {}).values() for code in its}
+            table = widened(table, path, told.depths is not None, self._notes, codes, self._habits)
             columns = self._with_depths(self._columns_of(table), depths_m)
         else:
             table = table._replace(rows=self._with_whole_times(table))
@@ -343,15 +346,19 @@ class _Reader:
     def _lines_of(self, table: Table, columns: list[Column]) -> list[_Line]:
         lines = []
         times, width = table.time_columns, len(table.headings)
-        decimals, places = Decimals(not columns[0].field), [one.place for one in columns]
+        places = [one.place for one in columns]
         needed = max(*times, *places) + 1
         last = places.index(needed - 1) if needed - 1 in places else None
+        final = columns[last or 0]
+        numbers = LastNumbers(
+            not final.field, (self._told.codes or {}).get(final.field or _depth_of(final), ())
+        )
         may_end = cache(partial(_may_end, table, needed))
         unheaded = [at for at in range(times[0], width) if not table.headings[at] and at not in times]
         grouping = table.grouping() if columns[0].field else ""  # no temperature has thousands
         for line, cells in table.rows:
             own = [cells[place] for place in places] if len(cells) >= needed else []
-            is_open = len(cells) <= needed and not (own and last is not None and decimals.fit(cells[-1]))
+            is_open = len(cells) <= needed and not (own and last is not None and numbers.is_whole(cells[-1]))
             is_short = len(cells) < width and not may_end(len(cells), is_open)
             if (is_open or is_short) and line == table.unended:
                 self._cut = (
@@ -377,22 +384,14 @@ class _Reader:
                 )
             else:
                 values = headed.values_in(own)
-                decimals.note(line, own, values, last if len(cells) == needed else None)
+                if last is not None:
+                    numbers.note(line * (len(cells) == needed), own, values, last)
                 if grouping and self._may_have_thousands(line, own, values, columns, grouping):
                     continue
                 if None not in values or self._are_marks(line, own, values, columns):
                     lines.append(_Line(line, " ".join([cells[at] for at in times]), values))
-        habits, heading = (
-            self._told.decimals if self._told.decimals is not None else {},
-            table.headings[needed - 1],
-        )
-        habits[heading] = decimals.habit(habits.get(heading, 0))
-        for line, cell in decimals.short_ones(habits[heading]).items():
-            self._faults[line] = (
-                f"{cell!r:.20} has fewer decimals than the others, so it may be cut; if it is whole, add"
-                " zeros"
-            )
-        return [one for one in lines if one.number not in self._faults]
+        self._faults |= numbers.faults(self._habits, table.headings[needed - 1])
+        return lines
 
     def _may_have_thousands(
         self, line: int, cells: list[str], values: list[float | None], columns: list[Column], grouping: str
@@ -452,7 +451,7 @@ class _Reader:
         for placed, (_, line) in zip(in_zone([time for time, _ in read], zone), read, strict=True):
             if isinstance(placed, str):
                 self._faults[line.number] = placed
-            else:
+            elif line.number not in self._faults:
                 timed.append((placed, line))
         return timed
 

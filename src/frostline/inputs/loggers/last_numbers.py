@@ -1,0 +1,148 @@
+"""Which numbers at the ends of lines may have been cut, though a line break follows them.
+
+A cut number is a whole one too, so only the others of its column can tell. They do so in two ways:
+- It is *unpadded*. A needless zero, as in -12.70, shows that the logger writes nothing shorter, and a shorter
+  number shows that it does. The nearest of both kinds vote.
+- It is *stunted*: the start of the number beside it, and far from where a steady column runs.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from functools import lru_cache
+from itertools import pairwise
+from typing import NamedTuple
+
+from frostline.formats.probe import is_error_code
+
+_VOTERS = 9  # with the number that is judged
+_HEARSAY_VOTES = 3  # of the logger's earlier file, or of its other columns
+_VALUES_MIN = 8  # in a table. Fewer show no habit, and are often typed
+_SAMPLED_ROWS = 200
+_STEADY_ROWS = 4  # on either side
+_LEAP_STEPS = 10
+_LEAP_MIN = 0.5  # the step of the coarsest thermometers
+_NUMBER = re.compile(r"\W*?(?P<digits>\d*(?P<decimals>[.,]\d*)?)(?P<exponent>[eE][-+]?\d+)?-?")
+_PADDED = re.compile(r"[.,]\d*0([eE].*|-?)$|[eE][-+]?0*[0-2]$")
+
+
+class Length(NamedTuple):
+    """A logger keeps either of these, so a number is short only if it lacks both."""
+
+    tail: int  # characters, from the decimal mark on
+    digits: int  # significant ones, and the exponent's characters
+
+    def is_under(self, other: "Length") -> bool:
+        return self.tail < other.tail and self.digits < other.digits
+
+
+Habits = dict[str, Length]  # by heading: to which the earlier files of a followed logger were padded
+
+
+class _Number(NamedTuple):
+    line: int  # or 0 if it does not end its line
+    cell: str
+    value: float
+
+
+class LastNumbers:
+    """Of one table. An error code has a length of its own, so it is never judged and judges no other."""
+
+    def __init__(self, are_temperatures: bool, codes: Collection[float] = ()) -> None:
+        self._are_temperatures, self._codes = are_temperatures, codes
+        self._column: list[_Number] = []
+        self._others: list[str] = []  # some cells of the other columns
+        self._tails: set[int] = set()  # of all those numbers
+        self._pads = False
+
+    def note(self, line: int, cells: Sequence[str], values: Sequence[float | None], last: int) -> None:
+        """Of a row, in order. `line` is 0 if anything follows its `last`."""
+        if (value := values[last]) is None or self._is_a_code(value):
+            return
+        self._column.append(_Number(line, cells[last], value))
+        others = [
+            cells[place]
+            for place, other in enumerate(values if len(self._column) <= _SAMPLED_ROWS else ())
+            if place != last and other is not None and not self._is_a_code(other)
+        ]
+        self._others += others
+        for cell in cells[last], *others:
+            self._tails.add(_length_of(cell).tail)
+            self._pads = self._pads or bool(_PADDED.search(cell))
+
+    def _is_a_code(self, value: float) -> bool:
+        """A sensor's true values may be as large as any."""
+        return value in self._codes or ((self._are_temperatures or value < 0) and is_error_code(value))
+
+    def is_whole(self, cell: str) -> bool:
+        """Though nothing follows it. So it is if all before it have its decimals, and some are padded."""
+        return self._pads and self._tails == {tail := _length_of(cell).tail} and tail > len(".0")
+
+    def faults(self, habits: Habits, heading: str) -> dict[int, str]:
+        """By line. This also brings the column's habit up to date."""
+        lengths = [_length_of(one.cell) for one in self._column]
+        why = dict.fromkeys(self._stunted(), "is only the start of the number beside it")
+        why |= dict.fromkeys(self._unpadded(lengths, habits, heading), "has fewer decimals than the others")
+        return {
+            one.line: f"{one.cell!r:.20} {why[row]}, so it may be cut; if it is whole, add zeros"
+            for row in why
+            if (one := self._column[row]).line
+        }
+
+    @property
+    def _is_large(self) -> bool:
+        return len(self._column) + len(self._others) >= _VALUES_MIN
+
+    def _unpadded(self, lengths: list[Length], habits: Habits, heading: str) -> Iterator[int]:
+        is_large = self._is_large
+        padded = {row for row, one in enumerate(self._column) if is_large and _PADDED.search(one.cell)}
+        heard = {habits.pop(heading, None), self._habit_of_the_others(lengths) if is_large else None}
+        for length in sorted(filter(None, heard | {lengths[row] for row in padded})):
+            voters = [(-1, False)] * _HEARSAY_VOTES * (length in heard)  # each row, and whether it is short
+            voters += (
+                (row, its != length)
+                for row, its in enumerate(lengths)
+                if its.is_under(length) or (its == length and row in padded)
+            )
+            for place, (row, is_short) in enumerate(voters):
+                first = max(min(place - _VOTERS // 2, len(voters) - _VOTERS), 0)
+                if is_short and _are_mostly_padded(voters[first : first + _VOTERS]):
+                    yield row
+            if _are_mostly_padded([*voters[1 - _VOTERS :], (-1, True)]):
+                habits[heading] = length
+
+    def _habit_of_the_others(self, lengths: list[Length]) -> Length | None:
+        """If all are written as most of this column's are."""
+        usual = [tail for tail, _ in Counter(one.tail for one in lengths).most_common(1)]
+        if {_length_of(cell).tail for cell in self._others} != set(usual):
+            return None
+        own = (one for one in lengths if one.tail in usual)
+        return max(own) if any(map(_PADDED.search, self._others)) else None
+
+    def _stunted(self) -> Iterator[int]:
+        column = self._column if self._is_large else []
+        for row, (_, cell, value) in enumerate(column):
+            beside = column[max(row - 1, 0) : row] + column[row + 1 : row + 2]
+            if not any(one.cell.startswith(cell) and one.value != value for one in beside):
+                continue
+            near = column[max(row - _STEADY_ROWS, 0) : row + 1 + _STEADY_ROWS]
+            values = [one.value for one in near if len(one.cell) > len(cell)]
+            if cell[-1] in ".,":
+                yield row
+            elif value and len(values) >= max(_STEADY_ROWS, len(near) - 2):
+                step = max(abs(one - other) for one, other in pairwise(values))
+                if min(abs(one - value) for one in values) > max(_LEAP_STEPS * step, _LEAP_MIN):
+                    yield row
+
+
+def _are_mostly_padded(voters: Sequence[tuple[int, bool]]) -> bool:
+    return 2 * sum(is_short for _, is_short in voters) < len(voters)
+
+
+@lru_cache(maxsize=1 << 14)
+def _length_of(cell: str) -> Length:
+    if not (found := _NUMBER.fullmatch(cell)):
+        return Length(len(cell), len(cell))
+    digits, decimals, exponent = found.groups("")
+    digits = digits.replace(".", "").replace(",", "")
+    return Length(len(decimals + exponent), len((digits.lstrip("0") or digits) + exponent))

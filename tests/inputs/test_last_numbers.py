@@ -1,0 +1,88 @@
+"""Drawn series, in each way that a logger writes numbers: no whole one is named, and cut ones are."""
+
+from datetime import UTC, datetime, timedelta
+from itertools import accumulate
+from random import Random
+
+import pytest
+
+from frostline.inputs.loggers.profiles import line_of
+from tests.inputs.test_drawn_files import read
+from tests.sites.camp import ONE, Camp, table
+
+PADDING = {form: f"{{:{form}}}".format for form in (".1f", ".2f", ".3f", ".3E")}
+FORMS = PADDING | {
+    "no zeros": lambda value: f"{round(value, 2):g}",
+    "Python's": lambda value: str(round(value, 2)),
+    "four digits": lambda value: f"{value:#.4g}" if abs(value) >= 1 else f"{value:.3f}",
+    "sixteenths": lambda value: f"{round(value * 16) / 16:g}",
+    "halves": lambda value: f"{round(value * 2) / 2:g}",
+    "whole": "{:.0f}".format,
+}
+
+
+def walk(rng: Random, rows: int, first: float, step: float) -> list[float]:
+    return list(accumulate((rng.gauss(0, step) for _ in range(rows - 1)), initial=first))
+
+
+def named(folder, *columns: list[str], is_long: bool = False) -> set[int]:
+    """The rows of the table, from 0."""
+    times = (f"{datetime(2025, 8, 1, tzinfo=UTC) + timedelta(hours=row):%FT%R}" for row in range(10_000))
+    rows = [[time, *cells] for time, *cells in zip(times, *columns, strict=False)]
+    header = ["time", *map(str, range(len(columns)))]
+    if is_long:
+        rows = [[time, str(depth), cell] for time, *cells in rows for depth, cell in enumerate(cells)]
+        header = ["time", "depth", "temperature"]
+    found = read(folder, "".join(",".join(row) + "\n" for row in (header, *rows)))
+    lacking = len(columns) * len(columns[0]) - sum(one is not None for row in found.rows for one in row[2])
+    assert lacking == len(found.faults) * (1 if is_long else len(columns))
+    return {line_of(fault, folder / "logger.csv") - 2 for fault in found.faults}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_no_whole_number_is_named(tmp_path, form) -> None:
+    for seed in range(60):
+        rng = Random(seed)
+        rows, step = rng.choice([3, 10, 40, 300]), rng.choice([0.002, 0.03, 0.5])
+        columns = [list(map(FORMS[form], walk(rng, rows, rng.uniform(-14, 3), step))) for _ in range(2)]
+        assert not named(tmp_path, *columns, is_long=seed % 3 == 0), seed
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+@pytest.mark.parametrize("form", PADDING)
+def test_of_a_logger_that_pads_each_cut_number_is_named_even_three_in_a_row(tmp_path, form, is_long) -> None:
+    for seed in range(30):
+        rng = Random(seed)
+        columns = [list(map(FORMS[form], walk(rng, 200, -15, 0.3))) for _ in range(2)]
+        depth, first = rng.randrange(2) if is_long else 1, rng.choice([0, 1, 90, 197])
+        for row in (rows := range(first, first + rng.randint(1, 3))):
+            cell = columns[depth][row]
+            columns[depth][row] = cell[: rng.randrange(2, len(cell))]
+        cut = {2 * row + depth if is_long else row for row in rows}
+        assert named(tmp_path, *columns, is_long=is_long) == cut, seed
+
+
+@pytest.mark.parametrize("row", [0, 7, 19])
+@pytest.mark.parametrize("form", FORMS)
+def test_of_any_logger_a_cut_that_would_make_a_spike_in_steady_ground_is_named(tmp_path, form, row) -> None:
+    cells = list(map(FORMS[form], walk(Random(1), 20, -12.7, 0.002)))
+    cells[row] = "-1"
+    assert named(tmp_path, cells) == {row}
+
+
+def test_a_logger_that_was_given_other_decimals_is_judged_by_those_of_the_time(tmp_path) -> None:
+    values = walk(Random(1), 400, -15, 0.3)
+    cells = [*map(FORMS[".2f"], values[:200]), *map(FORMS[".1f"], values[200:])]
+    cells[100], cells[300] = cells[100][:-1], cells[300][:-2]
+    assert named(tmp_path, cells) == {100, 300}
+
+
+def test_a_short_file_is_judged_by_its_other_columns(tmp_path) -> None:
+    assert named(tmp_path, ["1.50", "2.25", "3.00", "4.75"], ["-2.31", "-4", "-6.12", "-3.33"]) == {1}
+
+
+def test_an_error_code_of_the_site_file_is_no_cut(tmp_path, monkeypatch) -> None:
+    camp = Camp(tmp_path, monkeypatch)
+    camp.site.write_text(ONE.replace('every = "1h"', 'every = "1h"\nerror_codes = [0]'))
+    camp.submit(0, table("2", {hour: "0" if hour == 5 else "2.0" for hour in range(10)}))
+    assert len(camp.taken) == 10
