@@ -393,6 +393,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T37: `load` differed from the exports](bug-t37-load-and-the-exports.md)
 - [T38: giving a file again took the square of its rows](bug-t38-same-file-again.md)
 - [T39: a waypoint could have the altitude 0](bug-t39-altitude-zero.md)
+- [T39: terrain with no unit was taken for metres](bug-t39-terrain-without-a-unit.md)
 - [T40: ordinary input was refused, and vast input late](bug-t40-ordinary-input.md)
 - [T42: an export overlooked damage, and deleted the only copy](bug-t42-export-overlooks-damage.md)
 - [T43: one mistyped date picked the order of all](bug-t43-one-date-picks-the-order.md)

@@ -1,5 +1,6 @@
 """Rasters that are no terrain are refused, and real terrain is not, however steep or low."""
 
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -70,12 +71,12 @@ def site_in(folder: Path) -> Path:
     return folder / "site.csv"
 
 
-def fly_over(folder: Path, ground, cell_m=CELL_M, tags=None, **profile):
-    model = write_model(folder / "dem.tif", HERE, ground, 1_800, cell_m, **profile)
+def fly_over(folder: Path, ground, cell_m=CELL_M, tags=None, in_metres=True, **profile):
+    model = write_model(folder / "dem.tif", HERE, ground, 1_800, cell_m, "", **profile)
     with rasterio.open(model, "r+") as file:
         for key, value in (tags or {}).items():
             setattr(file, key, [value])
-    options = Options(readings_per_hour=6, range_m=450, terrain=model)
+    options = Options(readings_per_hour=6, range_m=450, terrain=model, terrain_in_metres=in_metres)
     proposal = read_proposal(site_in(folder), options, origin=HERE)
     return Flights(proposal, Drone(take_offs_m=[TAKE_OFF_M])).all[-1].sorties[0]
 
@@ -155,7 +156,7 @@ def test_a_seam_from_edge_to_edge_is_refused(tmp_path: Path, rows: int) -> None:
 
 @pytest.mark.parametrize(("name", "band"), [("dem.tif", 0), ("dem.tif", 1), ("dem_ft.tif", None)])
 def test_feet_are_told_by_a_tag_or_the_files_name(tmp_path: Path, name: str, band: int | None) -> None:
-    model = write_model(tmp_path / name, HERE, mountain, 1_800, CELL_M)
+    model = write_model(tmp_path / name, HERE, mountain, 1_800, CELL_M, "")
     if band is not None:
         with rasterio.open(model, "r+") as file:
             file.update_tags(band, UNITS="feet")
@@ -196,9 +197,38 @@ def test_a_file_that_names_its_unit_is_taken_at_its_word(tmp_path: Path) -> None
     def plain(x, y):
         return 12 + x / 500
 
-    with pytest.raises(UserError, match="rio edit-info --bidx 1 --units metre"):
+    with pytest.raises(UserError, match="gdal_translate -mo unit=metre"):
         fly_over(tmp_path, plain)
     assert fly_over(tmp_path, plain, tags={"units": "metre"}).ground_m == pytest.approx(11.4, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    "values", [mountain, lambda x, y: tundra(x, y) / 0.3048, lambda x, y: 272 + x / 200 + y / 300]
+)
+def test_metres_feet_and_kelvin_look_alike_so_a_unit_that_is_not_stated_is_asked_for(
+    tmp_path, values
+) -> None:
+    model = write_model(tmp_path / "dem.tif", HERE, values, 1_800, CELL_M, "")
+    with pytest.raises(UserError, match="give --terrain-in-metres"):
+        load_terrain(model, HERE, (0, 0, 500, 500))
+
+
+def test_a_vertical_datum_states_the_unit_of_heights_but_not_of_slopes_made_from_them(tmp_path) -> None:
+    with_datum = {"crs": "EPSG:32632+5773", "in_metres": None}
+    assert fly_over(tmp_path, mountain, **with_datum).ground_m > 2_000
+    with pytest.raises(UserError, match="a map of slopes"):
+        fly_over(tmp_path, lambda x, y: slope_of(mountain(x, y)), **with_datum)
+
+
+def test_the_advised_command_settles_a_plain_that_cannot_be_edited_in_place(tmp_path) -> None:
+    model = write_model(tmp_path / "dem.tif", HERE, lambda x, y: 12 + x / 500, 1_800, CELL_M, "")
+    subprocess.run(["gdal_translate", "-of", "COG", model, "cog.tif"], cwd=tmp_path, check=True)
+    with pytest.raises(UserError) as doubt:
+        load_terrain(tmp_path / "cog.tif", HERE, (0, 0, 500, 500))
+    subprocess.run(str(doubt.value).rpartition("as in: ")[2].split(), cwd=tmp_path, check=True)
+    assert load_terrain(tmp_path / "metres.tif", HERE, (0, 0, 500, 500)).heights_m([(0, 0)]) == pytest.approx(
+        12
+    )
 
 
 @pytest.fixture(scope="module")

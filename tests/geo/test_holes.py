@@ -72,6 +72,15 @@ def test_holes_are_no_ground(tmp_path: Path, features, hectares: int, suffix: st
     assert ground.area == pytest.approx(hectares * 10_000, rel=1e-3)
 
 
+@pytest.mark.parametrize("suffix", [".geojson", ".gpkg"])
+@pytest.mark.parametrize(
+    "rock", [ROCK.boundary, (ROCK - ISLAND).boundary, shapely.GeometryCollection([ROCK.boundary])]
+)
+def test_rock_that_is_drawn_as_a_line_is_not_passed_over_in_silence(tmp_path, caplog, rock, suffix) -> None:
+    load_outline(saved(tmp_path, (ICE, {"class": "ice"}), (rock, {"class": "rock"}), suffix=suffix))
+    assert "still gets motes" in caplog.text
+
+
 def test_a_polygon_within_another_is_not_silently_ground(tmp_path: Path, caplog) -> None:
     load_outline(saved(tmp_path, (ICE, {}), (ROCK, {"name": "Fels"})))
     assert "1 of its 2 polygons count as ground, though within others" in caplog.text

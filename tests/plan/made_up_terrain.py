@@ -19,7 +19,13 @@ def ridge(x_m: float, height_m: float, half_width_m: float) -> Ground:
 
 
 def write_model(
-    path: Path, origin: Origin, ground: Ground, reach_m: float = 2_000, cell_m: float = 10, **profile: object
+    path: Path,
+    origin: Origin,
+    ground: Ground,
+    reach_m: float = 2_000,
+    cell_m: float = 10,
+    unit: str = "metre",
+    **profile: object,
 ) -> Path:
     """It reaches so far from the origin in each direction."""
     system = f"EPSG:{32601 + int((origin.longitude + 180) // 6)}"
@@ -39,6 +45,7 @@ def write_model(
         path, "w", "GTiff", **size | {"crs": system, "transform": transform} | profile
     ) as model:
         model.write(heights_m, 1)
+        model.set_band_unit(1, unit)
     return path
 
 

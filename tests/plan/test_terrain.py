@@ -65,7 +65,7 @@ def test_a_model_may_be_in_degrees_and_in_scaled_integers(tmp_path: Path) -> Non
     ) as model:
         model.write(np.arange(21 * 21).reshape(21, 21), 1)
         model.scales, model.offsets = [0.5], [1_000]
-    terrain = load_terrain(tmp_path / "dem.tif", HERE, BOUNDS_M)
+    terrain = load_terrain(tmp_path / "dem.tif", HERE, BOUNDS_M, in_metres=True)
     assert terrain.heights_m([(0, 0), HERE.metres(10.751, 46.801)]) == pytest.approx([1_110, 1_100], abs=0.01)
 
 

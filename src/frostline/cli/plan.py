@@ -69,6 +69,7 @@ _POSITIVE = Number(0, 1e9, min_open=True)
     "--loss", type=Number(0, 1), metavar="P", help="Or all links in range miss this share of frames."
 )
 @click.option("--terrain", type=Path, metavar="GEOTIFF", help="An elevation model; flat ground by default.")
+@click.option("--terrain-in-metres", is_flag=True, default=None, help="Your word, if it states no unit.")
 @click.option(
     "--antenna-m", type=Number(0.01, 100), metavar="M", help="With it, the antennas' height; 2 by default."
 )

@@ -107,8 +107,13 @@ def _reading(path: Path, what: str) -> Iterator[list[str]]:
 
 def kinds_in(path: Path) -> set[str]:
     """Of all the shapes in the file."""
+    return set().union(*map(kinds_of, shapes_in(path)))
+
+
+def shapes_in(path: Path) -> list[shapely.Geometry | None]:
+    """Of all its layers, each in its own coordinates."""
     with _reading(path, "an outline or a layout") as names:
-        return {kind for name in names for row in _read_rows(path, name)[1] for kind in kinds_of(row[0])}
+        return [row[0] for name in names for row in _read_rows(path, name)[1]]
 
 
 def read_features(path: Path, kinds: Sequence[str], what: str, is_counted: bool = False) -> list[Feature]:

@@ -44,8 +44,24 @@ class Outline(NamedTuple):
 
 
 def read_outline(path: Path) -> Outline:
-    features = _plain_geojson(path) or gdal.read_features(path, gdal.POLYGONS, "an outline")
-    return outline_of(features, path)
+    plain = _plain_geojson(path)
+    outline = outline_of(plain or gdal.read_features(path, gdal.POLYGONS, "an outline"), path)
+    if lines := sum(map(_lines_in, [one.shape for one in plain] if plain else gdal.shapes_in(path))):
+        _warn(
+            f"{path}: its lines ({lines:,}) are left out, so what they ring or cross still gets motes; draw"
+            " any rock or water as a polygon, with a field whose value is `exclude`"
+        )
+    return outline
+
+
+def _lines_in(shape: shapely.Geometry | None) -> int:
+    if isinstance(shape, shapely.MultiLineString | shapely.GeometryCollection):
+        return sum(map(_lines_in, shape.geoms))
+    return isinstance(shape, shapely.LineString) and not shape.is_empty
+
+
+def _warn(words: str) -> None:
+    logging.getLogger("frostline").warning("frostline: %s", words)
 
 
 def kinds_in(path: Path) -> set[str]:
@@ -192,8 +208,7 @@ def _by_their_fields(
         ),
     ):
         if numbers:
-            words = f"{path}: {len(numbers):,} of its {len(shapes):,} polygons count as {what}"
-            logging.getLogger("frostline").warning("frostline: %s", words)
+            _warn(f"{path}: {len(numbers):,} of its {len(shapes):,} polygons count as {what}")
     return [one for one, its in zip(shapes, is_hole, strict=True) if not its], holes
 
 

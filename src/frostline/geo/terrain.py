@@ -79,8 +79,11 @@ class Terrain:
         )
 
 
-def load_terrain(path: Path, origin: Origin, bounds_m: Bounds) -> Terrain:
-    """The file may be in any coordinate system. Its first band has the heights."""
+def load_terrain(path: Path, origin: Origin, bounds_m: Bounds, in_metres: bool = False) -> Terrain:
+    """The file may be in any coordinate system. Its first band has the heights.
+
+    `in_metres` is the user's word, which a file that states no unit needs.
+    """
     if not find_spec("rasterio"):
         raise UserError(
             f"{path}: reading it needs the package rasterio; install that, or the extra `terrain`"
@@ -89,12 +92,12 @@ def load_terrain(path: Path, origin: Origin, bounds_m: Bounds) -> Terrain:
 
     try:
         with warnings.catch_warnings(action="ignore"), rasterio.open(path.resolve()) as model:
-            return _read(path, model, origin, bounds_m)
+            return _read(path, model, origin, bounds_m, in_metres)
     except rasterio.errors.RasterioError as error:
         raise UserError(f"{path}: not an elevation model; give a GeoTIFF ({error})") from error
 
 
-def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
+def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds, in_metres: bool) -> Terrain:
     from rasterio.warp import transform
 
     if not model.crs or not (model.crs.is_geographic or model.crs.is_projected):
@@ -102,7 +105,7 @@ def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
             f"{path}: it does not say where on the Earth it is; name its system,"
             f" as in: gdal_translate -a_srs EPSG:32632 {path} placed.tif"
         )
-    is_in_metres = _says_metres(path, model)
+    is_vouched_for = _is_vouched_for(path, model, in_metres)
     west, south, east, north = bounds_m
     xs_m, ys_m = np.linspace(west, east, _KNOTS), np.linspace(south, north, _KNOTS)
     degrees = np.array([origin.locate(x_m, y_m) for x_m in xs_m for y_m in ys_m])
@@ -131,10 +134,15 @@ def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
     cell_m = 1 / float(np.linalg.norm(cells_per_m, 2))
     raw, cells_m = _values(model, window=window)
     is_undeclared = np.isnan(raw) & (model.read_masks(1, window=window) > 0)
-    if not is_in_metres:
+    if not is_vouched_for:
         _, whole_m = _values(model, out_shape=tuple(min(side, _SAMPLED_CELLS) for side in model.shape))
         if doubt := why_not_terrain(cells_m, whole_m, cell_m):
             raise _in_doubt(path, doubt)
+        if not (in_metres or model.units[0]):
+            raise UserError(
+                f"{path} states no unit, and feet or kelvin would look the same. Check it against a height"
+                " that you know, and if these are metres, give --terrain-in-metres"
+            )
     is_impossible = (cells_m < LOWEST_M) | (cells_m > highest_m(origin.longitude, origin.latitude))
     cells_m[is_impossible] = np.nan
     false = false_cells(cells_m, ((raw == 0) | (cells_m <= 0)) & ~np.isnan(cells_m), cell_m)
@@ -148,14 +156,18 @@ def _read(path: Path, model: Any, origin: Origin, bounds_m: Bounds) -> Terrain:
     )
 
 
-def _says_metres(path: Path, model: Any) -> bool:
-    """Few files name their unit. One that does not is refused if anything else that it says is amiss."""
-    tagged = (value for key, value in (model.tags() | model.tags(1)).items() if _UNIT_TAG.fullmatch(key))
-    if (unit := model.units[0] or next(tagged, "")) and not _METRES.fullmatch(unit):
-        raise UserError(f"{path}: its heights are in {unit}; give them in metres")
+def _is_vouched_for(path: Path, model: Any, in_metres: bool) -> bool:
+    """Whether it says that its own values are metres. If not, it is refused if anything else is amiss.
+
+    GDAL also takes a unit from the coordinate system, which a map of slopes inherits from its model.
+    """
+    tagged = [value for key, value in (model.tags() | model.tags(1)).items() if _UNIT_TAG.fullmatch(key)]
+    for unit in filter(None, [model.units[0], *tagged]):
+        if not _METRES.fullmatch(unit):
+            raise UserError(f"{path}: its heights are in {unit}; give them in metres")
     if model.colorinterp[0].name in _COLOURS or model.dtypes[0].startswith("complex"):
         raise UserError(f"{path}: not an elevation model, but an image; give a GeoTIFF of heights")
-    if unit:
+    if any(tagged) or (model.units[0] and (in_metres or not model.crs.wkt.startswith("COMP"))):
         return True
     if _NAMED_FEET.search(path.stem):
         raise _in_doubt(path, "its name says feet")
@@ -171,7 +183,7 @@ def _says_metres(path: Path, model: Any) -> bool:
 def _in_doubt(path: Path, why: str) -> UserError:
     return UserError(
         f"{path} may be no elevation model in metres: {why}. Give one, or if these are heights in metres,"
-        f" say so, as in: rio edit-info --bidx 1 --units metre {path}"
+        f" say so, as in: gdal_translate -mo unit=metre {path} metres.tif"
     )
 
 

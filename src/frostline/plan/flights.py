@@ -122,7 +122,7 @@ class Flights:
         self._terrain: Terrain | None = None
         if given := proposal.terrain:
             bounds_m = bounds_around([*positions_m, *self.take_offs_m], range_m)
-            self._terrain = load_terrain(given.path, given.origin, bounds_m)
+            self._terrain = load_terrain(given.path, given.origin, bounds_m, in_metres=True)
         survey = proposal.scenario.survey(DEFAULT_PROTOCOL, b"")
         lane_m, home_m = self._reach_m, self.take_offs_m[0]
         for _ in range(1 + _NARROWINGS):

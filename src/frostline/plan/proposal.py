@@ -58,6 +58,7 @@ class Options(NamedTuple):
     antenna_dbi: float | None = None
     depths: tuple[float, ...] | None = None
     terrain: Path | None = None
+    terrain_in_metres: bool | None = None
     antenna_m: float | None = None
     buried_percent: int | None = None
     flash_bytes: int | None = None
@@ -148,7 +149,7 @@ def read_proposal(
 ) -> Proposal:
     """It is on the cc2420 radio, unless the command or the scenario names another."""
     if not options.terrain:
-        _refuse(options, ("antenna_m",), "it counts only with --terrain")
+        _refuse(options, ("antenna_m", "terrain_in_metres"), "it counts only with --terrain")
     _require_few_enough(options.motes or 0, "--motes asks for")
     say(f"reading {path}")
     if path.suffix == ".toml":
@@ -258,7 +259,8 @@ def _terrain(options: Options, geography: Geography, places_m: ArrayLike) -> Ter
     if not geography.origin:
         raise UserError("--terrain is given, but the site is in metres; give --origin LON,LAT too")
     breadth_m = max(float(np.ptp(places_m, axis=0).max()), 1)
-    return load_terrain(options.terrain, geography.origin, bounds_around(places_m, _MARGIN_SHARE * breadth_m))
+    bounds_m = bounds_around(places_m, _MARGIN_SHARE * breadth_m)
+    return load_terrain(options.terrain, geography.origin, bounds_m, bool(options.terrain_in_metres))
 
 
 def _scenario(path: Path, options: Options, motes: int | None) -> ResolvedScenario:
