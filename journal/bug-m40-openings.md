@@ -37,4 +37,4 @@ A mote whose clock stands still has 1,500 frames for as long as that lasts, as p
 
 **The tests.** `tests/mote/test_openings.py`, and `test_retired_motes_witness_no_order_of_pages` in `tests/store/test_runs.py`.
 
-**What it cost.** 379 bytes of RAM. A frame that fails its MAC is tried under up to five challenges. A visit no longer renews the answers to calls, so after a long approach a mote answers the roll call's second pass once in 15 s, or its probes.
+**What it cost.** 379 bytes of RAM, for which the waves give up 400 of their 41,000. A full page so has about 1% fewer readings. A frame that fails its MAC is tried under up to five challenges. A visit no longer renews the answers to calls, so after a long approach a mote answers the roll call's second pass once in 15 s, or its probes.
