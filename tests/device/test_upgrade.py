@@ -51,8 +51,8 @@ def test_a_planted_loss_is_noticed(site: Site) -> None:
 
 
 def test_a_mote_that_understands_no_hello_names_the_release_as_a_cause() -> None:
-    watch = KeyWatch()
+    watch = KeyWatch({})
     for _ in range(5):
-        watch.note_frame(bytes([KINDS.index(Hello)]), is_authentic=False)
+        watch.note_frame(1, bytes([KINDS.index(Hello)]), is_authentic=False)
     [trouble] = watch.troubles()
     assert "another release" in trouble

@@ -7,12 +7,15 @@ It outlasts new settings too: a second file has it, which is written first and s
 A folder that was copied before it was bound binds itself anew. So the drone keeps the radio too, and tells it
 to each board that it meets. One with another radio is *dismissed*, unless it is said to have moved.
 It then takes no reading and casts no vote, but runs on, through any restart, until a drone has emptied it.
+What the disk does not take is written again until it does. Meanwhile the flash keeps a dismissal, and the
+daemon does not leave.
 
 A board with no radio cannot tell whose it is. It can neither vote nor seal, and so it takes readings. If its
 radio then proves to be another, it is dismissed, so that those readings still reach the drone.
 """
 
 import logging
+from contextlib import suppress
 from dataclasses import replace
 from math import inf
 from pathlib import Path
@@ -25,6 +28,7 @@ from frostline.device.settings_file import MoteSettings, read_settings, write_se
 from frostline.errors import UserError
 from frostline.formats.visit import EMPTIED
 from frostline.mote.state import State
+from frostline.mote.store.registers import DISMISSED
 
 _FLIGHT_REAL_S = 3600.0  # a visit within so long may have been of the flight that is calling now
 
@@ -40,16 +44,34 @@ class Binding:
         self._written = {copy: earlier, path: settings}  # in the order of writing
         self._settings = settings = _bound_as(earlier, settings)
         self._moved_to = moved_to
+        self._has_moved = False  # by that word, in this process
         self._unbound_on = ""  # the EUI-64 for which that was last logged
         self._found: str | None = None  # the radio's, once this process has seen one
         self._state: State | None = None
         self._visited_s = -inf  # by the uptime
+        self._is_unwritten = False  # the disk lacks something that must be kept
         self.is_dismissed = settings.owes_drone
 
     def attach(self, state: State) -> None:
         """As the mote boots."""
         self._state = state
+        known = name_eui64(state.store.registers.get(DISMISSED))
+        if known not in ("", *self._settings.moved_between) and not self._has_moved:
+            self._give_way_to(known)
         self._set_dismissed(self.is_dismissed)
+
+    def tend(self) -> None:
+        """Try again whatever has failed."""
+        if self._is_unwritten:
+            with suppress(OSError, UserError):
+                self._write(self._settings)
+        self._mark_flash()
+
+    def _mark_flash(self) -> None:
+        if self._state:
+            mark = pack_eui64(self._settings.eui64) if self.is_dismissed and self._is_unwritten else b""
+            with suppress(OSError):  # the flash has logged it
+                self._state.store.registers.update(DISMISSED, mark)
 
     def _set_dismissed(self, is_dismissed: bool) -> None:
         self.is_dismissed = is_dismissed
@@ -63,7 +85,7 @@ class Binding:
 
     @property
     def may_leave(self) -> bool:
-        return self.is_dismissed and not self._settings.owes_drone
+        return self.is_dismissed and not (self._settings.owes_drone or self._is_unwritten)
 
     @property
     def trouble(self) -> str:
@@ -86,6 +108,7 @@ class Binding:
         is_taken = eui64 == bound and eui64 in settings.moved_between  # a word may stay in a unit's file
         if eui64 == self._moved_to and settings.word != "stale" and not is_taken:
             self._bind(replace(self._having_had(bound, eui64), eui64=eui64, word="given"))
+            self._has_moved = True
         elif eui64 == bound:
             if settings.owes_drone:
                 self._bind(settings)
@@ -117,8 +140,7 @@ class Binding:
         elif settings.word == "given":
             self._keep(replace(self._having_had(known), word="none"))
         elif known not in ("", own, *settings.moved_between) and not self.is_dismissed:
-            self._dismiss(replace(settings, eui64=known, word="stale" if self._moved_to == found else "none"))
-            _log.error("the drone has met this mote on the radio %s, so this board is not it", known)
+            self._give_way_to(known)
         return bytes([self.is_dismissed]) + pack_eui64(own)
 
     def leave(self) -> NoReturn:
@@ -135,6 +157,11 @@ class Binding:
         self._set_dismissed(False)
         _log.info("mote %d is now bound to the radio %s", settings.config.mote, settings.eui64)
 
+    def _give_way_to(self, known: str) -> None:
+        is_overruled = self._moved_to in self._settings.moved_between
+        self._dismiss(replace(self._settings, eui64=known, word="stale" if is_overruled else "none"))
+        _log.error("the drone has met this mote on the radio %s, so this board is not it", known)
+
     def _dismiss(self, settings: MoteSettings) -> None:
         self._set_dismissed(True)
         self._keep(replace(settings, owes_drone=True, has_logged_blind=False))
@@ -145,13 +172,17 @@ class Binding:
                 self._written[path] = None  # a write that fails may have landed
                 write_settings(path, settings)
                 self._written[path] = settings
+        self._is_unwritten = False
+        self._mark_flash()
 
     def _keep(self, settings: MoteSettings) -> None:
         self._settings = settings
         try:
             self._write(settings)
         except (OSError, UserError) as error:
-            _log.error("a restart would undo what is known of this mote's radio: %s", error)
+            _log.error("the disk has yet to take what is known of this mote's radio: %s", error)
+            self._is_unwritten = True
+            self._mark_flash()
 
     def _note_unbound(self, eui64: str, why: str) -> None:
         if eui64 != self._unbound_on:

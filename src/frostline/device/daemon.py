@@ -170,7 +170,7 @@ class Daemon:
             self._setting.note()
         binding.attach(self._mote.state)
         self._mote.attach_board(self._answer_for_board)
-        self._keys = KeyWatch()
+        self._keys = KeyWatch(self._mote.radio.neighbours.table, sleeps)
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
@@ -234,6 +234,8 @@ class Daemon:
         self._is_clock_stopped()  # for the status
         self.notify([])
         self._setting.tend()
+        self._binding.tend()
+        self._keys.tend(mote.clock.monotonic_s)
         self._outages.note()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
             begin_life(mote.state, mote.config)
@@ -260,7 +262,7 @@ class Daemon:
         elif not self._is_clock_stopped():
             opened = mote.radio.opened
             mote.receive_frame(sender, frame, self._clock.now_s())
-            self._keys.note_frame(frame, mote.radio.opened > opened)
+            self._keys.note_frame(sender, frame, mote.radio.opened > opened)
 
     def _answer_for_board(self, known: bytes) -> bytes:
         """A flash that is failing may have kept something from the drone."""

@@ -24,7 +24,8 @@ FATES = 10  # a daemon's, while its disk takes no writes
 SENT = 11
 LATE = 12  # the positions before which pages and copies were stored under a key that had been given up
 VISITS = 13  # that date the pages and the readings
-SEALS = 14  # of readings whose own flags cannot be set
+DISMISSED = 14  # the radio that a daemon's board had to give way to, while its disk takes no writes
+SEALS = 15  # of readings whose own flags cannot be set
 
 SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
 _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost
