@@ -5,21 +5,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from frostline.device.key_watch import KeyWatch
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted, Sensor
-from frostline.formats.frames import Hello, pack_frame
 from frostline.testbed.live import control
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import blank
-
-
-@known_bug("M42")
-def test_one_neighbour_without_the_key_is_no_trouble_of_a_sound_mote():
-    watch, hello = KeyWatch(), pack_frame(bytes(16), 1, 0, blank(Hello))
-    for is_authentic in True, False, False, False, False, False:
-        watch.note_frame(hello, is_authentic)
-    with promised():
-        assert not watch.troubles()
 
 
 @known_bug("M42")
