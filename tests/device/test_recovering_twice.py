@@ -9,9 +9,9 @@ from frostline.errors import UserError
 from tests.support.desk import Desk
 
 
-def recovers(desk):
+def recovers(desk, *options):
     try:
-        return desk.facts("--recover", "0-5")["roll_call"]["stands"]
+        return desk.facts(*options or ("--recover", "0-5"))["roll_call"]["stands"]
     except UserError as error:
         if "newer roster or key" not in str(error):
             raise
@@ -48,3 +48,55 @@ def test_two_flights_do_and_bring_all_home(desk):
     desk.seal(1)
     desk.fly()
     assert desk.export()[0] == set(desk.sealed)
+
+
+def wipe(desk, *motes):
+    desk.kill(*motes)
+    desk.wipe(*motes)
+    desk.start(*motes)
+
+
+def keys_in_use(desk, motes):
+    return {desk.hosts[mote].mote.keys.key for mote in motes}
+
+
+def assert_all_seal_and_come_home(desk, motes):
+    assert len(keys_in_use(desk, motes)) == 1
+    readings = set(map(desk.seal, motes))
+    assert "OLD ARCHIVE" not in desk.fly().stdout and desk.export()[0] >= readings
+
+
+@pytest.mark.parametrize("wiped", [[0], [0, 1, 2], [0, 1, 2, 3, 4], [1, 3]])
+def test_one_flight_recovers_though_the_first_motes_lack_the_last_key(desk, wiped):
+    before = keys_in_use(desk, [5])
+    wipe(desk, *wiped)
+    facts = desk.facts("--recover", "0-5")
+    assert facts["roll_call"]["stands"] and facts["roster"]["motes"] == 6
+    assert before.isdisjoint(keys_in_use(desk, range(6)))
+    assert_all_seal_and_come_home(desk, range(6))
+
+
+def test_and_so_does_one_of_two_sorties(desk):
+    wipe(desk, 0)
+    for sortie, orders, desk.frozen in ("1/2", ("--recover", "0-5"), {3, 4, 5}), ("2/2", (), {0, 1, 2}):
+        facts = desk.facts("--trust-clock", "--sortie", sortie, *orders)
+    desk.frozen = set()
+    desk.wait(3_600)
+    assert facts["roster"]["motes"] == 6
+    assert len(keys_in_use(desk, range(6))) == 1
+
+
+def test_a_mote_that_it_cannot_go_back_to_is_no_member_until_it_has_the_key(desk):
+    wipe(desk, 0)
+    facts = desk.facts("--trust-clock", "--recover", "0-5", route=range(6))
+    assert facts["roll_call"]["stands"] and facts["roster"]["motes"] == 5
+    assert desk.facts()["owed_key"] == [0]
+    assert desk.facts("--roll-call", "--give-key", 0)["roster"]["motes"] == 6
+    assert_all_seal_and_come_home(desk, range(6))
+
+
+def test_a_mote_that_is_not_named_gets_neither_key(desk):
+    wipe(desk, 0, 1)
+    assert desk.facts("--recover", "1-5")["roll_call"]["stands"]
+    keys = desk.hosts[0].mote.keys
+    assert (keys.key, keys.next_key) == (desk.hosts[0].config.mesh_key, b"")

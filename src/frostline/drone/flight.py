@@ -288,6 +288,8 @@ class Flight:
                     if mote not in self.visits:
                         self.visits[mote] = VisitSummary(mote)
                         self._archive.note_mote(mote, "silent", None)
+        for mote in encounters.meet(self._note_outdone_keys(), partial(self._brief, set())):
+            yield self.visits[mote]
         self.clock.conclude()
         self._date_once_trusted()
         if self._context.tells_time:  # those that it met before it knew that are owed the time too
@@ -313,6 +315,7 @@ class Flight:
             self.with_declined_key = self._with_unwanted_key
             if self.with_declined_key:  # a new roster would not reach them, and neither might then seal
                 return
+        self._note_outdone_keys()
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
         answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
         heard = answered - self.twins - self.newcomers
@@ -605,6 +608,14 @@ class Flight:
             self._without_key.discard(client.mote)
         else:
             self._without_key.add(client.mote)
+
+    def _note_outdone_keys(self) -> list[int]:
+        """Return the motes that took a recovery's key before it had to make a higher one."""
+        if not self.rosters.is_recovering:
+            return []
+        outdone = sorted(filter(self.rosters.may_lack_newest_key, self.answered - self._without_key))
+        self._without_key.update(outdone)
+        return outdone
 
     def _note_speaking(self, motes: Collection[int]) -> None:
         for mote in sorted(self.rosters.retired.intersection(motes) - self.rosters.speaking):

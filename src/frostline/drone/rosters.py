@@ -417,11 +417,11 @@ class Rosters:
         return is_due
 
     def surpass_key(self, told: KeyReport) -> bool:
-        """Likewise its key, for as long as no mote has been sent that. Return whether it took a new one."""
-        is_unsent = self.next_key_epoch == self.recovered_epoch > max(self.given_epochs.values(), default=0)
-        is_outdone = self.recovered_epoch < told.epoch <= _EPOCH_MAX
-        if is_due := self.is_recovering and not self.is_old and is_unsent and is_outdone:
-            self.key_epochs.remove(self.recovered_epoch)
+        """Likewise its key. Motes that were sent the last one then `may_lack_newest_key`."""
+        is_outdone = self.next_key_epoch == self.recovered_epoch < told.epoch <= _EPOCH_MAX
+        if is_due := self.is_recovering and not self.is_old and is_outdone:
+            if self.recovered_epoch not in self.given_epochs.values():
+                self.key_epochs.remove(self.recovered_epoch)
             self.next_key_epoch = self.strange_epoch = told.epoch
             self.change_key(may_be_a_backup=True, leap=_LEAP)
             self.named_epoch = self.recovered_epoch = self.next_key_epoch
