@@ -1,4 +1,4 @@
-"""Once the drone has dismissed a board, only the operator's word makes it the mote, whatever its disk took."""
+"""Only the operator's word makes a dismissed board the mote again, whatever its disk took."""
 
 import random
 
