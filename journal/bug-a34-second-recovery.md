@@ -6,9 +6,13 @@
 
 **Cause.** A recovery that knows of no earlier one makes a key of the same count, and the random bits decide which is newer.
 
-**Mend.** Until it has sent its key to any mote, a recovery makes a new one above any that it meets.
+**Mend.** A recovery makes a new key above any that its first sortie meets. At first it did so only until it had sent its key to a mote, so a wiped mote at the start of the route still failed it.
+It now goes back to the motes that took the outdone key. One that it cannot reach counts as lacking the key, so it is left off the roster, and the next flight names it for `--give-key`.
 
-**Still open.** If the first mote lacks the earlier key, as after a wipe, the key is sent before the higher one shows. Changing it then would leave motes behind that the roll call counts as having it. A second flight recovers.
-The time in place of some random bits would order the keys, but two copies of a record could then make the same one more easily.
+**Still open.** A higher key that only a later sortie meets still ends the recovery, and a second flight recovers. That key may be of another team's recovery since the first sortie, which knows of a theft that this operator's list does not.
+A mote cannot show which it is: a flight whose clock is in doubt hands out keys and leaves no date, and the key is put to use through its neighbours. To surpass it could give a thief the new key, so the drone asks for the operator's word again.
+The time in place of some random bits would order the keys only while every clock is right, and two copies of a record could then make the same one more easily.
 
-**Tests.** `tests/device/test_recovering_twice.py`, and `tests/known/test_recovering_past_a_wiped_mote.py`.
+**Cost.** Such a recovery waits once more for motes, for up to `--wait`.
+
+**Tests.** `tests/device/test_recovering_twice.py`, and `tests/known/test_recovering_in_sorties.py`.
