@@ -119,6 +119,7 @@ Only those in [the known issues](../README.md#known-issues) are open now.
 - [Damage made a twin forget that it was one](bug-m4-damage-undoes-disowning.md)
 - [M4's mend: a sound mote was taken for a twin, for good](bug-m4-sound-mote-taken-for-a-twin.md)
 - [M4: two devices under one id were both counted](bug-m4-twins.md)
+- [M4, K13 and K30: twins in one mesh were counted, and a sound mote could be taken for one](bug-m4-twins-in-one-mesh.md)
 - [A twin that was never sure stayed `current`, while seals counted the other](bug-m4-untold-twin.md)
 - [M5's mend: after a power cut, the upgrade stopped all sealing](bug-m5-upgrade-after-a-power-cut.md)
 - [M5: a mote that was wiped just before the upgrade was in no doubt](bug-m5-wipe-before-the-upgrade.md)

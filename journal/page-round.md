@@ -324,7 +324,7 @@ At 63feb295 all 116 searches ended as they should, and none was cut short.
 
 Two searches show what the real rules allow, and the proof's words on twins are to be read with them:
 - **Twins whose relay reboots may count in that wave.** Their two `HERE`s die with it, and only their votes are said again (`reports-limit-a-twins-here-dies-with-a-relay`). One report that is lost does the same. It is the open case of a twin that the wave does not hear. To say `HERE` again would double every sound mote of that branch (`reports-mutant-here-is-said-again`).
-- **A `life` has seven bits.** So once in 128 reboots a relay takes a report that its last life had passed on, and doubles a sound mote (`reports-limit-two-lives-are-alike`). That costs a vote. It disowns the mote only if it happens in two turns running.
+- **A `life` has seven bits.** So once in 128 reboots a relay takes a report that its last life had passed on, and doubles a sound mote (`reports-limit-two-lives-are-alike`). That costs a vote. It disowned the mote if it happened in two turns running. [It now has 35 bits, and one turn is enough](bug-m4-twins-in-one-mesh.md).
 
 ## What was measured
 **Sets.** One report from each mote of a rough basin of 3,000, over five trees of least expected tries, with `Marks` itself:

@@ -75,7 +75,7 @@ hidden byte i;
 #ifdef LIMIT_TWO_LIVES_ARE_ALIKE
 #define LIFE 0
 #else
-#define LIFE (life && !REPEATS) /* a repeat must do without it, since it has only seven bits */
+#define LIFE (life && !REPEATS) /* a repeat does without it */
 #endif
 #ifdef MUTANT_REPORT_NAMES_NO_LIFE
 #define IS_FOR_THIS_LIFE(b, n) true

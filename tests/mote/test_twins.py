@@ -120,18 +120,18 @@ def test_a_twin_starts_no_round(host: MoteHost) -> None:
 
 
 def name_as_a_twin(host: MoteHost, nonce: int) -> Offer:
-    tell(host, PARENT, offer := offer_for(joined(host, nonce=nonce), twin=1))
+    tell(host, PARENT, offer := offer_for(joined(host, nonce=nonce), twins=[0]))
     return offer
 
 
 @pytest.mark.parametrize("has_rebooted", [False, True])
-def test_a_mote_is_sure_only_when_two_turns_running_name_it_long_after_its_boot(host, has_rebooted) -> None:
+def test_a_mote_is_sure_only_when_a_turn_names_it_long_after_its_boot(host, has_rebooted) -> None:
     host.wait(2 * HOUR_S)
     host = host.reboot() if has_rebooted else host
+    assert not is_disowned(host.mote)
     for nonce in 107, 108:
-        assert not is_disowned(host.mote)
         name_as_a_twin(host, nonce)
-    assert is_disowned(host.mote) != has_rebooted
+        assert is_disowned(host.mote) != has_rebooted
 
 
 def test_recordings_of_the_turns_that_named_an_earlier_boot_do_not_disown_a_mote(host: MoteHost) -> None:
@@ -161,7 +161,9 @@ def test_an_owner_that_was_paused_for_long_names_nobody(host: MoteHost, is_pause
     host.jump(2 * HOUR_S * is_paused)
     tell(host, CHILD, report_for(called, 2, [CHILD], HERE, boot=2))
     answer_for(host, 600)
-    assert {offer.terms.twin for offer in told(host, Offer)} - {0} == (set() if is_paused else {CHILD + 1})
+    assert {one for offer in told(host, Offer) for one in offer.terms.twins} == (
+        set() if is_paused else {CHILD}
+    )
 
 
 def test_a_roll_call_lets_sealing_go_on_without_twins_that_only_relay(tmp_path, monkeypatch) -> None:

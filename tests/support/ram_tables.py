@@ -12,7 +12,7 @@ from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import NONCE_BYTES
-from frostline.formats.waves import SUMS, Offer
+from frostline.formats.waves import SUMS, TWINS_MAX, Offer
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link import budget
@@ -246,7 +246,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         ),
         "PageRounds._branches": SmallTable(waves, 8 * 200),  # its wave, its terms and its counts
         "Callers._asked": SmallTable(ASKED_MAX, 16 + 30 + 8 * 40),  # a wave, without its outcomes
-        "Branch._last_peers": SmallTable(waves * branch._CHILDREN_MAX, 16),
+        # Of the newest wave, and of one that an owner has yet to let go of.
+        "Branch._last_peers": SmallTable(2 * (branch._CHILDREN_MAX + rounds._STRANGERS_MAX), 16),
         "Flood._waiting": SmallTable(waves * peers, 6 + 16),
         "Courier.transfers": SmallTable(transfers, 16 + 32 + 48 + 4 * 32 + 64),
         "Courier._detours": SmallTable(courier._DETOURS_MAX, 30 + 2 * 16),
@@ -255,7 +256,9 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Ways._lists": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX * (16 + 7)),
         "Ways._vias": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX),
         "Ways.silent": SmallTable(ways._LISTS_MAX, 16),
-        "Stakes._stakes": SmallTable(stakes._STAKES_MAX, 56 + 30 + 64 + 17 + 40 + spreading.SAMPLE_BITS),
+        "Stakes._stakes": SmallTable(
+            stakes._STAKES_MAX, 56 + 2 * 30 + 64 + 17 + 40 + spreading.SAMPLE_BITS + 16 * TWINS_MAX
+        ),
         # Its place on a flash of up to 16 MB, and whether it has a receipt.
         "_Stake.offered": SmallTable(stakes.OFFERED_MAX, 24 + 1),
         "_Stake.positions": SmallTable(stakes._STAKES_MAX * 16, 24),

@@ -20,6 +20,7 @@ import fcntl
 import os
 import socket
 import struct
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from ipaddress import IPv4Address
@@ -101,21 +102,28 @@ def eui64_of(spec: str) -> str:
 
 _LOOPBACK_BROADCAST = "127.255.255.255"
 _UDP_HEADER = struct.Struct(">HH")  # source and destination
+_ECHOES_MAX = 256  # frames that may yet come back. An older one only makes the mote ask who else has its id
 _PASSED_OVER_MAX = 1_024  # frames for others in one `receive`, so that a flood of them cannot hold the caller
 
 
 class UdpRadio:
-    """Every frame is a datagram to a network's broadcast address, so all who use that port are neighbours."""
+    """Every frame is a datagram to a network's broadcast address, so all who use that port are neighbours.
+
+    The network gives a sender its own datagrams back. Those are dropped, but a twin's are not.
+    """
 
     def __init__(self, network: str, port: int, address: int) -> None:
         self._network = network, port
         self._address = address
+        self._sent: deque[bytes] = deque(maxlen=_ECHOES_MAX)
         self._socket = self._bound()
 
     def fileno(self) -> int:
         return self._socket.fileno()
 
     def send(self, payload: bytes, to: int = BROADCAST) -> None:
+        if to == BROADCAST:
+            self._sent.appendleft(payload)
         try:
             self._socket.sendto(_UDP_HEADER.pack(self._address, to) + payload, self._network)
         except OSError as error:
@@ -132,8 +140,10 @@ class UdpRadio:
                 raise self._down(error) from error
             if 0 < len(datagram) - _UDP_HEADER.size <= FRAME_BYTES:
                 sender, to = _UDP_HEADER.unpack_from(datagram)
-                if sender != self._address and to in (self._address, BROADCAST):
-                    return sender, datagram[_UDP_HEADER.size :]
+                payload = datagram[_UDP_HEADER.size :]
+                is_own = sender == self._address and (sender == DRONE or payload in self._sent)
+                if to in (self._address, BROADCAST) and not is_own:
+                    return sender, payload
         return None
 
     def check(self) -> None:

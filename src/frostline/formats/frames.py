@@ -102,7 +102,15 @@ class Copy(NamedTuple):
     data: bytes
 
 
-KINDS = (Hello, RosterRequest, RosterPart, CopyRequest, Copy, NoCopy)
+@named("nonce heard")
+class WhoElse(NamedTuple):
+    """I have heard a frame under my own id, with the nonce that is `heard` or with none (mote/twins.py)."""
+
+    nonce: int
+    heard: int
+
+
+KINDS = (Hello, RosterRequest, RosterPart, CopyRequest, Copy, NoCopy, WhoElse)
 
 Message = Tuple[object, ...]  # noqa: UP006 (MicroPython cannot subscript `tuple`)
 _CODEC: Codec[Message] = Codec(KINDS)

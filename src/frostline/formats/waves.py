@@ -15,6 +15,7 @@ TAG_BYTES: Final = 4  # with a nonce, so that no recorded offer of ten years fit
 RANK_BYTES: Final = 2  # before a reading in cargo. The lowest goes first
 CARGO_BYTES: Final = RANK_BYTES + CUT_READING_BYTES_MAX
 CERTAIN: Final = 127  # as a chance
+TWINS_MAX: Final = 3  # that a message names. Most doubled ids are of motes that have just rebooted
 
 
 class _Reader:
@@ -86,14 +87,19 @@ class Outcome:
         self.is_sealed = is_sealed
         self.holders = holders
         self.sample = sample  # of those, unless it sealed (mote/store/spreading.py)
+        self.twins: list[int] = []  # as in the terms, of all that came since too
 
     def pack(self) -> bytes:
-        return self.name + pack_integers((self.is_sealed, self.holders, self.sample))
+        flags = self.is_sealed | len(self.twins) << 1
+        return self.name + pack_integers([flags, self.holders, self.sample] + self.twins)
 
 
 def _outcome_in(reader: _Reader) -> Outcome:
     name = reader.take(PAGE_NAME_BYTES)
-    return Outcome(name, *reader.integers(3))
+    flags, holders, sample = reader.integers(3)
+    outcome = Outcome(name, flags & 1, holders, sample)
+    outcome.twins = list(reader.integers(min(flags >> 1, TWINS_MAX)))
+    return outcome
 
 
 def parse_outcome(raw: bytes) -> Outcome:
@@ -224,7 +230,7 @@ class Terms:
         self.last_symbol_bytes = 0
         self.max_age_hours = 0
         self.earning = 0  # the sum of that name
-        self.twin = 0  # one more than an id that two devices have, or 0
+        self.twins: list[int] = []  # a few of the ids that are doubled
         self.sample = 0  # of those present, if there is no page and none could seal. `ids` then counts them
         self.sooner_s = 0  # than its wave said, the next turn is due
         self.heirs: list[int] = []  # who start the next turn, in order. There are three at most
@@ -235,21 +241,22 @@ class Terms:
         fields += [
             self.max_age_hours,
             self.earning,
-            self.twin,
+            len(self.twins),
             self.sooner_s,
             len(self.gaps) << 2 | len(self.heirs),
             len(self.before),
         ]
-        head = self.forecast.pack() + pack_integers(fields + self.heirs)
+        head = self.forecast.pack() + pack_integers(fields + self.heirs + self.twins)
         return head + self.tag + b"".join(self.before) + self.gaps
 
 
 def _terms_in(reader: _Reader) -> Terms:
     terms = Terms(_forecast_in(reader))
     terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
-    terms.sample, terms.max_age_hours, terms.earning, terms.twin = reader.integers(4)
+    terms.sample, terms.max_age_hours, terms.earning, twins = reader.integers(4)
     terms.sooner_s, lengths, before = reader.integers(3)
     terms.heirs = list(reader.integers(lengths & 3))
+    terms.twins = list(reader.integers(min(twins, TWINS_MAX)))
     terms.tag = reader.take(TAG_BYTES)
     terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before)]
     terms.gaps = reader.take(lengths >> 2)

@@ -107,7 +107,7 @@ class RoundEnded(NamedTuple):
 
 @named("round is_sure")
 class TwinFound(NamedTuple):
-    """This round names this mote's id as that of two devices. Unless that is sure, nothing comes of it."""
+    """Another device has this mote's id, as this round shows. With round 0 the mote has heard it itself."""
 
     round: int
     is_sure: bool

@@ -9,6 +9,7 @@ state.py       its clock, keys and other small values there
 refill/        copies of its neighbours' shares, of pages that it lacks
 roster.py      which motes a seal counts
 keys.py        changes of the mesh key
+twins.py       another device under its id
 visit.py       answering the drone
 """
 
@@ -44,6 +45,7 @@ from frostline.mote.source import Source
 from frostline.mote.state import SHORT_OUTAGE_S, State
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.mote.time.timers import STEP_S, Timers
+from frostline.mote.twins import Twins
 from frostline.mote.view import MoteView
 from frostline.mote.visit import VisitServer
 
@@ -96,6 +98,7 @@ class Mote:
         announce = partial(self._discovery.say_hello, 2, frames.HELLO_REPAIRED)
         self._refill = refill = Refill(config, state, timers, radio, telemetry, announce)
         on_missed = partial(refill.start, _REFILL_AFTER_ROUND_S)
+        self._twins = Twins(state, radio, timers, rng, telemetry)
         parts = RoundParts(
             config,
             shape,
@@ -109,6 +112,7 @@ class Mote:
             gossip.note_version,
             on_missed,
             self._discovery.say_hello,
+            self._twins.give_up_id,
         )
         self.rounds = PageRounds(parts)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
@@ -118,6 +122,7 @@ class Mote:
             frames.CopyRequest: refill.server.on_request,
             frames.Copy: refill.on_answer,
             frames.NoCopy: refill.on_answer,
+            frames.WhoElse: lambda _sender, _message: None,
         }
         self._view = MoteView(state, roster, source, keys, radio, gossip.take_part, telemetry)
         self._visit_server = VisitServer(config.own_key, self._view, rng)
@@ -177,6 +182,9 @@ class Mote:
 
     def _take_frame(self, sender: int, frame: bytes) -> bool:
         """Return whether it held a message."""
+        if sender == self.config.mote:
+            self._twins.take_frame(frame)
+            return True
         if (has_held := self.rounds.take_frame(sender, frame)) is not None:
             return has_held
         if (message := self.radio.receive(sender, frame)) is None:

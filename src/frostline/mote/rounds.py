@@ -30,6 +30,7 @@ class RoundParts:
         note_version: Callable[[int, int], None],
         on_missed: Callable[[], None],
         say_hello: Callable[[int], None],
+        give_up_id: Callable[[int], None],
     ) -> None:
         self.config = config
         self.shape = shape
@@ -43,3 +44,4 @@ class RoundParts:
         self.note_version = note_version  # that neighbour has a roster of that version
         self.on_missed = on_missed  # the mote may lack a page that its neighbours have
         self.say_hello = say_hello  # so many times
+        self.give_up_id = give_up_id  # that page has shown another device to have it

@@ -30,7 +30,7 @@ _PURPOSES = {
     "Reporting and voting": ("Report",),
     "Offering and sealing": ("Offer", "Outcome"),
     "Acknowledging": ("Missing",),
-    "Neighbours": ("Hello", "Links"),
+    "Neighbours": ("Hello", "Links", "WhoElse"),
     "Catching up": ("RosterRequest", "RosterPart", "NoCopy", "CopyRequest", "Copy"),
 }
 # What the default link layer and the radio label each order with (docs/design.md).

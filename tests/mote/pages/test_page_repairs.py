@@ -84,8 +84,8 @@ def test_a_mote_that_drops_each_wave_and_joins_it_again_is_no_twin():
             rounds._drop(list(rounds._branches))
             rounds._take_message(1, waves.Wave, wave.pack())
         terms = waves.Terms(wave.forecast)
-        terms.twin = doubled + 1
-        rounds._branches[-1].take_terms(terms, 0)
+        terms.twins = [doubled]
+        rounds._branches[-1].take_terms(terms, 1)
     assert mesh.count(TwinFound)[0] == 0 and not mesh.hosts[0].mote.state.is_disowned
 
 

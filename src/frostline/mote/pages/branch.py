@@ -7,7 +7,7 @@ after any event the mote serves what it can, and reports once it waits for nothi
 from collections.abc import Callable
 from typing import Final
 
-from frostline.formats.marks import HERE, PLACES_MAX
+from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX
 from frostline.formats.waves import (
     ABLE,
     CALLS,
@@ -47,6 +47,7 @@ _SHORT_PARTS_BYTES: Final = 60  # in one that fits a call, for which a spent bud
 _CARGO_MAX: Final = 46  # readings in a report
 _PART_GAP_S: Final = 35  # between reports of much news, while more is to come
 _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragglers share them
+_LIVES: Final = 1 << 35  # two that are alike would each take a child's report, and so double a sound mote
 _TWIN_S: Final = 10  # after joining. Another life of the parent's is then its twin, and no reboot
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
 _HELD_UP_MIN: Final = 16  # motes
@@ -103,7 +104,8 @@ class Branch:
         self._lifted_count = self._overtaken_offers = 0
         self._first_report, self._detoured = 2, courier.detoured
         self._has_more_offers = 0
-        self._parents_life, wave.life = wave.life, self.nonce[0] >> 1
+        self._parents_life, wave.life = wave.life, int.from_bytes(self.nonce, "big") % _LIVES
+        stakes.note_joined(wave)
         self._reported_s = self.joined_s
         self._is_awaited = True  # by its parent
         self._has_earned = False
@@ -117,8 +119,10 @@ class Branch:
         self.cargo = self._stakes.offer_readings(self.wave, sums)
         self._is_source = self._stakes.has_readings_in(self.wave.name)
         can_vote, vote = self._stakes.could_vote(self.wave), self._stakes.vote(self.wave)
-        if can_vote or self._is_source:
-            self.marks.add(own, HERE * can_vote | vote)
+        # Its twin may not know yet, and must not be counted until it does.
+        has_twin = mote.state.is_disowned and not mote.state.is_on_another_board
+        if can_vote or has_twin or self._is_source:
+            self.marks.add(own, HERE * can_vote | DOUBLED * has_twin | vote)
             self._wants_piece = not vote
         sums[MOTES], sums[ABLE], sums[NEW] = 1, int(can_vote), int(self._timetable.is_new)
         sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
@@ -160,6 +164,10 @@ class Branch:
         """Its neighbours in this tree and, until that has grown, in the last."""
         peers = [self.parent] + [child.id for child in self._children] + self._last_peers * (not self.terms)
         return sorted({one for one in peers[:_CHILDREN_MAX] if one != self._mote.config.mote})
+
+    def note_superseded(self) -> None:
+        """Only the newest wave is asked for its peers."""
+        self._last_peers = []
 
     def motes(self) -> int:
         return 1 + sum([child.motes() for child in self._children])
@@ -387,7 +395,7 @@ class Branch:
         heavy = [child.id for child in self._children if 8 * child.motes() > self._mote.config.quorum]
         self._courier.ways.heavy = heavy + [self.parent] * bool(heavy)
         self._courier.ways.take_forecast(terms.forecast)
-        self._stakes.take_terms(self.wave.name, terms)
+        self._stakes.take_terms(self.wave.name, terms, bool(echo))
 
     def close(self, terms: Terms) -> None:
         """For the owner. Every report so far has come before the page was closed."""

@@ -7,7 +7,7 @@ from typing import Final
 
 from frostline.formats.batch import AGE_HOURS_MAX, BatchName, pack_batch
 from frostline.formats.limits import HOUR_S
-from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX
+from frostline.formats.marks import HERE, PLACES_MAX
 from frostline.formats.reading import source_of
 from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_BYTES_MAX
 from frostline.formats.waves import (
@@ -56,7 +56,6 @@ _FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather 
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
 _GAP_SHARE: Final = 8  # of the members. A shorter gap is not worth its bytes in each offer,
 _GAP_MIN: Final = 16  # nor is one of fewer places
-_TWINS_MAX: Final = 4  # more doubled ids are likelier the branch of a relay that rebooted
 
 
 def sample_with(mote: Context, branch: Branch, mark: int) -> int:
@@ -162,8 +161,6 @@ class Closing:
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
-        twins = branch.marks.listed(DOUBLED)
-        terms.twin = twins[0] + 1 if 0 < len(twins) <= _TWINS_MAX else 0
         terms.earning = self._sums[EARNING]
         if not cargo:
             if not self.can_seal:

@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 PERIOD_MAX_S: Final = 27 * 60  # two turns may fail, and a reading still seals within 90 minutes
 _PERIOD_MIN_S: Final = 150  # since each turn costs every mote about 20 frames
 _HURRIED_MIN_S: Final = 5 * 60  # by when relays know what the last page will cost them
-HELD_BYTES_MAX: Final = 40_600  # of a mote's 64 KB: all that its waves hold, and all that is arriving
+HELD_BYTES_MAX: Final = 41_000  # of a mote's 64 KB: all that its waves hold, and all that is arriving
 ARRIVING_BYTES_MIN: Final = 2_400  # of that, which are kept free
 _TREE_BYTES: Final = 2_400  # that an owner's children and their wants mostly take
 _ID_BITS: Final = 5  # for the marks of each mote of a stripe, and one more for any mote
@@ -52,6 +52,7 @@ class Context:
         self.roster = parts.roster
         self.source = parts.source
         self.telemetry = parts.telemetry
+        self.give_up_id = parts.give_up_id
         self.page_readings = page_readings(config, shape)
         self.period_s = period_s(config, shape)
         hurried_s = max(self.period_s * _HURRIED_PERCENT // _USUAL_PERCENT, _HURRIED_MIN_S)

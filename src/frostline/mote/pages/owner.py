@@ -8,7 +8,7 @@ from typing import Final
 
 from frostline.formats.marks import HOLDS
 from frostline.formats.reading import tick_of
-from frostline.formats.waves import ABLE, Outcome, Wave
+from frostline.formats.waves import ABLE, TWINS_MAX, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.closing import Closing, sample_with
@@ -50,6 +50,7 @@ class Owner:
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news
         self._blind_max = 0
+        self._twins: tuple[int, ...] = ()
         self._obstacle = Obstacle.NONE
         self._wave: tuple[Branch, Tally] | None = None
 
@@ -58,6 +59,8 @@ class Owner:
         mote, config, roster = self._mote, self._mote.config, self._mote.roster
         members = roster.members_of(self._stripe)
         last = self._wave[0] if self._wave else None
+        if self._wave:
+            self._note_twins(self._wave[1])
         wave = Wave(
             self.name, self._turn, self._precedence, last.wave.repeat + 1 if last else 0, self._forecast
         )
@@ -75,6 +78,12 @@ class Owner:
         tally.begin_wave()
         self._wave, self._news_s, self._counted = (branch, tally), mote.now_s(), 0
         branch.start()
+
+    def _note_twins(self, tally: Tally) -> list[int]:
+        """Of all its waves. If they are many, it draws a few, so that none hides another for long."""
+        found = sorted(set(tally.twins() + list(self._twins)))
+        self._twins = tuple(self._mote.rng.sample(found, TWINS_MAX) if len(found) > TWINS_MAX else found)
+        return list(self._twins)
 
     def is_over(self) -> bool:
         return self._wave is None
@@ -135,6 +144,7 @@ class Owner:
             return
         self._obstacle = closing.obstacle()
         terms, batches = closing.close(self._stakes.closed_in(self._stripe))
+        terms.twins = self._note_twins(tally)
         branch.close(terms)
         if branch.page:
             for number, batch in enumerate(batches):
@@ -169,7 +179,7 @@ class Owner:
         """Only this boot of this mote counts the page, so one that it gives up never seals."""
         sample = 0 if is_sealed else sample_with(self._mote, branch, HOLDS)
         outcome, page = Outcome(self.name, int(is_sealed), tally.holders(), sample), branch.page
-        self._wave = None
+        self._wave, outcome.twins = None, self._note_twins(tally)
         if page:
             self._tell(
                 outcome, page.terms.batches, tally, tally.needed(self._blind_max, self._spare_holders(page))

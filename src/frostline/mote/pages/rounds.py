@@ -338,6 +338,8 @@ class PageRounds:
         """It replaces the last of its own name, and any rival whose page is not known to be closed."""
         peers = (self._branches[-1].peers() if self._branches else []) + self._strangers
         self._strangers, self._greetings = [], 0
+        for older in self._branches:
+            older.note_superseded()
         rivals = [one for one in self._branches if one.wave.turn == wave.turn and not one.terms]
         for rival in rivals:
             if not (wave.is_closed and rival.wave.name == wave.name):

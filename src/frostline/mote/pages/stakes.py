@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Final
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HOLDS, SURE
 from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Forecast, Outcome, Terms, Wave
-from frostline.mote.events import RoundEnded, TwinFound
+from frostline.mote.events import RoundEnded
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.order import VoteOrder
 from frostline.mote.pages.page import Page, stripe_of_page
@@ -61,8 +61,8 @@ class _Stake:
     def __init__(self, name: bytes) -> None:
         self.name = name
         self.is_closed = False
-        self.repeat = -1  # of the last of its waves that the mote has joined
-        self.has_rejoined = False  # one of them, having dropped it, and so has doubled itself
+        self.joined_s = 0  # the first of its waves
+        self.is_echoed = False  # so that was before it was closed
         self.offered: list[OwnReading] = []
         self.offered_s = 0
         self.receipted: list[OwnReading] | None = None  # once its piece has come
@@ -82,7 +82,7 @@ class Stakes:
         self._on_missed = on_missed
         self._stakes: list[_Stake] = []  # the newest last
         self._old_max = OFFERED_MAX  # fewer after none got through, since they may hold up the fresh
-        self._was_named = False  # as a twin, by the last page
+        self._last_rank = 0, 0, b"", 0  # of the last wave that the mote has joined
 
     def _stake_in(self, name: bytes) -> _Stake:
         for stake in reversed(self._stakes):
@@ -122,8 +122,6 @@ class Stakes:
     def offer_readings(self, wave: Wave, sums: list[int]) -> list[bytes]:
         """The mote's own cargo. It counts its readings in `sums`."""
         mote, stake = self._mote, self._stake_in(wave.name)
-        stake.has_rejoined |= stake.repeat == wave.repeat
-        stake.repeat = wave.repeat
         if wave.is_closed or stake.is_closed or not mote.source.pending_count or not mote.state.works():
             return []
         ranked = self._ranked(wave.forecast, sums)
@@ -231,6 +229,20 @@ class Stakes:
         """As it joins. A boot's first vote is never for a page that was closed before then (order.py)."""
         return self.can_vote(wave) and bool(self.order.votes or not wave.is_closed)
 
+    def note_joined(self, wave: Wave) -> None:
+        """A page is closed within a quarter of an hour, so what the mote did an hour ago was in others."""
+        state, stake = self._mote.state, self._stake_in(wave.name)
+        if wave.rank() <= self._last_rank:  # so it has dropped a wave, and cannot tell which it was in
+            state.remembers_since_s = state.clock.monotonic_s
+        self._last_rank, stake.joined_s = wave.rank(), stake.joined_s or state.now_s
+
+    def _note_twins(self, stake: _Stake, twins: list[int]) -> None:
+        """A lone device doubles its id only by joining a wave twice, in one boot or in two."""
+        mote = self._mote
+        has_joined_once = stake.is_echoed and stake.joined_s > mote.state.remembers_since_s + HOUR_S
+        if has_joined_once and mote.config.mote in twins:
+            mote.give_up_id(number_of(stake.name))
+
     def vote(self, wave: Wave) -> int:
         """Its marks, or 0 if it has none to cast."""
         positions = self._stake_in(wave.name).positions
@@ -239,12 +251,12 @@ class Stakes:
                 return HOLDS if self._mote.roster.is_in_doubt else HOLDS | SURE
         return 0
 
-    def take_terms(self, name: bytes, terms: Terms) -> None:
+    def take_terms(self, name: bytes, terms: Terms, is_echoed: bool) -> None:
         stake = self._stake_in(name)
+        stake.is_echoed |= is_echoed
+        self._note_twins(stake, terms.twins)
         if not terms.batches:  # or else only the outcome shows that the source can hear of a seal
             self._mote.source.note_decision([])
-        if not stake.is_closed:
-            self._note_twin(name, terms.twin == self._mote.config.mote + 1 and not stake.has_rejoined)
         if terms.batches:
             stake.is_closed = True
         else:
@@ -252,17 +264,6 @@ class Stakes:
             self._note_fresh(name, terms)
             if not terms.forecast.can_seal:
                 self._mote.source.note_spread([], max(terms.ids, 1), terms.sample, has_page=False)
-
-    def _note_twin(self, name: bytes, is_named: bool) -> None:
-        """A reboot, its own or a relay's, can double a lone device once. Twice running is a twin."""
-        state = self._mote.state
-        is_named = is_named and state.now_s > state.remembers_since_s + HOUR_S
-        if is_named:
-            self._mote.telemetry.report(TwinFound(number_of(name), self._was_named))
-            if self._was_named:
-                with suppress(OSError):
-                    state.disown()
-        self._was_named = is_named
 
     def take_piece(self, page: Page, piece: bytes, early: tuple[int, int] | None) -> None:
         """`early` is as `VoteOrder` takes it."""
@@ -305,6 +306,7 @@ class Stakes:
         if stake.outcome:
             return False
         stake.outcome, stake.is_closed = outcome, True
+        self._note_twins(stake, outcome.twins)
         self.failures = 0 if outcome.is_sealed else self.failures + 1
         if (
             outcome.is_sealed

@@ -59,6 +59,11 @@ class Tally:
         """The voters, and the motes off the roster that have stored the page too."""
         return sum(self._count(HOLDS))
 
+    def twins(self) -> list[int]:
+        """The doubled ids that a device still claims."""
+        doubled, here = self._marks.having[DOUBLED], self._marks.having[HERE]
+        return [one for at in range(len(here)) for one in ids_in(at, doubled[at] & here[at])]
+
     def needed(self, blind_max: int, spare_holders: int) -> int:
         """So many voters seal it. The two bounds are those of the page's own coding (thin_bound.py)."""
         voters, strangers = self._count(HOLDS)
