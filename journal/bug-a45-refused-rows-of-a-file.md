@@ -1,15 +1,25 @@
 # A45: a file's refused rows were not counted
 
-**Found by** an independent test of the clients.
+**Found by** an independent test of the clients, and again by one of the first mend.
 
 **How it showed.** `submit --csv --timeout` gave up at a full mote. The archive had no refusal, and called the hour's mean complete.
 
-**Cause.** Each row was sent with `will_retry`, and the command never took that back.
+**Cause.** Each row was sent with `will_retry`, and the mote took that promise for the deed.
 
-**Fix.** However it ends while the mote refuses, by its timeout, an error, Ctrl-C, SIGTERM or SIGHUP, it offers what is due without `will_retry` until one is refused.
+**The first mend** had the command offer the row once more without `will_retry` as it ended. One that is killed cannot, and nor can one whose daemon has stopped.
 
-**Wrong guesses, and what is left.** The count is one, and not the rows that were left. A command that gets SIGKILL can say nothing, so only the daemon could count that refusal. `tests/known/test_files.py` shows it.
+**Fix.** The mote no longer needs the sensor's help (`mote/refusals.py`). It saves such a reading as *awaited*, by its payload's checksum.
+If that reading is the next that it takes, the refusal is forgiven. If another comes first, it is counted, and that reading has the mark of a refusal before it.
+A visit is told what is awaited, and the archive names it as refused until a later visit says otherwise. If the mote has by then been wiped or rolled back, it stays named. The command's handlers of signals are gone.
 
-**Cost.** One more request.
+| option | why not |
+| --- | --- |
+| count every refused reading once | A logger may hand its rows over at any later time, so one refusal takes `complete` from all earlier periods of its mote. Every long upload would do that |
+| count at a visit or a boot, or after a timeout | The same, for each upload during which the drone flies, as the manual tells it to |
+| forgive a reading whenever it is taken | The readings between would have no mark, so their numbers would prove a time whole if the mote then died |
 
-**Tests.** `test_a_command_that_gives_up_has_its_refusal_counted_once` in `tests/inputs/test_follow_histories.py`.
+**Cost.** Two writes of a register for each wait, 24 bytes of RAM, and four more numbers in one reply of a visit.
+If two files wait at one mote at once, or another sensor gets in between, the row that was overtaken is counted though it comes home later. So is a fifth that waits at once.
+The count is of rows that were offered, and not of those that were left in the file.
+
+**Tests.** `tests/device/test_awaited_readings.py` draws histories of refusals, retries, restarts and flights, and ends the command in each way.

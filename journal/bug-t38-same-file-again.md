@@ -12,4 +12,7 @@
 
 **Tests.** Time is not tested in CI. The test that found it, which compares 400 rows with 4,000, was run again and passed.
 
-**What is left.** An independent test found that two commands at once defeat the one position. `tests/known/test_files.py` counts the looks.
+**An independent test of this mend** found that two commands at once defeat the one position: 34 s of the daemon's processor for 4,000 rows, and not done. An id that the flash lacks, as after a wipe, also cost three whole searches.
+More positions would only have moved the limit. So the daemon now keeps an index from each id on its flash to its positions (`device/own_index.py`), which costs the mote's own tables nothing.
+It says only where to look, and the entry is then read. It reads on from its last end if that finds just the readings accepted since, and else begins anew. While the flash fails, the mote's own search answers as before.
+`tests/device/test_own_index.py` counts the reads for three orders of asking, and holds the index to the mote's own search while readings seal, move and expire.

@@ -2,7 +2,6 @@
 
 import os
 import random
-import signal
 from collections import Counter
 from datetime import UTC, datetime, timedelta
 from itertools import count
@@ -10,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from frostline.cli import logger_file, logger_follow
+from frostline.cli import logger_follow
 from frostline.device.sensor import NoDaemon, NotAccepted, Sensor
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
@@ -206,26 +205,6 @@ def test_rows_are_not_given_to_another_mote_that_takes_the_socket(field) -> None
     with pytest.raises(UserError, match="another mote now listens"):
         field.follow(steps())
     assert not field.fates
-
-
-@pytest.mark.parametrize("end", ["timeout", "interrupt", "signal", "follow"])
-def test_a_command_that_gives_up_has_its_refusal_counted_once(field, monkeypatch, end) -> None:
-    def stop(_seconds):
-        if end == "signal":
-            signal.getsignal(signal.SIGTERM)(signal.SIGTERM, None)
-        raise KeyboardInterrupt
-
-    def die(number):
-        raise SystemExit(128 + number)
-
-    monkeypatch.setattr(logger_file, "time", SimpleNamespace(sleep=stop, monotonic=lambda: 0))
-    monkeypatch.setattr(signal, "raise_signal", die)
-    field.write(15)
-    if end == "follow":
-        field.follow(iter(range(3)))
-    else:
-        assert field.submit(*["--timeout", 0] * (end == "timeout")).exit_code
-    assert (len(field.fates), field.refusals) == (10, 1)
 
 
 def test_again_goes_on_where_it_was_broken_off(field) -> None:

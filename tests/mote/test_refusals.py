@@ -52,8 +52,13 @@ def test_a_full_motes_refusals_outlast_the_power_and_laps_of_the_log(host: MoteH
 
 
 def test_a_sensor_that_will_try_again_has_lost_nothing(host: MoteHost) -> None:
+    host.flash.fail("write", 1, Random(1))
     with pytest.raises(Refused):
-        host.mote.submit_reading(b"short", host.clock_s, will_retry=True)
+        host.mote.submit_reading(bytes(64), host.clock_s, will_retry=True)
+    host.flash.fail("write", 0, Random(1))
+    host.wait(2 * HEARTBEAT_S)
+    assert told(host) == [(0, 2 * HEARTBEAT_S, -1)]
+    host.offer(bytes(64))
     assert told(host) == [] and not host.mote.telemetry.count(ReadingRefused)
 
 

@@ -33,6 +33,7 @@ from frostline.mote.pages import branch, courier, rounds, search, stakes, ways
 from frostline.mote.pages.callers import ASKED_MAX
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.refill import asking
+from frostline.mote.refusals import AWAITED_MAX
 from frostline.mote.roster import parts_max
 from frostline.mote.source import CHOSEN_MAX
 from frostline.mote.store import ages, pages, registers, spreading
@@ -230,7 +231,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Registers._blocks": SmallTable(kinds, 27),
         "Registers._stale": SmallTable(kinds, 1),
         "Pages.recent": SmallTable(pages._RECENT_MAX, 56),
-        "Source.refusals": SmallTable(SPELLS_MAX, 2 * 29 + 24),
+        "Refusals._spells": SmallTable(SPELLS_MAX, 2 * 29 + 24),
+        "Refusals._awaited": SmallTable(AWAITED_MAX, 32),
         "TxBudget._slots": SmallTable(budget._SLOTS + 1, 11),  # a ring, by the minute
         "Nonces._last": SmallTable(SORTIES_MAX, 3 * 32),
         # One of each rank, and one proven: nonce, challenge, digest, two moments, stamp, rank and replies.

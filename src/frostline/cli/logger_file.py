@@ -1,11 +1,9 @@
 """`--csv`: a logger's file as a reading for each new row, for a live mesh's mote or a real one."""
 
-import signal
-import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -37,7 +35,6 @@ class Source(NamedTuple):
     submit: Callable[[bytes, float], str]
     wait: Callable[[str, float], str]  # for a reading's fate
     failures: tuple[type[Exception], ...]  # of those two, which may pass
-    submit_last: Callable[[bytes, float], str] | None = None  # if a refusal of `submit` is not counted
     stamp_s: Callable[[], float | None] = lambda: None  # that a reading would get now, since 1970
     require_the_same: Callable[[], None] = lambda: None  # mote as at first
 
@@ -48,7 +45,7 @@ def tell(words: str) -> None:
 
 
 class Offers:
-    """A mote counts no refusal of a row that will be offered again. So one who gives up must tell it."""
+    """Offers rows to a mote, notes those that it takes, and tells of a wait."""
 
     def __init__(self, source: Source, taken: Taken) -> None:
         self._source, self._taken = source, taken
@@ -68,28 +65,6 @@ class Offers:
             raise
         self.failure = None
 
-    @contextmanager
-    def counting_a_last_refusal(self, due: Callable[[], Iterable[bytes]]) -> Iterator[None]:
-        """However this is left while the mote refuses, what is `due` is offered until it refuses for good."""
-        is_main = threading.current_thread() is threading.main_thread()
-        stops = [one for one in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(one) == signal.SIG_DFL]
-        for one in stops * is_main:
-            signal.signal(one, _stop)
-        try:
-            yield
-        except BaseException as error:
-            if (submit := self._source.submit_last) and (self.is_full or "refused" in str(self.failure)):
-                with suppress(UserError, *self._source.failures):
-                    for payload in due():
-                        if not self._taken.get(payload):
-                            self._taken.add(payload, submit(payload, 0))
-            if isinstance(error, _Stopped):
-                signal.raise_signal(error.args[0])
-            raise
-        finally:
-            for one in stops * is_main:
-                signal.signal(one, signal.SIG_DFL)
-
     def tell_of_a_wait(self, progress: str) -> None:
         if self._told_s is None or time.monotonic() > self._told_s + _TELL_EVERY_S:
             self._told_s = time.monotonic()
@@ -97,15 +72,6 @@ class Offers:
         if self.is_full and not self._was_full:
             self._was_full = True
             tell(_KEEP_FLYING)
-
-
-class _Stopped(BaseException):
-    """By the signal that is its argument, which ends the process when it comes again."""
-
-
-def _stop(number: int, _frame: object) -> None:
-    signal.signal(number, signal.SIG_DFL)
-    raise _Stopped(number)
 
 
 class LoggerFile:
@@ -275,10 +241,7 @@ class LoggerFile:
                 # A seal makes room, and to ask for one costs no refusal.
                 self._settle(source, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
 
-        def rest() -> list[bytes]:
-            return [payload for row in self._due() for payload in row.payloads]
-
-        with status_line() as say, offers.counting_a_last_refusal(rest):
+        with status_line() as say:
             for _ in range(2):  # the second time, any that the mote lost meanwhile
                 if lacking := len(self._due()):
                     self._new = max(due - lacking, 0)

@@ -124,7 +124,7 @@ def _submit_profiles(
     mote = identity(found)
     file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
     submit, failures = partial(client.submit, will_retry=True), (NotAccepted, NoReply)
-    source = Source(found["mote"], submit, client.wait, failures, client.submit, stamp_s, require_the_same)
+    source = Source(found["mote"], submit, client.wait, failures, stamp_s, require_the_same)
     if of_csv["follow"]:
         follower = Follower(file, source, as_json)
         with _asking(lambda: f"; {follower.describe()}"):

@@ -25,6 +25,7 @@ from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
 from frostline.device.outage import OutageWatch
+from frostline.device.own_index import OwnIndex
 from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, Undatable, listen_at
@@ -157,6 +158,7 @@ class Daemon:
         self._host: Host[Mote] = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         saved = self._mote.state.store.registers
+        self._own = OwnIndex(self._mote.source, self._mote.state.store)
         self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
         self._saved_s = self._mote.state.now_s
         ages = self._mote.state.store.ages
@@ -292,16 +294,15 @@ class Daemon:
         self._binding.note_reading()
         clock_s = self._checked_s(self._fresh_s)
         if why := self._binding.trouble:
-            if not will_retry:
-                self._mote.handle_timer(clock_s)
-                self._mote.source.note_refusal(why, 0.0)
+            self._mote.handle_timer(clock_s)
+            self._mote.source.note_refusal(payload, why, 0.0, will_retry)
             return {"refused": why}
         try:
             waited_s = self._sensors.waited_real_s(told_uptime_s)
         except Undatable as late:
-            if not will_retry:
-                self._mote.handle_timer(clock_s)  # by which it reads its clock
-                self._mote.source.note_refusal(str(late), late.real_s * self._settings.clock.speed)
+            self._mote.handle_timer(clock_s)  # by which it reads its clock
+            ago_s = late.real_s * self._settings.clock.speed
+            self._mote.source.note_refusal(payload, str(late), ago_s, will_retry)
             return {"refused": f"{late}; offer it again", "held_up": True}
         # Since `clock_s` the daemon may have been held up, or an emulator's time may have stood still.
         now_s = self._clock.reckoned_s() if isinstance(self._clock, CoprocessorPort) else self._clock.now_s()
@@ -318,11 +319,11 @@ class Daemon:
         if self._fates.states.get(reading) == "sealed":
             return {"state": "sealed"}
         try:
-            if self._mote.source.is_pending(reading):  # even one that expired, after a rollback
+            if self._own.is_pending(reading):  # even one that expired, after a rollback
                 return {"state": "pending"}
             if state := self._fates.state_of(reading):
                 return {"state": state}
-            if self._mote.source.is_sealed(reading):
+            if self._own.is_sealed(reading):
                 return {"state": "sealed"}
             if self._mote.state.store.chip.unread:
                 raise OSError("it may be in a segment that cannot be read")

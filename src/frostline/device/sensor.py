@@ -51,7 +51,8 @@ class Sensor:
     def submit(self, payload: bytes, timeout_s: float = inf, will_retry: bool = False) -> str:
         """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes.
 
-        The drone is told of a refusal, unless the caller `will_retry` until the reading is taken.
+        The drone is told of a refusal. If the caller `will_retry`, it is forgiven once this reading is taken,
+        unless another was taken first.
         """
         request = {"do": "submit", "payload": payload.hex(), "uptime_s": uptime_s(), "will_retry": will_retry}
         reply = self._ask(request, timeout_s)

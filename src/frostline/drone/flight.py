@@ -640,7 +640,10 @@ class Flight:
         yield from decoder.pull_own(client, sealed_too)
         if client.report.has_health:  # at every visit, since the last may have been to another board
             with suppress(Malformed):  # which says nothing of its codewords
-                self._keep_news(self.rosters.note_refusals(client.mote, (yield from client.fetch_refusals())))
+                told = yield from client.fetch_refusals()
+                self._keep_news(
+                    self.rosters.note_told_refusals(client.mote, told, client.freshness.visited_s)
+                )
                 if is_report_due:
                     yield from self._pull_health(client, opened_s)
         if sealed_too:

@@ -115,6 +115,7 @@ class Rosters:
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
     unwatched_s: int | None = None  # the start of the first hour after the survey's first flight
     refusals: dict[int, list[Spell]] = field(default_factory=dict)  # in order
+    awaited: dict[int, Spell] = field(default_factory=dict)  # refusals that a retry may undo; 0 once it has
     window_s: int = 0  # the survey's, for whoever reads the archive without its file
     quorum: int = 0  # likewise
     flash_bytes: int = 0  # likewise
@@ -704,6 +705,18 @@ class Rosters:
     def vouches_from_s(self, mote: int) -> float:
         """Nothing that the mote holds makes it count for an earlier time."""
         return max(self.doubted_until_s(mote), self.replaced_s.get(mote, 0))
+
+    def note_told_refusals(self, mote: int, told: list[Spell], visited_s: int) -> bool:
+        """Return whether it is news. What a mote had awaited counts for good if it has forgotten it."""
+        was = self.awaited.get(mote)
+        has_news = self.note_refusals(mote, [one for one in told if one[2] > 0])
+        now = next(((first_s, last_s, -count) for first_s, last_s, count in told if count < 0), None)
+        has_forgotten = was and not self.replaced_s.get(mote, 0) <= was[0] <= visited_s
+        if was and was[2] and has_forgotten and not (now and now[0] <= was[1]):
+            self.note_refusals(mote, [was])
+        if now := now or (was and (was[0], was[1], 0)):
+            self.awaited[mote] = now
+        return has_news or now != was
 
     def note_refusals(self, mote: int, told: Iterable[Spell]) -> bool:
         """Return whether it is news. The mote tells all that it remembers, and merges spells for room."""

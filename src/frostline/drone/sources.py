@@ -106,14 +106,17 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         mote: _account_of(
             summaries.get(mote, Summary()),
             rosters.refusals.get(mote, ()),
+            rosters.awaited.get(mote),
             rosters.jumps_of(mote),
             ground,
         )
-        for mote in sorted({*summaries, *rosters.refusals, *listed})
+        for mote in sorted({*summaries, *rosters.refusals, *rosters.awaited, *listed})
     }
 
 
-def _account_of(summary: Summary, spells: Sequence[Spell], jumps: Sequence[Jump], ground: _Ground) -> Account:
+def _account_of(
+    summary: Summary, spells: Sequence[Spell], awaited: Spell | None, jumps: Sequence[Jump], ground: _Ground
+) -> Account:
     dated = [row for row in summary.reports if row.is_dated]
     boots = _boots_of(summary, dated, ground.numbered_s)
     proof = proof_of_all(boots)
@@ -126,6 +129,8 @@ def _account_of(summary: Summary, spells: Sequence[Spell], jumps: Sequence[Jump]
     silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
     first_s = _first_s(summary, dated)
     refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched)
+    if awaited and awaited[2]:
+        refusals = sorted([*refusals, Refusal(*awaited)])
     account = Account(first_s, dated[-1].heard_s if dated else None, refusals, silences, proof.holes)
     # The source has told its last visit of no later number, so its last run reaches to there.
     if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):

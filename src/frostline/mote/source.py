@@ -15,11 +15,10 @@ from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.reading import describe_reading, reading_id, sign_reading
-from frostline.formats.refusals import pack_spells, parse_spells
-from frostline.mote.events import ReadingRefused, ReadingsExpired, Telemetry
+from frostline.mote.events import ReadingsExpired, Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.ports import ReadingEvent, Refused
-from frostline.mote.refusals import with_refusal
+from frostline.mote.refusals import Refusals
 from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
@@ -27,7 +26,7 @@ from frostline.mote.store.readings import age_s, reading_in
 from frostline.mote.store.spreading import Company, Spreading
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry, Segment
-from frostline.mote.time.clock import HEARTBEAT_S, LAST_S
+from frostline.mote.time.clock import LAST_S
 from frostline.mote.time.stamps import Stamper
 
 CHOSEN_MAX = 960  # readings for one round. Half of them fill any page
@@ -38,7 +37,6 @@ _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that ca
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the boot
 _UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
 _RIGHT_WITHIN_S = 60  # a clock that is further before hour 0 is wrong, as at 1970
-_REFUSALS_SAVED_AT_ONCE = 1_000  # and then one a heartbeat, or a sensor that insists would wear the flash out
 
 
 class Source:
@@ -47,7 +45,6 @@ class Source:
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
         self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
-        self.refusals: list[tuple[int, int, int]] = []
         self.stamps = Stamper(state.clock, config.window_s)
         self._config = config
         self._state = state
@@ -58,7 +55,7 @@ class Source:
         self._telemetry = telemetry
         self._has_refused = False  # since the last reading
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
-        self._refusal_writes = TokenBucket(_REFUSALS_SAVED_AT_ONCE, 1 / HEARTBEAT_S)
+        self._refusals = Refusals(state, telemetry)
         self._usual = TokenBucket(config.readings_per_hour, config.readings_per_hour / HOUR_S)
         self._spreading = Spreading(store, config.quorum, config.deployed)
         self._sent_until = self._spreading.until  # the pending before this have been in a round
@@ -72,8 +69,6 @@ class Source:
         self._unanswered = 0  # rounds in a row, since `_unanswered_s`
         self._unanswered_s = self._clock.monotonic_s
         self._decided_s = -inf  # of the last round that had its readings
-        with suppress(Malformed):
-            self.refusals = parse_spells(store.registers.get(registers.REFUSALS))
         self._recall_sent()
         self._readings.before_drop = self._retell_segment
         self._retell()
@@ -86,18 +81,21 @@ class Source:
     def pending_count(self) -> int:
         return self._readings.pending_count
 
+    @property
+    def refusals(self) -> list[tuple[int, int, int]]:
+        return self._refusals.told()
+
     # With the sensor
 
     def accept(self, payload: bytes, ago_s: float = 0.0, will_retry: bool = False) -> str:
         """Return the reading's id once it is durable, or raise `Refused`.
 
-        A refusal is not counted if the sensor `will_retry`, since it then loses nothing.
+        If the sensor `will_retry`, a refusal is forgiven once that reading is taken (see `Refusals`).
         """
         try:
             return self._accept(payload, ago_s)
         except Refused as refusal:
-            if not will_retry:
-                self.note_refusal(str(refusal), ago_s)
+            self.note_refusal(payload, str(refusal), ago_s, will_retry)
             raise
 
     def _accept(self, payload: bytes, ago_s: float) -> str:
@@ -108,9 +106,8 @@ class Source:
         self.seal()  # a flag that failed to sync would let its reading make way untold
         clock = self._clock
         is_in_doubt = clock.is_in_doubt or not -_RIGHT_WITHIN_S < clock.wall_s < LAST_S
-        salt, at_s = self.stamps.stamp(
-            numbers.salt_of(self.next_number, self._has_refused), ago_s, is_in_doubt
-        )
+        follows_refusal = self._has_refused or bool(self._refusals.awaited_beside(payload))
+        salt, at_s = self.stamps.stamp(numbers.salt_of(self.next_number, follows_refusal), ago_s, is_in_doubt)
         raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
         try:
             is_upload = self._usual.tokens(self._state.now_s) < 1
@@ -126,21 +123,17 @@ class Source:
         self.next_number += 1
         self.stamps.count(salt)
         self._usual.spend(self._state.now_s, float(not is_upload))
+        self._note_counted(self._refusals.note_taken(payload))
         self._has_refused = False
         return reading_id(raw)
 
-    def note_refusal(self, reason: str, ago_s: float) -> None:
-        """Count the refusal of a reading that was offered up to so long ago, durably if the flash allows."""
-        self._telemetry.report(ReadingRefused(reason))
-        self._has_refused, self._unspent = True, min(self._unspent + 1, _UNSPENT_MAX)
-        self.refusals = with_refusal(self.refusals, self._clock.wall_s - ago_s, ago_s)
-        if self._refusal_writes.tokens(self._state.now_s) >= 1 and not self._state.is_failing:
-            self._refusal_writes.spend(self._state.now_s, 1)
-            succeeds(self._save_refusals, tries=1)
+    def note_refusal(self, payload: bytes, reason: str, ago_s: float, will_retry: bool) -> None:
+        """Of a reading that was offered up to so long ago. It is durable if the flash allows."""
+        self._note_counted(self._refusals.note_refused(payload, reason, ago_s, will_retry))
 
-    def _save_refusals(self) -> None:
-        if (packed := pack_spells(self.refusals)) != self._store.registers.get(registers.REFUSALS):
-            self._store.registers.put(registers.REFUSALS, packed)
+    def _note_counted(self, refusals: int) -> None:
+        if refusals:
+            self._has_refused, self._unspent = True, min(self._unspent + refusals, _UNSPENT_MAX)
 
     def is_pending(self, reading: str) -> bool:
         """Raises `OSError` if it may be one that the flash will not give."""
@@ -192,7 +185,7 @@ class Source:
     def tidy(self) -> None:
         """Now and then, while the flash works. It may raise `OSError`."""
         self._readings.stream.settle()
-        self._save_refusals()
+        self._refusals.save()
         self._retell()
         self.seal()
         has_told_all = not self.notices and self._retold_until >= self._boot_end

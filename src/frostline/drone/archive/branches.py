@@ -408,6 +408,10 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
             merged.jumps[mote] = sorted({*merged.jumps.get(mote, []), *jumps})
         for mote, spells in record.refusals.items():
             merged.note_refusals(mote, spells)
+        for mote, spell in record.awaited.items():
+            merged.awaited[mote] = max(
+                spell, merged.awaited.get(mote, spell), key=lambda one: (one[1], -one[2])
+            )
         merged.holders = (
             None
             if None in (merged.holders, record.holders)

@@ -1,0 +1,48 @@
+"""A daemon finds a reading's fate in a few reads, whoever else asks, and as the mote's own search does."""
+
+from random import Random
+
+import pytest
+
+from frostline.device.own_index import OwnIndex
+from frostline.mote.store.stream import Stream
+from tests.device.board import Board
+from tests.support.stored import pending_on
+
+
+@pytest.fixture
+def board(tmp_path, monkeypatch):
+    board = Board(tmp_path, monkeypatch)
+    with board.stack:
+        yield board
+
+
+@pytest.mark.parametrize("asked", ["by two in turn", "at random", "of a wiped flash"])
+def test_each_question_costs_a_few_looks(board, monkeypatch, asked) -> None:
+    readings, looks, read = [board.offer() for _ in range(200)], [], Stream._read
+    monkeypatch.setattr(Stream, "_read", lambda *its, **more: looks.append(1) or read(*its, **more))
+    ids = {
+        "by two in turn": [one for pair in zip(readings[:100], readings[100:], strict=True) for one in pair],
+        "at random": Random(1).sample(readings, 200),
+        "of a wiped flash": [one + "0" for one in readings],
+    }[asked]
+    for one in ids:
+        assert board.fate(one) == ("pending" if one in readings else "unknown")
+        board.offer()
+    assert len(readings) <= len(looks) < 10 * len(readings)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_it_agrees_with_the_motes_own_search_while_readings_seal_move_and_expire(board, seed) -> None:
+    rng, readings, seen = Random(seed), [], set()
+    source, store = board.mote.source, board.mote.state.store
+    index = OwnIndex(source, store)
+    del store.chip.free[6:]
+    for _ in range(30):
+        readings += filter(None, (board.submit().get("reading") for _ in range(rng.randrange(10, 60))))
+        source.seal([one for one in pending_on(board.mote) if rng.random() < 0.15])
+        board.wait(rng.choice([1, 1, 1, 30 * 3_600]))
+        for one in *rng.sample(readings, 10), readings[-1]:
+            seen.add(answer := (index.is_pending(one), index.is_sealed(one)))
+            assert answer == (source.is_pending(one), source.is_sealed(one))
+    assert seen == {(True, False), (False, True), (False, False)}
