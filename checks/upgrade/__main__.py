@@ -1,4 +1,4 @@
-"""Upgrade an earlier release's survey in both ways, and exit 1 if a reading is lost or a refusal is amiss."""
+"""Upgrade an earlier release's survey in each way, and exit 1 if a reading is lost or a refusal is amiss."""
 
 import argparse
 import signal
@@ -24,7 +24,12 @@ def in_turn(_, new, site):
     return steps.in_turn(new, site)
 
 
-WAYS = {"all-at-once": all_at_once, "in-turn": in_turn}
+def with_kills(_, new, site):
+    site.kill(site.motes)
+    return steps.with_kills(new, site)
+
+
+WAYS = {"all-at-once": all_at_once, "in-turn": in_turn, "with-kills": with_kills}
 
 
 def main():

@@ -1,11 +1,15 @@
 """The steps of an upgrade. `old` and `new` are the two programs. A step yields a line for each breach."""
 
 import re
+import subprocess
+import time
+from contextlib import suppress
 
 from checks.record import MINUTE
 from checks.upgrade.site import SPEED, run
 
 _STEPS_MAX = 6  # in which the motes are upgraded in turn
+_KILLS_AFTER_S = 0, 0.001, 0.003, 0.01, 0.03, 0.1  # real, from a program's first write
 
 
 def survey_with(old, site):
@@ -35,6 +39,34 @@ def all_at_once(new, site):
     yield from bare_quorums_decode(new, site, "before")
     site.start(new, site.motes)
     yield from the_survey_goes_on(new, site)
+
+
+def with_kills(new, site):
+    """From daemons that are down. Each flash and the archive are upgraded by programs that are killed."""
+    mend = "archive", "check", site.archive, "--mend"
+    for after_s in _KILLS_AFTER_S:
+        _kill_once_it_writes((*new, *mend), site.archive.parent, after_s)
+    run(new, *mend)
+    for mote in site.motes:  # each begins with another wait, since only its first start is sure to upgrade
+        for turn in range(mote, mote + 3):
+            after_s = _KILLS_AFTER_S[turn % len(_KILLS_AFTER_S)]
+            _kill_once_it_writes((*new, *site.daemon(mote)), site.home(mote), after_s)
+    yield from all_at_once(new, site)
+
+
+def _kill_once_it_writes(command, folder, after_s):
+    def changes():
+        with suppress(FileNotFoundError):
+            return [path.stat().st_mtime_ns for path in (folder, *folder.iterdir())]
+
+    before = changes()
+    with subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    ) as program:
+        while program.poll() is None and changes() == before:
+            time.sleep(0.0005)
+        time.sleep(after_s)
+        program.kill()
 
 
 def in_turn(new, site):
