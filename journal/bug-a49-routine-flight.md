@@ -8,6 +8,7 @@
 
 **Mend.** `watch/off_route.py` asks what else speaks against such a mote. It stays silent if the flight met no quorum, if it has missed a roll call, if its neighbours on the route have lost it, or if no links join it to the route. Otherwise it is `unvisited`.
 No mote is spared while readings wait and none seals. The first mend overlooked that, and an independent test showed it.
+Another showed that a logger off the route was called stopped while its last rows waited for a round. Rows since its mote's last visit now count only once they are three hours old (`tests/sites/test_risks.py`).
 Each flight notes the survey's quorum and flash in the record.
 
 **Options.** To spare every mote of a flight that called no roll would never show a death to a team that seldom calls one. Fresh seals alone say nothing of a mote that logs once a day.

@@ -6,8 +6,14 @@
 
 **Cause.** A mote ignores the drone's notice after a failure, and so kept that of the lost archive. The drone took it for its own.
 
-**Mend.** After a report with new flash errors, the next visit lists all the mote's readings.
+**A first mend.** After a report with new flash errors, the next visit listed all the mote's readings. That was a guess at what the mote had done, and a later independent test broke it twice.
+A block that is set aside gives no new error at the second visit. A sector that reads back wrong gives none at all, and the notice then passed seven pending readings with no restore.
 
-**Test.** `test_a_read_error_after_a_restore…`, in `tests/drone/test_two_teams.py`.
+**Mend.** The mote says whether it doubts the notice, and the guess is gone. It doubts it from each boot and from each listing of all its readings, until it takes one after a visit with no failure and no damage among them.
+The marks on the listed entries could not serve, since an erased segment leaves the same as damage. A notice after damage still moves the position, or one lasting scratch would spoil the order of erasure for good.
+
+**Tests.** `test_a_read_error_after_a_restore…`, in `tests/drone/test_two_teams.py`. `test_a_passing_misread…` and the drawn histories after it, in `tests/drone/test_own_readings.py`.
+
+**Cost.** A mote lists the short ids of all its readings at its first visit after a boot, and from one that met damage among them until that is erased.
 
 [The page of its kind](bug-a51-what-damage-took.md) has the costs.

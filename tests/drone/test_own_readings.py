@@ -1,12 +1,15 @@
 """What a flight takes of a mote's own readings."""
 
+import random
 from itertools import count
 
 import pytest
 
 from frostline.formats.reading import salt_of, sign_reading, stamp_s_of
+from frostline.formats.survey import BLOCK_BYTES
 from tests.drone.teams import Teams
 from tests.support.desk import Desk
+from tests.support.stored import blocks_of
 
 
 @pytest.mark.parametrize("is_visited_between", [False, True])
@@ -48,3 +51,76 @@ def test_a_sources_word_seals_what_it_gave_as_pending_if_no_page_has(tmp_path, m
         teams.log(0, logging)
         teams.fly("a", over=[3])
     assert teams.told("a")["readings"][0].state == "sealed"
+
+
+def test_and_though_it_seals_more_than_a_window_after_it_was_taken(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.desk.apart = {3}
+    for logging in [3], ():
+        teams.log(30, logging)
+        teams.fly("a")
+    teams.desk.apart = set()
+    teams.log(12, ())
+    teams.fly("a", over=[3])
+    assert teams.sealed_by_s and teams.told("a")["readings"][0].state == "sealed"
+
+
+def misread(patch, host, how, offset, size):
+    """For a while, and in the block with its newest readings. The flash itself stays as it is."""
+    start, read = blocks_of(host.mote.state.store.readings.stream)[-1] * BLOCK_BYTES + offset, host.flash.read
+
+    def read_wrongly(address, length):
+        hit = range(max(start - address, 0), min(start + size - address, length))
+        if hit and how == "error":
+            raise OSError("it cannot be read")
+        wrong = {"ones": 0xFF, "zeros": 0}
+        true = read(address, length)
+        return bytes(wrong.get(how, one ^ 0x10) if at in hit else one for at, one in enumerate(true))
+
+    patch.setattr(host.flash, "read", read_wrongly)
+
+
+def home(teams, team):
+    return {one.reading for one in teams.told(team)["readings"]}
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(("offset", "size"), [(0, 4_096), (0, 512), (1_024, 512), (2_048, 2_048)])
+@pytest.mark.parametrize("how", ["error", "ones", "zeros", "bits"])
+def test_a_passing_misread_hides_no_reading_from_the_next_visit(
+    tmp_path, monkeypatch, how, offset, size, is_restored
+):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.desk.apart = {3}
+    teams.copy("a", "lost")
+    taken = set().union(*(teams.log(0, [3]) for _ in range(36)))
+    if is_restored:
+        teams.fly("lost", over=[3])
+    with monkeypatch.context() as patch:
+        misread(patch, teams.desk.hosts[3], how, offset, size)
+        for _ in range(2):
+            teams.fly("a", over=[3])
+    assert taken - home(teams, "a")
+    teams.fly("a", over=[3])
+    assert taken == home(teams, "a")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_after_any_history_a_sound_visit_brings_all_that_the_mote_keeps(tmp_path, monkeypatch, seed):
+    rng, teams = random.Random(seed), Teams(tmp_path, monkeypatch)
+    desk, taken = teams.desk, set()
+    desk.apart = {3}
+    teams.copy("a", "b")
+    for _ in range(25):
+        taken = taken.union(*(teams.log(0, [3]) for _ in range(rng.choice([0, 0, 1, 20]) if taken else 5)))
+        if rng.random() < 0.2:
+            desk.kill(3)
+            desk.start(3)
+        team, how = rng.choice("aaaaab"), rng.choice(["error", "ones", "zeros", "bits", "", "", ""])
+        desk.survey.with_name("archives.txt").unlink(missing_ok=True)
+        with monkeypatch.context() as patch:
+            if how:
+                misread(patch, desk.hosts[3], how, rng.choice([0, 256, 1_024]), rng.choice([64, 3_000]))
+            desk.fly(*["--trust-clock"] * (rng.random() < 0.8), out=team, route=[3])
+        assert how or taken == home(teams, team)
+        desk.wait(rng.choice([130, 600]))

@@ -160,3 +160,13 @@ def test_a_borehole_is_compared_only_at_depths_that_it_still_has(camp):
     heave = '[[borehole.correction]]\nname = "heave"\ndepths_m = [0.5]\ntrue_depths_m = [0.4]\n'
     camp.site.write_text(ONE + heave + other(0))
     assert "Beside the others at 0 m 2 m" in Watched(camp.folder).words("site")
+
+
+@pytest.mark.parametrize(
+    ("last_hour", "silent", "has_stopped"), [(23, [0], False), (23, [], True), (20, [0], True)]
+)
+def test_rows_that_may_wait_for_their_seals_off_the_route_are_no_stop(camp, last_hour, silent, has_stopped):
+    camp.site.write_text(ONE)
+    camp.submit(0, table("0", dict.fromkeys(range(19, last_hour + 1), 1)), hour=last_hour)
+    camp.fly(25.5, silent=silent)
+    assert ("site_stopped" in Watched(camp.folder).metric("at_risk", by="risk")) == has_stopped

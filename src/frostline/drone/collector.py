@@ -40,7 +40,7 @@ from frostline.formats.frames import RoundName
 from frostline.formats.page_log import BEFORE_BITS, COPIES, FLAGGED, HEADS, READINGS, WHOLE
 from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, source_of
 from frostline.formats.survey import HOUR_S, Survey
-from frostline.formats.visit import HAS_COPIES, IS_FIRST_BOOT, ArchivedNotice, LogRequest
+from frostline.formats.visit import DOUBTS_NOTICE, HAS_COPIES, IS_FIRST_BOOT, ArchivedNotice, LogRequest
 
 _JUDGED_AGAIN_AFTER = 1 / 16  # of the motes heard: so many more, since a judgement reads every index
 _ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-off had sealed by then
@@ -88,7 +88,6 @@ class Collector:
         self._flight = flight
         self._at_s = at_s
         self._haul = Haul(survey, archive)
-        self._with_failed_flash = archive.with_failed_flash()
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._indexes: dict[int, _Read] = {}
@@ -182,14 +181,13 @@ class Collector:
         """Whether its last visit was a whole one for this archive. Pages tell what has sealed since."""
         visited_s = self._starts.visited_s.get(client.mote, -inf)
         is_recent = visited_s >= self._at_s - self._survey.window_s and client.was_told_time
-        is_recent &= client.mote not in self._with_failed_flash  # which ignore a notice, and keep any earlier
-        return is_recent and 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
+        if not is_recent or client.freshness.marks & DOUBTS_NOTICE:
+            return False
+        return 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
     def _knows_of_older_seals(self, client: VisitClient, new: int) -> bool:
         """Whether, but for so many new ones, it has fewer pending readings than the archive has."""
-        pending = self._archive.pending_or_since(client.mote, inf)
-        pairs = zip(pending.at_s, pending.flight, strict=True)
-        flights = [flight for at_s, flight in pairs if at_s >= self.window_start_s]
+        flights = self._archive.pending_or_since(client.mote, inf).flight
         has_waited = any(flight < self._flight - 1 for flight in flights)  # so no page of the last one told
         return has_waited and client.freshness.pending - new < len(flights)
 

@@ -224,6 +224,7 @@ class OpenReply(NamedTuple):
 
 
 IS_TWIN = 1  # it is sure that another device has its id, and so only relays
+DOUBTS_NOTICE = 2  # the last visit may not have been given all that is before its `ArchivedNotice`
 IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
 IS_FIRST_BOOT = 16  # of a first image

@@ -63,6 +63,8 @@ class MoteView:
         self._state = state
         self._source = source
         self._failures_before = 0  # this visit
+        self._has_passed_damage = False  # among its own readings, in this visit
+        self._doubts_notice = True  # blocks may have come back at the boot, and the last notice be unsaved
 
     def note_opening(self, one: Visit) -> None:
         one.opened, one.roster_digest = self._clock.sample(), self._roster.digest
@@ -72,6 +74,7 @@ class MoteView:
         self._visited_s = self._clock.visited_s
         self._roster.is_as_visit_found_it = one.roster_digest == self._roster.digest
         self._failures_before = self._state.store.chip.failures
+        self._has_passed_damage = False
 
     def open_for_s(self, one: Visit) -> float:
         return self._since_s(one.opened)
@@ -151,6 +154,7 @@ class MoteView:
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
             marks=IS_TWIN * state.is_disowned
+            + visit.DOUBTS_NOTICE * self._doubts_notice
             + visit.IS_FIRST_BOOT * state.is_first_boot
             + visit.HAS_COPIES * bool(state.store.copies.segments)
             + HAS_REFUSED * bool(source.refusals)
@@ -178,9 +182,14 @@ class MoteView:
             self._state.take_ids(ids)
 
     def take_archived(self, position: int) -> None:
-        """Not after a failure, which may have kept some of them from the drone."""
+        """Not after a failure, which may have kept some of them from the drone.
+
+        What looked like damage may have been misread, so the next visit is then to list them all again.
+        """
         store = self._state.store
-        if store.chip.failures == self._failures_before and not store.chip.unread:
+        has_failed = store.chip.failures != self._failures_before or bool(store.chip.unread)
+        self._doubts_notice = has_failed or self._has_passed_damage
+        if not has_failed:
             store.readings.fetched = min(position, store.readings.stream.end)
             with suppress(OSError):
                 store.save_marks()
@@ -190,9 +199,22 @@ class MoteView:
             return self._state.pages.entries(start)
         if stream == page_log.COPIES:
             return self._state.store.copies.entries(start, -1, True)
-        return cut_entries(
-            self._state.store.readings.stream.entries(start, -1, True), lambda raw: raw[MINUTE_BYTES:]
-        )
+        self._doubts_notice |= not start  # this drone may have another archive, and may send no notice
+        return cut_entries(self._own_entries(start), lambda raw: raw[MINUTE_BYTES:])
+
+    def _own_entries(self, start: int) -> Iterator[Entry]:
+        """The chip's own note of damage lasts for the boot, and is of any stream."""
+        chip, entries = self._state.store.chip, self._state.store.readings.stream.entries(start, -1, True)
+        while True:
+            was_damaged, chip.is_damaged = chip.is_damaged, False
+            try:
+                one = next(entries)
+            finally:
+                self._has_passed_damage |= chip.is_damaged
+                chip.is_damaged |= was_damaged
+            yield one
+            if not one.record:
+                return
 
     def start_since(self, stream: int, tick: int) -> int:
         store = self._state.store

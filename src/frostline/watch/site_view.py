@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import lru_cache
+from math import ceil
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings, open_archive
 from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.formats.limits import HOUR_S
 from frostline.sites import records, tables
 from frostline.sites.gaps import CAUSES, Gap
 from frostline.sites.history import History, Holdings, history_of, unread_in
@@ -24,6 +26,7 @@ _LISTED_MAX = 50  # stations, in the table. The warnings are of all
 _TIMES_MAX = 1_500  # of a chart, which has fewer pixels
 _CURVES_MAX = 8
 _MEAN_DECIMALS = 9
+_SEALS_WITHIN_S = 3 * HOUR_S  # promise 7
 
 SiteState = tuple[dict[str, str], figures.Figure | None]  # its panels, and its chart
 
@@ -51,7 +54,7 @@ class SiteView:
                     if not giving or flown.timestamp() < one.until_s
                 ):
                     self.empty.append(station.name)
-                if flown and _has_stopped(history.gaps, flown.timestamp()):
+                if flown and _has_stopped(history.gaps, holdings, flown.timestamp()):
                     self.stopped.append(station.name)
             self.unread = list(unread_in(site, holdings))
         self.is_whole &= not (self.empty or self.unread)
@@ -155,15 +158,18 @@ class SiteView:
             yield Holdings.of(archive, self._metadata.or_else(archive.start(), archive.depths_m()))
 
 
-def _has_stopped(gaps: Iterable[Gap], flown_s: float) -> bool:
-    """One record may merely be on its way from the logger. Gaps that touch count as one."""
-    lacking: dict[tuple[int | None, str, int], int] = {}  # by logger, up to each time
-    for gap in gaps:
-        before = lacking.get((gap.mote, gap.logger, gap.from_s), 0)
-        lacking[gap.mote, gap.logger, gap.until_s] = before + gap.records
-    return any(
-        mote is not None and until_s >= flown_s and count > 1 for (mote, _, until_s), count in lacking.items()
-    )
+def _has_stopped(gaps: Iterable[Gap], holdings: Holdings, flown_s: float) -> bool:
+    """One record may merely be on its way from the logger, and those since its mote's last visit may wait for
+    their seals. Gaps that touch count as one."""
+    lacking: dict[tuple[int, str, int], int] = {}  # by logger, up to each time
+    for from_s, until_s, count, _, mote, logger in gaps:
+        if mote is None or not count:
+            continue
+        heard_s = holdings.accounts[mote].heard_s if mote in holdings.accounts else None
+        unheard_s = _SEALS_WITHIN_S if heard_s is None else min(holdings.flown_s - heard_s, _SEALS_WITHIN_S)
+        due = ceil((flown_s - unheard_s - from_s) * count / max(until_s - from_s, 1))
+        lacking[mote, logger, until_s] = lacking.get((mote, logger, from_s), 0) + min(max(due, 0), count)
+    return any(until_s >= flown_s and count > 1 for (_, _, until_s), count in lacking.items())
 
 
 def _by_heading(header: str, rows: Iterable[tables.Row]) -> list[dict[str, Any]]:

@@ -301,11 +301,6 @@ class Queries(Record):
         sound = (row for row, has_failed in self._with_failures() if not has_failed)
         return {row.mote: row.heard_s for row in sound if row.is_dated and row.flight in finished}
 
-    def with_failed_flash(self) -> set[int]:
-        """The motes whose flash may have kept something from their last visit."""
-        last = {row.mote: has_failed for row, has_failed in self._with_failures()}
-        return set(filter(last.get, last))
-
     def _with_failures(self) -> Iterator[tuple[HealthRow, bool]]:
         """Each report, and whether its mote's flash had failed since the one before."""
         reports = (row for one in self.summaries().values() for row in one.reports)
