@@ -410,3 +410,5 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T51: a short row was taken with its cut number](bug-t51-short-rows.md)
 - [T52: `--follow` forgot the order of dates](bug-t52-follow-forgets-the-order.md)
 - [T53: a curve was drawn across missing profiles](bug-t53-curve-across-holes.md)
+- [T55: a failure left a half-made survey](bug-t55-half-made-survey.md)
+- [Leads on the archive, the upgrade and the opening of visits](leads-archive.md)

@@ -65,11 +65,13 @@ def provision(
     if first_id is not None and not add:
         raise UserError("--first-id means nothing without --add; leave it out")
     radios = _read_eui64s(eui64s) if eui64s else None
+    known = _known_to_the_drone(path, survey)
     if add:
-        _require_unknown_to_the_drone(path, survey, first_id)
+        _require_unknown_to_the_drone(path, survey, first_id, max(known, default=-1) + 1)
         made = add_motes(path, add, out, first_id, radios)
     else:
-        made = provision_motes(path, motes and sorted(set(motes)), out, again, radios)
+        met = [mote for mote, was_met in known.items() if was_met]
+        made = provision_motes(path, motes and sorted(set(motes)), out, again, radios, met)
     click.echo(f"{out}: folders for {len(made.motes):,} of the survey's motes. Move each to its device.")
     if len(made.without_image) < len(made.motes):
         click.echo("Keep no copy: a second board that is set up from one can hide sealed readings.")
@@ -94,16 +96,20 @@ def provision(
         )
 
 
-def _require_unknown_to_the_drone(path: Path, survey: Survey, first_id: int | None) -> None:
-    """The archive has the ids that another copy of the survey's folder gave out, once it has met them."""
+def _known_to_the_drone(path: Path, survey: Survey) -> dict[int, bool]:
+    """By id that the archive has: whether its mote has answered."""
     from frostline.drone.archive import open_archive
     from frostline.drone.whereabouts import find_archive
 
     try:
         with open_archive(find_archive(path.resolve().parent, survey), survey=survey) as archive:
-            ids = max((row.mote + 1 for row in archive.motes()), default=0)
+            return {row.mote: row.health is not None for row in archive.motes()}
     except UserError:  # there has been no flight, or the archive is with the drone
-        return
+        return {}
+
+
+def _require_unknown_to_the_drone(path: Path, survey: Survey, first_id: int | None, ids: int) -> None:
+    """The archive has the ids that another copy of the survey's folder gave out, once it has met them."""
     if ids > max(survey.motes, first_id or 0):
         raise UserError(
             f"the archive has mote {ids - 1}, which this {path.name} lacks; add motes in the folder that"

@@ -127,7 +127,7 @@ def new(
     from frostline.inputs.layouts import layout_at, load_layout
     from frostline.plan.sampling import sized
     from frostline.plan.sizing import settled
-    from frostline.sites.site_file import SITE_FILE, read_site
+    from frostline.sites.site_file import read_site
 
     link_layer = LINK_LAYER if radio == "coprocessor" else DIRECT
     if scenario:
@@ -164,13 +164,7 @@ def new(
         made = sized(made, sampling, quorum, holders, flash_bytes)
     else:
         made = settled(made, quorum, holders)
-    kept, site = folder / SITE_FILE, words.site_file and words.site_file.read_bytes()
-    if site and kept.exists() and kept.read_bytes() != site:
-        raise UserError(f"{kept} is where the survey keeps its site's file; rename the one there")
-    _create(folder, made, places, quorum, holders, sampling)
-    if site and not kept.exists():
-        kept.write_bytes(site)
-        click.echo(f"The site's file is now {kept}. Edit that copy, which later commands find by themselves.")
+    _create(folder, made, places, quorum, holders, sampling, words.site_file)
 
 
 def _new_as_planned(
@@ -208,21 +202,25 @@ def _create(
     quorum: int | None,
     holders: int | None,
     sampling: "Sampling | None" = None,
+    site_file: Path | None = None,
 ) -> None:
-    from frostline.device.provision import SURVEY_FILE, create_survey
+    from tempfile import TemporaryDirectory
+
+    from frostline.device.provision import create_survey
     from frostline.inputs.layouts import MOTES_FILE, write_layout
     from frostline.mote.settings import shaped_to_grow
     from frostline.plan.sampling import describe_shortfalls, describe_size
     from frostline.plan.sizing import describe_settings
+    from frostline.sites.site_file import SITE_FILE
 
     made = shaped_to_grow(made)
-    if places and (folder / MOTES_FILE).exists() and not (folder / SURVEY_FILE).exists():
-        raise UserError(
-            f"{folder / MOTES_FILE} is where the survey keeps its own layout; rename the one there"
-        )
-    path = create_survey(folder, made)
+    beside = {SITE_FILE: site_file.read_bytes()} if site_file else {}
+    copies_site = bool(site_file) and not (folder / SITE_FILE).exists()
     if places:
-        write_layout(folder / MOTES_FILE, places)
+        with TemporaryDirectory() as aside:
+            write_layout(Path(aside, MOTES_FILE), places)
+            beside[MOTES_FILE] = Path(aside, MOTES_FILE).read_bytes()
+    path = create_survey(folder, made, beside)
     click.echo(f"{path}: {made.deployed:,} motes.")
     if made.depths_m:
         click.echo(f"Its readings are temperatures at {name_depths(made.depths_m)} m.")
@@ -230,6 +228,9 @@ def _create(
     shortfalls = describe_shortfalls(made, sampling) if sampling else []
     click.echo("\n".join([*describe_size(made), *shortfalls, *describe_settings(made, quorum, holders)]))
     caution_about(made)
+    if copies_site:
+        kept = folder / SITE_FILE
+        click.echo(f"The site's file is now {kept}. Edit that copy, which later commands find by themselves.")
 
 
 @survey.command()

@@ -7,7 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
-from frostline.atomic_write import atomic_writes
+from frostline.atomic_write import atomic_writes, sync
 from frostline.device.clock import SurveyClock
 from frostline.device.files import make_private_folder, sync_folder, write_private
 from frostline.device.first_image import first_image
@@ -33,15 +33,26 @@ def new_master_key() -> bytes:
     return secrets.token_bytes(_KEY_BYTES)
 
 
-def create_survey(folder: Path, survey: Survey) -> Path:
-    """Returns the survey's file."""
+def create_survey(folder: Path, survey: Survey, beside: Mapping[str, bytes]) -> Path:
+    """Returns the survey's file. That gets its name last, so after any failure the same command will do.
+
+    `beside` has the other files that it keeps, by name.
+    """
     path = folder / SURVEY_FILE
     _refuse_to_replace(path)
     _check(survey)
+    _refuse_others(folder, beside)
     with writing(folder):
         make_private_folder(folder)
+        sync_folder(folder.resolve().parent)
     with sole_provisioner(folder):
         _refuse_to_replace(path)  # another `survey new` may have come and gone
+        _refuse_others(folder, beside)
+        with writing(folder), atomic_writes() as draft:
+            for name, contents in beside.items():
+                if not (kept := folder / name).exists():
+                    (kept := draft(kept)).write_bytes(contents)
+                sync(kept)
         ledger = Ledger(folder, survey)
         if ledger.motes:  # an earlier survey's, with no mark to show it
             ledger.set_aside()
@@ -54,6 +65,12 @@ def create_survey(folder: Path, survey: Survey) -> Path:
 def _refuse_to_replace(path: Path) -> None:
     if path.exists() or path.is_symlink():  # a link may lead to a card that is out
         raise UserError(f"{path} exists, and its motes cannot be read without its keys; use another folder")
+
+
+def _refuse_others(folder: Path, beside: Mapping[str, bytes]) -> None:
+    for name, contents in beside.items():
+        if (kept := folder / name).exists() and kept.read_bytes() != contents:
+            raise UserError(f"{kept} is where the survey keeps its own copy; rename the one there")
 
 
 def _check(survey: Survey) -> None:
@@ -87,13 +104,14 @@ def provision_motes(
     out: Path,
     again: bool = False,
     eui64s: Mapping[int, str] | None = None,
+    met: Collection[int] = (),
 ) -> Provisioned:
     """Make a folder in `out` for each of these motes, or for all that are deployed.
 
     With `again`, "all" includes those that have been added.
     `again` is the operator's word that no other device will ever run under one of these ids.
     `eui64s` are those of the motes' radios, to which their ids are then bound. Without them an id is bound as
-    it was last provisioned.
+    it was last provisioned. Those that the drone has `met` were given, even if the ledger was rolled back.
     """
     with sole_provisioner(home := path.resolve().parent):
         survey = read_survey(path)
@@ -109,6 +127,7 @@ def provision_motes(
             )
         # An added id was given when it was added, if not from this folder.
         new = set(range(survey.deployed)).intersection(motes) - ledger.motes if ledger.is_original else set()
+        new.difference_update(met)
         given = sorted(set(motes) - new)
         _check_folders(survey, motes, out, eui64s)
         if given and not again:

@@ -1,0 +1,22 @@
+# Leads on the archive, the upgrade and the opening of visits
+
+These were suspected in 0.4.0, mostly by reading.
+
+| lead | what came of it |
+| --- | --- |
+| After damage, an undated flight keeps lost pending readings from being fetched again | It repeated: [A51](bug-a51-what-damage-took.md) |
+| An archive that lost its roster keeps verdicts that the other team overtook; a third team's roster passes as explained | Both repeated: [A41](bug-a41-merge-picks-a-side.md) |
+| `--mend` calls an empty file whole; a bad `head` page voids every verdict | Both repeated, and are mended with A51 and A32 |
+| A half-made survey, and a site's file that is not synced | It repeated: [T55](bug-t55-half-made-survey.md) |
+| The guard against a replayed opening is too short; a stopped clock earns no replies | Both repeated: [M40](bug-m40-openings.md) |
+| The upgrade needs more than 512 KB | True, by reading: two images, their MAC and new settings. A worn block makes it write that file again beside the first. The manual now asks for 2 MB |
+| An upgrade over days lets the old release expire pending readings | True, by reading: 0.2.0 and 0.3.0 expire by time, and no later release can change what they do. The upgrade already hands the drone the expired readings that are still on the flash. The manual now says to finish within a window |
+
+## A disk that is rolled back to a snapshot
+The contract wants a restored file to be refused or harmless, and the manual only said to delete `provisioned.txt`.
+A snapshot restores inodes and change times, so `provision` reads just what it read the first time, when it had to give out the images. No rule on that disk can refuse the one and allow the other.
+
+- An archive on another disk is evidence, and only `--add` heeded it. `provision` now counts every mote that the archive has met as given.
+- A second first image of any other mote is as a copy of its folder. It vouches for nothing from before the drone met it. Two boards that run at once are [M4](one-id-one-board.md#what-no-device-can-tell).
+
+The last two tests of `tests/device/test_half_made_survey.py` show both.
