@@ -92,8 +92,8 @@ def pollution(seeds: int, all_answer: bool) -> None:
     survey = Survey("polluted", 3_000, K, "guided", bytes(32))
     kinds = {
         "whole shares": (1, 30, 90, 140),
-        "one batch": (1, 4, 8, 16),
-        "related": (1, 4, 8, 16),
+        "one batch": (1, 16, 60, 80),
+        "related": (1, 16, 60, 80),
         "a subtree": (90, 300, 450),
     }
     if all_answer:

@@ -4,11 +4,12 @@ A batch's digest judges each. A decode takes hundreds of motes, so a random orde
 errors must be located. journal/thin-shares.md says how much pollution this overcomes.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from random import Random
 from typing import NamedTuple
 
+from frostline.coding import outer
 from frostline.coding.basis import Basis, combine, inconsistent_rows, solve
 from frostline.coding.share_system import Sum, coefficients_of, eliminate
 from frostline.coding.shares import Coding
@@ -20,6 +21,8 @@ _ORDERS_OF_A_ROW = 200
 _SPARE_MOTES = 2  # that agree with a row's solution, after which no other is sought
 _RANDOM_SUMS = 30_000  # drawn in all, so that a narrow code gets many orders
 _RANDOM_ORDERS_MAX = 200
+_LOCATING_SUMS_MAX = 2_000  # since the work grows with their cube. A bare quorum has no more at k = 800
+_LOCATING_BYTES = 4  # random mixes of a sum's, all of which an error escapes once in 2³²
 
 
 class Given(NamedTuple):
@@ -50,8 +53,40 @@ def other_orders(coding: Coding, given: Sequence[Given], rng: Random) -> Iterato
     # Certain to get past a lone polluter, even where the clean shares have no rank to spare.
     for left_out in doubted:
         yield [one for one in given if one.mote != left_out.mote]
+    if coding.rows_each == coding.degree == 1:
+        some = rng.sample(given, min(len(given), _LOCATING_SUMS_MAX // coding.sums))
+        for rows in _polluted_rows(coding, some, rng):
+            yield [*(one for one in some if one.row not in rows), *given]
     for _ in range(min(_RANDOM_SUMS // coding.unknowns, _RANDOM_ORDERS_MAX, len(given) ** 2)):
         yield rng.sample(given, len(given))
+
+
+def _polluted_rows(coding: Coding, given: Sequence[Given], rng: Random) -> Iterator[set[int]]:
+    """Guesses at the rows of the outer code that have a false sum, by the method of Welch and Berlekamp.
+
+    Take a polynomial that is zero at those rows, and multiply each sum by its value at the sum's row. The
+    errors vanish, however they are related, and what is left are sums of a batch with as many more symbols
+    as the polynomial's degree. That is a linear condition on the polynomial.
+    """
+    counts, width = Counter(one.row for one in given), len(given[0].sums[0][1])
+    spare = sum(min(count * coding.sums, coding.slices) for count in counts.values()) - coding.unknowns
+    most, mixes = spare // (coding.slices + 1), rng.randbytes(width * _LOCATING_BYTES)
+    # The lower degree is quicker, and leaves checks to spare against errors that were made to cancel.
+    for degree in (most // 2, most) if most > 0 else ():
+        wider, terms = Coding(coding.generation_size + degree, 1, coding.slices, coding.sums), degree + 1
+        wholes = []
+        for _, row, sums in given:
+            for weights, data in sums:
+                wholes.append(coefficients_of(wider, row, weights))
+                wholes += [combine(bytes([mixed]), outer.row(row, terms)) for mixed in combine(data, mixes)]
+        length = wider.unknowns + terms * _LOCATING_BYTES
+        (echelon, pivots), checks = eliminate(b"".join(wholes), length, length), Basis(terms)
+        for place in (place for place, pivot in enumerate(pivots) if pivot >= wider.unknowns):
+            for at in range(place * length + wider.unknowns, (place + 1) * length, terms):
+                checks.absorb(echelon[at : at + terms])
+        if free := checks.free_columns():
+            least = checks.null_vector(bytes(column == free[0] for column in range(terms)))
+            yield {row for row in counts if not any(combine(least, outer.row(row, terms)))}
 
 
 def _agreeing_in_rows(coding: Coding, given: Sequence[Given], rng: Random) -> list[Given]:

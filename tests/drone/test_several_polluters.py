@@ -2,11 +2,12 @@
 
 from random import Random
 
+import pytest
+
 from benchmarks.pages import Page
 from frostline.coding.basis import combine
 from frostline.drone.pages import PageDecoder
 from frostline.formats.survey import Survey
-from tests.support.known import known_bug, promised
 
 K = 800
 
@@ -18,15 +19,19 @@ def false_share(page, mote, rng):
     return page.share(mote, [combine(b"\1\1", first + error), *others])
 
 
-@known_bug("K21")
-def test_sixteen_of_920_motes_with_related_errors_spoil_no_batch():
-    survey, rng = Survey("polluted", 3_000, K, "guided", bytes(32)), Random(0)
+def decodes_despite(polluters, seed):
+    survey, rng = Survey("polluted", 3_000, K, "guided", bytes(32)), Random(seed)
     page, motes = Page(survey, K, rng), rng.sample(range(3_000), survey.quorum)
     decoder = PageDecoder(survey, page.name)
     for place, mote in enumerate(motes):
-        decoder.add(mote, false_share(page, mote, rng) if place < 16 else page.share(mote))
+        decoder.add(mote, false_share(page, mote, rng) if place < polluters else page.share(mote))
     decoder.solve(at_any_cost=True)
     assert decoder.batches()[1].readings == page.batches[1]
     assert set(decoder.batches()[0].readings) <= set(page.batches[0])
-    with promised():
-        assert decoder.batches()[0].readings == page.batches[0]
+    batch = decoder.batches()[0]
+    return batch.readings == page.batches[0] and batch.polluters == set(motes[:polluters])
+
+
+@pytest.mark.parametrize(("polluters", "seed"), [(16, 0), (16, 1), (50, 2), (50, 3)])
+def test_so_many_of_920_motes_with_related_errors_spoil_no_batch(polluters, seed):
+    assert decodes_despite(polluters, seed)
