@@ -17,3 +17,8 @@ A line with an open quote is one bad row.
 **Tests.** `tests/inputs/test_follow_histories.py` draws 100 histories. With plain rotations every whole row must come home once, each other must be named, and no loss may be told.
 
 **An independent test of this mend** found that a file which was left with only its header passed for any later one. That is now told as a possible loss, and the old file is found by its inode and name.
+
+**A third independent test** found three more, each with a test in `tests/inputs`.
+- A message such as `RTC lost power, setting the time` passed for another header, and stopped the file. A line is now a header only if it has the same heading of times, or the next row fits it. Otherwise it is a bad row.
+- After a restart, the old `TH-1.csv` with no rows was found again in `TH-10.csv`, which had got its inode, and those rows went into the wrong series. With no row to know it by, a file is now read only if its name differs in nothing but a suffix. Otherwise the command says that rows may have been missed.
+- A copy over the file that ended within one look dropped the old part twice, in a traceback.

@@ -17,3 +17,6 @@ At first a lone letter did not count towards a row of units, and the drawn files
 **Tests.** `tests/inputs/test_drawn_files.py` writes known values into eight layouts, 150 files each.
 
 **An independent test of this mend** found that a column of units counted only in its first row, that `Depth (in m)` had become inches, and that a µ from Windows was dropped like a degree sign. All three are mended.
+
+**A third independent test** found `°F` under `Unit1` or `Einheit`, and above the header, passed over. A column of units had been known by its heading. Now the cells of every column that is not read are hints, whatever its heading, if most rows have them or they are degrees. So is any cell of a title that is a unit.
+A hint converts nothing, and makes the command ask. I also took `(F)` anywhere in a title for one, and undid that, since `Hole (F)` is a name. The tests are in `tests/inputs/test_other_columns.py`.

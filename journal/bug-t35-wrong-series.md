@@ -18,3 +18,7 @@ Profiles that name no borehole stay unread if their mote's name or its other rec
 **An independent test of this mend** found that a logger which takes 602 s for ten minutes had lost its means. Slots are now counted by its mean step, within 5% of the declared one.
 
 **A second such test** found that one mean step served a whole series. Each period now has its own.
+
+**A third independent test** found no mean for the period in which an interval changes, nor for a moved depth of the slower of two loggers. The shortest interval had been asked of the whole period, and for a moved depth that of any logger.
+`sites/periods.py` now parts a period where the interval changes, and weighs the parts by their lengths (`tests/sites/test_periods.py`).
+It also found that the wait for `taken_until` never ran on a live mesh, which keeps its date under another key (`tests/live/test_waits.py`).

@@ -8,6 +8,6 @@
 
 **Fix.** A row that was taken under a former name keeps that payload, and records join across names. The record's newest seal is tested before anything is added, and if it is unknown none is trusted. Any fault that loses data makes a live mote's pending rows due again.
 
-**Cost.** Rows that outlived such a fault are taken twice, and count once.
+**An independent test of this mend** found that one flipped bit then had every pending row taken twice. After such a fault the client now looks for the reading on the mote's flash (`testbed/live/kept.py`).
 
 **Tests.** `tests/sites/test_own_rows.py`, `tests/inputs/test_follow_histories.py` and `tests/live/test_waits.py`.

@@ -3,6 +3,7 @@
 import os
 import random
 from collections import Counter
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from itertools import count
 from types import SimpleNamespace
@@ -10,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from frostline.cli import logger_follow
-from frostline.device.sensor import NoDaemon, NotAccepted, Sensor
+from frostline.device.sensor import NoDaemon, NotAccepted, Sensor, Untold
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.inputs.loggers import followed
@@ -276,3 +277,43 @@ def test_an_early_cut_is_left_out_by_the_last_files_decimals_or_is_said_to_be_ta
     assert (len(taken), "left out" in field.said, "was taken" in field.said) == (
         (24, True, False) if earlier else (13, False, True)
     )
+
+
+def test_a_neighbours_file_is_not_read_for_having_the_old_ones_inode(field) -> None:
+    field.follow(iter(()))
+    field.write(2)
+    field.path.rename(field.path.with_name("logger0.csv"))
+    field.append(HEADER)
+    field.write()
+    field.follow(iter(()))
+    assert MISSED in field.said and field.having("pending") == [2]
+
+
+def test_a_copy_that_ends_within_one_look_is_read(field, monkeypatch) -> None:
+    def steps():
+        field.write()
+        empty, lines_in = [[""]], followed.lines_in
+        monkeypatch.setattr(followed, "lines_in", lambda *its: empty.pop() if empty else lines_in(*its))
+        yield
+
+    field.write(2)
+    field.follow(steps())
+    assert field.having("pending") == field.written
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+@pytest.mark.parametrize("troubles", [[], ["the flash is failing"]])
+def test_a_row_whose_fate_a_working_mote_cannot_tell_is_offered_again(field, troubles, is_followed) -> None:
+    def wait(_, reading, _s):
+        if reading == "0-0":
+            raise Untold("the flash failed; ask again later")
+        return "pending"
+
+    field.write(2)
+    field.submit()
+    field.patch.setattr(Sensor, "wait", wait)
+    field.patch.setattr(Sensor, "status", lambda *_: {"mote": 0, "depths_m": [0], "troubles": troubles})
+    field.write()
+    with suppress(Untold):
+        field.follow(iter(())) if is_followed else field.submit()
+    assert field.having("pending") == ([0, 1, 2][: 2 + is_followed] if troubles else [0, 1, 0, 2])

@@ -57,3 +57,24 @@ def test_rows_that_may_have_gone_with_a_block_are_offered_again(tmp_path: Path) 
                 in program("submit", mesh.run, 0, "--csv", path).stdout
             )
             mesh.inject("corrupt", motes=[0], blocks=8)
+
+
+def test_rows_that_outlive_damage_are_not_taken_twice(tmp_path) -> None:
+    (path := tmp_path / "logger.csv").write_text("time,0\n2026-08-01T00:00Z,1\n")
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        mesh.inject("freeze", motes=[1, 2, 3], for_hours=1e5)
+        program("submit", mesh.run, 0, "--csv", path)
+        mesh.inject("corrupt", motes=[0], bits=1)
+        assert "(0 new)" in program("submit", mesh.run, 0, "--csv", path).stdout
+
+
+def test_rows_that_a_correction_would_withdraw_at_once_are_refused(tmp_path) -> None:
+    (path := tmp_path / "logger.csv").write_text("time,0\n2026-08-01T00:00Z,1\n")
+    (site := tmp_path / "site.toml").write_text(
+        '[[borehole]]\nname = "A"\nevery = "1h"\ndeployment = [{ mote = 0, depths_m = [0] }]\n'
+        'correction = [{ name = "unit", discard = true, taken_until = 2090-01-01 }]\n'
+    )
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        assert (
+            "withdraws these rows too" in program("submit", mesh.run, 0, "--csv", path, "--site", site).stderr
+        )

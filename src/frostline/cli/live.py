@@ -255,7 +255,7 @@ def _submit_profiles(
     from frostline.formats.survey import HOUR_S
 
     def stamp_s() -> float | None:
-        start_s = mesh.survey().start_unix_s
+        start_s = mesh.survey().hour_0_unix_s
         return start_s + TICK_S * tick_of(mesh.status().hour * HOUR_S) if start_s else None
 
     def wait(reading_id: str, left_s: float) -> str:

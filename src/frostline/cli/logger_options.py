@@ -12,7 +12,18 @@ from frostline.errors import UserError
 if TYPE_CHECKING:
     from frostline.cli.logger_file import LoggerFile
 
-_NAMES = {"zone", "dates", "depths", "unit", "skip_bad_rows", "again", "follow", "site", "station"}
+_NAMES = {
+    "zone",
+    "dates",
+    "time_column",
+    "depths",
+    "unit",
+    "skip_bad_rows",
+    "again",
+    "follow",
+    "site",
+    "station",
+}
 
 csv_options = all_of(
     click.option(
@@ -36,6 +47,7 @@ csv_options = all_of(
     click.option(
         "--dates", type=click.Choice(["ymd", "dmy", "mdy"]), help="The order in a date as 08/01/26."
     ),
+    click.option("--time-column", metavar="HEADING", help="Of the rows' times, if several could be."),
     click.option("--depths", metavar="M,M,...", help="Of the file's columns in turn; - leaves one out."),
     click.option("--unit", type=click.Choice(["C", "F", "K"]), help="Of the file's temperatures."),
     click.option("--skip-bad-rows", is_flag=True, help="Name rows that cannot be read, and take the others."),
@@ -78,7 +90,15 @@ def logger_file(
     depths = None if of_csv["depths"] is None else list(map(_depth_in, of_csv["depths"].split(",")))
     if depths and set(depths) == {None}:
         raise UserError("--depths leaves every column out; give a depth for one at least")
-    told = Told(zone, of_csv["dates"], depths, of_csv["unit"], shown=ShownOrder(), habits={})
+    told = Told(
+        zone,
+        of_csv["dates"],
+        depths,
+        of_csv["unit"],
+        shown=ShownOrder(),
+        habits={},
+        time_column=of_csv["time_column"],
+    )
     logger, taken = None, Taken(record_for(*mote))
     if of_csv["site"]:
         from frostline.sites.logger_rows import SiteLogger

@@ -20,13 +20,14 @@ from frostline.cli.options import (
     timeout_option,
     wait_option,
 )
-from frostline.device.sensor import NoReply, NotAccepted, Sensor
+from frostline.device.sensor import NoReply, NotAccepted, Sensor, Untold
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 
 NOT_SEALED = 1
 IN_TROUBLE = 1
 NO_REPLY = 3
+_TAKES_NONE = "the flash is failing"  # as a whole, which may pass
 
 
 @click.group()
@@ -113,6 +114,16 @@ def _submit_profiles(
                 f"another mote now listens at {client.socket}; if it is to have these rows, run this again"
             )
 
+    def wait(reading: str, left_s: float) -> str:
+        """A mote that works, and yet cannot tell, may never be able to. So that row counts as lost."""
+        for _ in range(2):
+            try:
+                return client.wait(reading, left_s)
+            except Untold:
+                if any(_TAKES_NONE in one for one in client.status(limit_s(timeout_s))["troubles"]):
+                    raise
+        return "unknown"
+
     def stamp_s() -> float | None:
         now = client.status(limit_s(timeout_s))
         return (
@@ -124,7 +135,7 @@ def _submit_profiles(
     mote = identity(found)
     file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
     submit, failures = partial(client.submit, will_retry=True), (NotAccepted, NoReply)
-    source = Source(found["mote"], submit, client.wait, failures, stamp_s, require_the_same)
+    source = Source(found["mote"], submit, wait, failures, stamp_s, require_the_same)
     if of_csv["follow"]:
         follower = Follower(file, source, as_json)
         with _asking(lambda: f"; {follower.describe()}"):

@@ -40,6 +40,10 @@ class NoReply(UserError):
     """The daemon stopped or hung before it answered. If a reading was sent, it may have been accepted."""
 
 
+class Untold(UserError):
+    """The daemon answered with an error, as when the flash will not give a reading's fate."""
+
+
 class Sensor:
     """Speaks to the daemon of one mote, given its socket or its folder. It outlasts the daemon's restarts."""
 
@@ -97,5 +101,5 @@ class Sensor:
                     f"the mote at {self.socket} did not answer, so it may or may not have acted on this"
                 ) from error
         if "error" in reply:
-            raise UserError(reply["error"])
+            raise Untold(reply["error"])
         return reply

@@ -11,8 +11,8 @@ from pandas.tseries.frequencies import to_offset
 
 from frostline.errors import UserError, how_to_install
 from frostline.sites import tables
-from frostline.sites.gaps import whole_periods
 from frostline.sites.history import History, Holdings, history_of, unread_in
+from frostline.sites.periods import whole_means
 from frostline.sites.series import Flag, has_a_slot
 from frostline.sites.stations import Site
 
@@ -94,7 +94,8 @@ class SiteData:
         edges_s = np.array(
             [int(time.timestamp()) for time in (*means.index, means.index[-1] + means.index.freq)]
         )
-        return means.where(whole_periods(history.station, history.series, edges_s))
+        whole = whole_means(history.station, history.series, edges_s, means.to_numpy(float))
+        return pd.DataFrame(whole, means.index, means.columns)
 
     def to_xarray(self, every: str | None = None) -> "xarray.Dataset":
         """The `series`, `raw` and `flags` by borehole, time and depth. With `every`, their `means`."""

@@ -17,7 +17,6 @@ from frostline.drone.archive import Readings
 from frostline.drone.sources import Account
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
-from frostline.sites.series import Flag, Series
 from frostline.sites.stations import Deployment, Station
 
 CAUSES = {
@@ -29,9 +28,7 @@ CAUSES = {
     "flagged": "Each record came home, but with no good value",
     "not_deployed": "The site file has no deployment for that time",
 }
-_DRIFT_MAX = 0.05  # of an interval, as of a logger that sleeps for one after each measurement
-_JITTER_SLOTS = 0.1  # of a period's, that jitter in the mean step may seem to take away
-_LATE = 1.5  # intervals. A step so long has skipped a slot, and a shorter one is a clock's jitter
+LATE = 1.5  # intervals. A step so long has skipped a slot, and a shorter one is a clock's jitter
 
 
 class Gap(NamedTuple):
@@ -122,7 +119,7 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
         yield gap(times_s[0] - records * every_s, records, causes.between(None, firsts[0], deployment.from_s))
     if deployment.from_s == -inf and (cause := causes.before(firsts[0])):
         yield gap(times_s[0], 0, cause)
-    skips = np.diff(times_s) >= _LATE * every_s
+    skips = np.diff(times_s) >= LATE * every_s
     for slot in np.flatnonzero(skips):
         before_s, after_s = times_s[slot : slot + 2]
         cause = causes.between(lasts[slot], firsts[slot + 1], before_s + every_s)
@@ -143,43 +140,3 @@ def between_deployments(station: Station, due_s: float) -> Iterator[Gap]:
             records = ceil((until_s - last.until_s) / last.every_s)
             yield Gap(int(last.until_s), int(until_s), records, "not_deployed", None, "")
         last = one if one.until_s > last.until_s else last
-
-
-def whole_periods(station: Station, series: Series, edges_s: NDArray[np.int64]) -> NDArray[np.bool_]:
-    """By period and channel: whether each slot of the declared interval has a good value (promise 4).
-
-    Times jitter, so a record that lacks may be due on either side of an edge. A period therefore also needs
-    as many values as it has slots, and no gap may begin in it.
-    """
-    starts_s, ends_s = edges_s[:-1], edges_s[1:]
-    whole = np.zeros((len(starts_s), len(series.channels)), bool)
-    moved_to = {
-        new.moved_to for one in station.corrections for old, new in one.changes.items() if old != new.moved_to
-    }
-    for column, channel in enumerate(series.channels):
-        if not len(times_s := series.times_s[series.flags[:, column] == Flag.good]):
-            continue
-        every_s = np.full(len(starts_s), inf)  # the shortest that is in force in each period
-        for one in station.deployments:
-            if channel in one.channels or channel in moved_to:
-                np.minimum(
-                    every_s, one.every_s, out=every_s, where=(one.from_s < ends_s) & (starts_s < one.until_s)
-                )
-        periods = np.searchsorted(edges_s, times_s, "right") - 1
-        steps = np.diff(times_s) / every_s[periods[1:]]
-        is_near = np.abs(steps - 1) < _DRIFT_MAX
-        excess, counted = (np.bincount(periods[1:], one * is_near, len(starts_s)) for one in (steps - 1, 1))
-        slots = (ends_s - starts_s) / every_s
-        slots = np.floor(np.minimum(slots, slots / (1 + excess / np.maximum(counted, 1)) + _JITTER_SLOTS))
-        firsts, ends = np.searchsorted(times_s, starts_s), np.searchsorted(times_s, ends_s)
-        whole[:, column] = (
-            (ends - firsts >= np.maximum(slots, 1))
-            & (times_s.take(firsts, mode="clip") - starts_s < every_s)
-            & (ends_s - times_s[ends - 1] <= every_s)
-        )
-        skips = (periods[1:] == periods[:-1]) & (np.diff(times_s) >= _LATE * every_s[periods[1:]])
-        whole[periods[1:][skips], column] = False
-        step_s = np.maximum(every_s[periods[1:]], every_s[periods[:-1]])
-        skipped_s = (times_s[:-1] + step_s)[np.diff(times_s) >= _LATE * step_s]
-        whole[np.searchsorted(edges_s, skipped_s, "right") - 1, column] = False
-    return whole

@@ -164,6 +164,7 @@ class SiteLogger:
             {name: field.unit for name, field in self._station.fields.items()},
             one.trust_units,
             self._told.shown,
+            time_column=_either(self._told.time_column, one.time_column, "time-column"),
             habits=self._told.habits,
             codes={channel: field.error_codes for channel, field in self._station.fields.items()},
         )

@@ -69,6 +69,7 @@ class DeploymentTable(Struct, kw_only=True):
     logger: Line = ""
     zone: Line | None = None
     dates: Annotated[Literal["ymd", "dmy", "mdy"], Meta(description='"ymd", "dmy" or "mdy"')] | None = None
+    time_column: Line | None = None
 
 
 class StringTable(DeploymentTable, kw_only=True):

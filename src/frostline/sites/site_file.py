@@ -163,6 +163,7 @@ def _deployment(
         table.dates,
         unit,
         isinstance(table, schema.InstrumentTable) and table.trust_units,
+        table.time_column,
     )
 
 

@@ -46,6 +46,7 @@ class Deployment:
     dates: str | None
     unit: str | None
     trust_units: bool = False  # that its columns are in their fields' units, where a file leaves a doubt
+    time_column: str | None = None
 
     def covers(self, times_s: Any) -> Any:
         return (self.from_s <= times_s) & (times_s < self.until_s)

@@ -85,7 +85,8 @@ class Followed:
             yield from self._news_of(part)
         now = self._current
         if before and now and now is not before and before.latest_s and _goes_on(before.lines, now.lines):
-            self._drop(before)  # as when a longer copy is moved over it
+            if before in self._held:  # a longer copy was moved over it, and not written into it
+                self._drop(before)
         elif before and now is not before:
             self._end(before)
         if now and now is not before and (before or self._absences) and (sign := self._sign_of_another()):
@@ -164,9 +165,12 @@ class Followed:
                         yield path, status
 
     def _find(self, mark: _Mark) -> Path | None:
-        """And holds it. Without a row to know it by, it must have both its inode and a like name."""
+        """And holds it. Without a row to know it by, it must have its inode, and its name but for a suffix.
+
+        Inodes are used again, and all loggers of one make have the same header.
+        """
         for path, status in self._beside(mark.inode):
-            is_renamed = status.st_ino == mark.inode and self._path.stem in path.name
+            is_renamed = status.st_ino == mark.inode and path.stem in (self._path.stem, self._path.name)
             with suppress(OSError):
                 if (mark.latest_s or is_renamed) and _begins(path, mark):
                     self._part_at(path)

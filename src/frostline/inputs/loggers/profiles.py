@@ -28,17 +28,26 @@ from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.cuts import name_lines
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
-from frostline.inputs.loggers.table import HEADER, Table, read_table
-from frostline.inputs.loggers.time_columns import CLOCK, is_past_midnight, may_be_its_half, passed_over
+from frostline.inputs.loggers.table import HEADER, Table, bare, named, place_headed, read_table
+from frostline.inputs.loggers.time_columns import (
+    CLOCK,
+    Rivals,
+    is_past_midnight,
+    may_be_its_half,
+    passed_over,
+    time_in,
+)
 from frostline.inputs.loggers.times import (
     ShownOrder,
     UnclearDates,
     Written,
     in_zone,
+    interval_among,
     read_times,
 )
 from frostline.inputs.loggers.units import (
     TEMPERATURES,
+    UnitCells,
     doubt_of_a_field,
     said_of,
     temperature_units,
@@ -70,6 +79,7 @@ class Told(NamedTuple):
     with_events: bool = False  # as rows of missing values, for one who needs their times
     habits: Habits | None = None
     codes: Mapping[float | str, Collection[float]] | None = None  # of errors, by depth or field
+    time_column: str | None = None  # its heading
 
 
 UNTOLD = Told()
@@ -160,7 +170,7 @@ class _Reader:
         self._beside_dates: dict[str, bool] = {}  # with no time of day: whether each may have hours
         self._cut = ""
         self._habits = {} if told.habits is None else told.habits
-        table = read_table(path, text)
+        table = read_table(path, text, told.time_column)
         if told.by_heading is None:
             table = table._replace(rows=self._with_whole_times(table))
             codes = {code for its in (told.codes or {}).values() for code in its}
@@ -208,14 +218,9 @@ class _Reader:
         return faults, self._cut, [f"{self._path}: {note}" for note in self._notes]
 
     def _columns_headed(self, table: Table, wanted: Mapping[str, float | str]) -> list[Column]:
-        headings, columns = list(map(_bare, table.headings)), []
+        columns = []
         for heading, channel in wanted.items():
-            if (count := headings.count(_bare(heading))) != 1:
-                raise UserError(
-                    f"{self._path} has {count or 'no'} columns headed `{heading:.60}`, among"
-                    f" {_named(table.headings)}; check the file, or mend {self._told.depths_option}"
-                )
-            place = headings.index(_bare(heading))
+            place = place_headed(heading, table.headings, self._path, self._told.depths_option)
             if isinstance(channel, str):
                 columns.append(Column(place, heading, None, None, channel))
             else:
@@ -241,14 +246,12 @@ class _Reader:
         if not columns:
             raise UserError(f"{self._path}: no column has temperatures; make its header {HEADER}")
         if others:
-            self._notes.append(
-                f"these columns are no ground temperatures, and are left out: {_named(others)}"
-            )
+            self._notes.append(f"these columns are no ground temperatures, and are left out: {named(others)}")
         return columns
 
     def _with_depths(self, columns: list[Column], depths_m: Sequence[float]) -> list[Column]:
         """Their number or order is no proof, since a string may be numbered from either end."""
-        names, option = _named([one.heading for one in columns]), self._told.depths_option
+        names, option = named([one.heading for one in columns]), self._told.depths_option
         if (told := self._told.depths) is not None:
             if len(told) != len(columns):
                 raise UserError(
@@ -271,7 +274,10 @@ class _Reader:
     def _with_units(self, columns: list[Column], table: Table) -> list[Column]:
         told, headings = self._told, [table.headings[one.place] for one in columns]
         cells = [table.units[one.place] for one in columns]
-        said = said_of(list(zip(headings, cells, strict=True)), [*table.titles, _heading_of_times(table)])
+        said = said_of(
+            list(zip(headings, cells, strict=True)),
+            [*table.titles, _heading_of_times(table), *self._unit_cells.found()],
+        )
         if not columns[0].field:
             units, needs = temperature_units(headings, said, told.unit)
             self._needs += needs
@@ -289,18 +295,25 @@ class _Reader:
 
     def _with_whole_times(self, table: Table) -> Iterator[Record]:
         """Its rows. If none has a time of day, no other column may look like one. TOA5's times are whole."""
-        wanted = set(map(_bare, self._told.by_heading or ()))
+        wanted = set(map(bare, self._told.by_heading or ()))
         read = {*table.time_columns, *table.of_the_whole}
-        read |= {place for place, heading in enumerate(table.headings) if _bare(heading) in wanted}
+        read |= {place for place, heading in enumerate(table.headings) if bare(heading) in wanted}
         are_whole, need = table.is_toa5, ""
         may_be_hours = {place: True for place in range(len(table.headings)) if place not in read}
         halves, has_rows = set(may_be_hours), False
+        is_settled = table.is_toa5 or self._told.time_column is not None
+        rivals = Rivals(table.headings, () if is_settled else may_be_hours)
+        self._unit_cells = UnitCells([] if table.is_toa5 else list(may_be_hours))
         for row in table.rows:
+            if len(row.cells) > max(table.time_columns) and row.line != table.unended:
+                cells = row.cells + [""] * (len(table.headings) - len(row.cells))
+                rivals.note(cells, time_in(cells, table.time_columns))
+                self._unit_cells.note(cells)
             if halves and len(row.cells) >= len(table.headings) and row.line != table.unended:
-                time = " ".join(row.cells[place] for place in table.time_columns)
+                time = time_in(row.cells, table.time_columns)
                 halves, has_rows = {at for at in halves if may_be_its_half(row.cells[at], time)}, True
             if not are_whole and len(row.cells) > max(table.time_columns):
-                time = " ".join(row.cells[place] for place in table.time_columns)
+                time = time_in(row.cells, table.time_columns)
                 are_whole = is_past_midnight(time)
                 for at in may_be_hours:
                     may_be_hours[at] &= all(map(_HOUR.fullmatch, row.cells[at : at + 1]))
@@ -316,6 +329,11 @@ class _Reader:
                 f"`{table.headings[min(halves)]:.50}` may hold the half of the day, so head it AM/PM, or"
                 " take it out"
             )
+        if others := rivals.found():
+            self._needs.append(
+                f"each of {named([table.headings[at] for at in (table.time_columns[0], *others)])} may hold"
+                " the rows' times, so give --time-column with the heading of the one that does"
+            )
         if need and not are_whole:
             self._needs.append(need)
         elif not are_whole:
@@ -325,22 +343,22 @@ class _Reader:
 
     def _name_what_may_be_hours(self, lines: list[_Line], columns: list[Column]) -> None:
         """Under a heading in any language. Rows that share a date must differ in something."""
-        wanted = {_bare(one.heading) for one in columns}
+        wanted = {bare(one.heading) for one in columns}
         others = [
             one
             for one, may in self._beside_dates.items()
-            if may and _bare(one) not in wanted and not is_of_a_long_table(one)
+            if may and bare(one) not in wanted and not is_of_a_long_table(one)
         ]
         if not (others and lines):
             return
         if len({line.time for line in lines}) < len({(line.time, *line.values) for line in lines}):
             self._needs.append(
-                f"rows share a date, and {_named(others)} may hold the time of day, so write each time as"
+                f"rows share a date, and {named(others)} may hold the time of day, so write each time as"
                 " 2026-08-01T14:00"
             )
         else:
             self._notes.append(
-                f"each row counts as of 00:00; if {_named(others)} has its hour, add that to its date"
+                f"each row counts as of 00:00; if {named(others)} has its hour, add that to its date"
             )
 
     def _lines_of(self, table: Table, columns: list[Column]) -> list[_Line]:
@@ -371,7 +389,7 @@ class _Reader:
                 or any(cells[width:])
                 or any(cells[at] for at in unheaded if at < len(cells))
             ):
-                self._faults[line] = f"{len(cells)} values; give one for each of {_named(table.headings)}"
+                self._faults[line] = f"{len(cells)} values; give one for each of {named(table.headings)}"
             elif (
                 not any(own) and any(cells[needed:]) and not self._told.with_events
             ):  # as HOBO notes an event
@@ -389,7 +407,7 @@ class _Reader:
                 if grouping and self._may_have_thousands(line, own, values, columns, grouping):
                     continue
                 if None not in values or self._are_marks(line, own, values, columns):
-                    lines.append(_Line(line, " ".join([cells[at] for at in times]), values))
+                    lines.append(_Line(line, time_in(cells, times), values))
         self._faults |= numbers.faults(self._habits, table.headings[needed - 1])
         return lines
 
@@ -420,6 +438,11 @@ class _Reader:
             self._needs.append("its values look like kelvin, so give --unit K, or else --unit C")
 
     def _timed(self, lines: list[_Line], table: Table) -> list[tuple[datetime, _Line]]:
+        if interval := interval_among([line.time for line in lines], self._told.zone):
+            self._needs.append(
+                f"{interval!r:.40} may be an interval, so give each row one time, such as its end"
+            )
+            return []
         try:
             times = read_times([line.time for line in lines], self._told.dates, self._told.shown)
         except UnclearDates as error:
@@ -439,13 +462,13 @@ class _Reader:
                 self._faults[line.number] = (
                     f"{which} is no time, but {line.time!r:.40}{cause}; write it as 2026-08-01T14:00"
                 )
-        bare = [
+        zoneless = [
             (time.time, line.number) for time, line in read if not time.time.tzinfo and not time.zone_word
         ]
         zone = self._told.zone or UTC
-        if bare:
+        if zoneless:
             zone = self._zone_of(
-                table, [time for time, _ in bare], bare[0][1] if len(bare) < len(read) else 0
+                table, [time for time, _ in zoneless], zoneless[0][1] if len(zoneless) < len(read) else 0
             )
         timed = []
         for placed, (_, line) in zip(in_zone([time for time, _ in read], zone), read, strict=True):
@@ -574,14 +597,5 @@ def _depth_of(column: Column) -> float:
     return round(column.depth_m or 0, 4)
 
 
-def _bare(heading: str) -> str:
-    """Windows' degree sign is not read as one."""
-    return re.sub(r"[\s°º˚\ufffd]", "", heading).casefold()
-
-
 def _abridged(words: Sequence[str]) -> str:
     return ", ".join(words if len(words) <= DEPTHS_MAX else [*words[:3], "and so on", words[-1]])
-
-
-def _named(headings: Sequence[str]) -> str:
-    return ", ".join(f"`{heading:.60}`" for heading in headings[:30])

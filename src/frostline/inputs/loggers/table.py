@@ -5,16 +5,18 @@ Each line is empty, a title, a heading, a row, or `broken`. One with a value is 
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache
 from itertools import chain, islice, takewhile
 from pathlib import Path
+from statistics import median_low
 from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.inputs.loggers import rbr
 from frostline.inputs.loggers.columns import depth_in, is_missing
 from frostline.inputs.loggers.cuts import without_open_quotes, without_zeros
-from frostline.inputs.loggers.time_columns import OF_TIME, time_columns
+from frostline.inputs.loggers.time_columns import CLOCK, OF_TIME, time_columns
 from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.loggers.units import is_a_unit
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
@@ -77,7 +79,7 @@ def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] |
     return [*old, ""], old + now[whole:]
 
 
-def read_table(path: Path, lines: list[str] | None = None) -> Table:
+def read_table(path: Path, lines: list[str] | None = None, time_column: str | None = None) -> Table:
     lines = lines or lines_in(path)
     if lines[0].count("\0") > 1:
         raise UserError(f"{path}: not UTF-8 text; save or export it as such")
@@ -104,14 +106,16 @@ def read_table(path: Path, lines: list[str] | None = None) -> Table:
     titles += _zone_beside(path)
     above = [*(one.cells for one in head[: at + 1]), *below]
     rows = _rows(chain(after[len(below) :], records), above, at, time, titles, path)
+    told = (
+        None if time_column is None else place_headed(time_column, headings, path, "the time column's name")
+    )
     times = time_columns(
-        headings, [cells for cells in firsts if not any(cells[len(headings) :])] or firsts, time
+        headings, [cells for cells in firsts if not any(cells[len(headings) :])] or firsts, time, told
     )
     if headings[-1].startswith("End Of File"):
         rows = _without_details(rows, len(headings))
     unended = len(lines) if lines[-1] else 0
-    if time:
-        rows = _without_run_ons(rows, times[0], firsts, broken)
+    rows = _without_run_ons(rows, times[0], len(headings), firsts, broken)
     if any(_OF_UNITS_OR_ZONE.fullmatch(one) or _OF_AN_OFFSET.fullmatch(one) for one in headings):
         rows = iter(every := list(rows))  # since a row with no value may have no unit
         whole = [first, *(cells for _, cells in every if len(cells) >= len(headings))]
@@ -152,6 +156,25 @@ def read_table(path: Path, lines: list[str] | None = None) -> Table:
     )
 
 
+def place_headed(heading: str, headings: Sequence[str], path: Path, given_as: str) -> int:
+    known = list(map(bare, headings))
+    if (count := known.count(bare(heading))) != 1:
+        raise UserError(
+            f"{path} has {count or 'no'} columns headed `{heading:.60}`, among {named(headings)}; check the"
+            f" file, or mend {given_as}"
+        )
+    return known.index(bare(heading))
+
+
+def bare(heading: str) -> str:
+    """Windows' degree sign is not read as one."""
+    return re.sub(r"[\s°º˚\ufffd]", "", heading).casefold()
+
+
+def named(headings: Sequence[str]) -> str:
+    return ", ".join(f"`{heading:.60}`" for heading in headings[:30])
+
+
 def _without_details(rows: Iterator[Record], width: int) -> Iterator[Record]:
     """HOBOware may list the logger's to the right. But a second date shows that two rows ran together."""
     for line, cells in rows:
@@ -162,22 +185,47 @@ def _without_details(rows: Iterator[Record], width: int) -> Iterator[Record]:
 
 
 def _without_run_ons(
-    rows: Iterator[Record], date: int, firsts: list[list[str]], broken: dict[int, str]
+    rows: Iterator[Record], date: int, width: int, firsts: list[list[str]], broken: dict[int, str]
 ) -> Iterator[Record]:
-    """A row that follows a cut one on its line puts its date where most rows have none."""
+    """A row that follows a cut one on its line ends a cell with its date, where most rows have none.
+
+    That, or any other cell too many, also moves the later ones to the right.
+    """
     dated = Counter(at for cells in firsts for at, cell in enumerate(cells) if begins_as_a_date(cell))
+    usual = median_low(map(len, firsts or [[]]))
+    ends_empty = 2 * sum(any(cells[width - 1 :]) for cells in firsts) < len(firsts)
     for line, cells in rows:
-        if any(
-            abs(len(cell) - len(cells[date])) <= 2
-            and begins_as_a_date(cell)
-            and _numbers_in(cells[at + 1 :])  # or it is a note
-            and 2 * dated[at] <= len(firsts)
-            and _DIGITS.sub("", cell).replace("P", "A") == _DIGITS.sub("", cells[date]).replace("P", "A")
-            for at, cell in enumerate(cells[date + 1 :], date + 1)
+        form = _form_of(_DIGITS.sub("0", "".join(cells[date : date + 1])))
+        if (
+            form
+            and form.search("\n".join(cells[date + 1 :]))
+            and any(
+                (found := form.search(cell))
+                and (len(cells) > usual or " " not in cell[: found.start()])
+                and _numbers_in(cells[at + 1 :])  # or it is a note
+                and 2 * dated[at] <= len(firsts)
+                for at, cell in enumerate(cells[date + 1 :], date + 1)
+            )
         ):
             broken[line] = "it has a second time, so a row was cut and the next ran on; part them"
+        elif ends_empty and len(cells) > max(usual, width) and cells[width - 1] and not any(cells[width:]):
+            broken[line] = f"{len(cells)} cells, where the others have {usual}, so its values may be shifted"
         else:
             yield Record(line, cells)
+
+
+@lru_cache(maxsize=256)
+def _form_of(date: str) -> re.Pattern[str] | None:
+    """It finds a text that ends in a date which is written like this one, whose digits are zeros."""
+    if not begins_as_a_date(date):
+        return None
+    parts = re.findall(r"0+|[A-Za-z]+|.", date)
+    figures = {"0": r"\d\d?", "00": r"\d\d?"}
+    form = (
+        "[A-Za-z]+" if one.isalpha() else figures.get(one) or re.escape(one).replace("0", r"\d")
+        for one in parts
+    )
+    return re.compile("(?=(19|20)..[01].[0-3])" * date.isdecimal() + "".join(form) + "$", re.MULTILINE)
 
 
 def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
@@ -262,10 +310,21 @@ def _time_heading_in(cells: list[str]) -> int | None:
 def _rows(
     records: Iterator[Record], above: list[list[str]], header: int, time: int, remarks: list[str], path: Path
 ) -> Iterator[Record]:
-    """Downloads that were joined repeat their header. Under another one, columns may mean something else."""
+    """Downloads that were joined repeat their header. Under another one, columns may mean something else.
+
+    A logger's message may speak of the time too. So a line is a header only if the next row fits it.
+    """
     last: list[str] = []
+    headers: list[tuple[Record, int]] = []  # since the last row, with the place of their times
     for record in records:
-        if (cells := record.cells)[0][:1].isdecimal():
+        cells = record.cells
+        if headers and any(map(begins_as_a_date, cells)) and _numbers_in(cells):
+            for (line, headings), at in headers:
+                when = "".join(cells[at : at + 1])
+                if len(_trimmed(cells)) <= len(headings) and (begins_as_a_date(when) or CLOCK.match(when)):
+                    raise _another_header(path, line)
+            headers = []
+        if cells[0][:1].isdecimal():
             yield record
         elif _is_remark(cells):
             remarks.append(_text_of(cells))
@@ -273,10 +332,18 @@ def _rows(
             is_cut = any(_text_of(one).startswith(_text_of(cells)) for one in above)
             has_units = any(cells[1:]) and (last == above[header] or any(map(is_a_unit, cells[1:])))
             has_units &= _is_of_units(cells, time) and (last == above[header] or not _numbers_in(cells))
-            if (not is_cut and has_units) or _time_heading_in(cells) is not None:
-                raise UserError(f"{path}: line {record.line} is another header; give each part as a file")
+            if not is_cut and has_units:
+                raise _another_header(path, record.line)
+            if not is_cut and (its_time := _time_heading_in(cells)) is not None:
+                if cells[its_time] in above[header]:
+                    raise _another_header(path, record.line)
+                headers.append((record, its_time))
             yield record
         last = cells
+
+
+def _another_header(path: Path, line: int) -> UserError:
+    return UserError(f"{path}: line {line} is another header; give each part as a file")
 
 
 def _is_remark(cells: list[str]) -> bool:

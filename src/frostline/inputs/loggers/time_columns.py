@@ -1,7 +1,8 @@
-"""Which columns make up a row's time. One that may hold the time of day is read, or the file is refused."""
+"""Which columns make up a row's time. If any other could give it another, the user is asked."""
 
 import re
-from collections.abc import Callable, Collection, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Sequence
 from itertools import islice
 
 from frostline.inputs.loggers.times import begins_as_a_date
@@ -20,11 +21,19 @@ _MAY_BE_A_CLOCK = re.compile(r"\d\d?([:h]\d\d.*|\.\d\d\.\d\d|([.:]\d\d)? ?[ap]\.
 _HALF = re.compile(r"[ap]\.?m\.?", re.IGNORECASE)
 _IS_OF_THE_HALF = re.compile(r"|a\.?m\W*_?p\.?m\.?|meridi\w+|half|period|tt", re.IGNORECASE)
 _HAS_A_CLOCK = re.compile(r"\d:\d\d|\d[Tt]\d\d|^\d{4}-?\d\d-?\d\d[ _]\d\d")
+_FROM_THE_CLOCK = re.compile(r"[Tt ,_]+\d\d?:\d\d.*")
+_FIGURE = re.compile(r"\d\d?(?=(?:\d\d)*(?!\d))")
+_ROWS_TO_SHOW = 200  # a column with no time in so many is no longer looked at
 _MIDNIGHT = re.compile(r"[Tt _](0?0:?00(:?00)?(?![:\d])|12:00(:00)?\s*[Aa])")
 
 
-def time_columns(headings: Sequence[str], rows: Sequence[list[str]], first: int) -> tuple[int, ...]:
-    """The date's, and any with the time of day and with AM or PM. `first` is the first to be headed so."""
+def time_columns(
+    headings: Sequence[str], rows: Sequence[list[str]], first: int, told: int | None = None
+) -> tuple[int, ...]:
+    """The date's, and any with the time of day and with AM or PM. `first` is the first to be headed so.
+
+    The user may have `told` the date's, or that of the time of day.
+    """
 
     def having(is_one: Callable[[str], object]) -> list[int]:
         return sorted(
@@ -37,6 +46,8 @@ def time_columns(headings: Sequence[str], rows: Sequence[list[str]], first: int)
     dated = having(begins_as_a_date)
     date = next((at for at in dated if at == first or OF_TIME.search(headings[at])), first)
     clocks = [at for at in having(CLOCK.match) if at != date]
+    is_told_a_clock = told in clocks
+    date = date if told is None or is_told_a_clock else told
     clocks = [at for at in clocks if _IS_OF_THE_DAY.fullmatch(headings[at])] or [
         at for at in clocks if at == date + 1
     ]
@@ -44,6 +55,8 @@ def time_columns(headings: Sequence[str], rows: Sequence[list[str]], first: int)
         clocks = [date + 1]
     if len(clocks) > 1 or date in having(_HAS_A_CLOCK.search):
         clocks = []
+    if told is not None and is_told_a_clock:
+        clocks = [told]
     hours = {
         int(hour) for cell in column((clocks or [date])[0]) for hour in re.findall(r"(\d\d?):", cell)[:1]
     }
@@ -57,6 +70,74 @@ def time_columns(headings: Sequence[str], rows: Sequence[list[str]], first: int)
         )
     )
     return date, *clocks, *islice(halves, 1)  # any other PM may be a station's name, or initials
+
+
+def time_in(cells: Sequence[str], times: Sequence[int]) -> str:
+    """A column with the time of day outranks any that the date's cell has."""
+    date, *rest = (cells[at] for at in times)
+    return " ".join([_FROM_THE_CLOCK.sub("", date) if rest and CLOCK.match(rest[0]) else date, *rest])
+
+
+class Rivals:
+    """The columns that are not read, though they could be the rows' times.
+
+    Such a one has a date or a time of day in most rows, differs from the time that is read, and changes
+    unless that does not. One row shows none of this in a longer file, since it may be cut.
+    """
+
+    def __init__(self, headings: Sequence[str], places: Iterable[int]) -> None:
+        self._of_the_day = {at: bool(_IS_OF_THE_DAY.fullmatch(headings[at])) for at in places}
+        self._differing: Counter[int] = Counter()  # rows
+        self._others: Counter[int] = Counter()  # rows with no time there
+        self._cells: dict[int, set[str]] = {at: set() for at in self._of_the_day}  # up to two
+        self._times: set[str] = set()  # likewise
+        self._clocks: set[str] = set()  # likewise
+        self._rows = 0
+
+    def note(self, cells: Sequence[str], time: str) -> None:
+        if not self._cells:
+            return
+        self._rows += 1
+        _add_one_of_two(self._times, time)
+        _add_one_of_two(self._clocks, "".join(CLOCK.findall(time)))
+        for at in list(self._cells):
+            is_an_hour = self._of_the_day[at] and len(self._clocks) == 1 and any(self._clocks)
+            cell = cells[at]
+            if not (
+                begins_as_a_date(cell) or _MAY_BE_A_CLOCK.fullmatch(cell) or (is_an_hour and cell.isdecimal())
+            ):
+                self._others[at] += 1
+                if self._others[at] == self._rows == _ROWS_TO_SHOW:
+                    del self._cells[at]
+            elif not _is_part_of(cell, time):
+                self._differing[at] += 1
+                _add_one_of_two(self._cells[at], cell)
+
+    def found(self) -> list[int]:
+        return [
+            at
+            for at, cells in self._cells.items()
+            if 2 * self._others[at] < self._rows
+            and self._differing[at] >= min(self._rows, 2)
+            and len(cells) >= len(self._clocks if self._of_the_day[at] else self._times)
+        ]
+
+
+def _add_one_of_two(seen: set[str], text: str) -> None:
+    if len(seen) < 2:
+        seen.add(text)
+
+
+def _is_part_of(cell: str, time: str) -> bool:
+    """Whether it only repeats the date, the time of day or both, in whatever order of day and month."""
+    (day, clock), (its_day, its_clock) = _figures_in(cell), _figures_in(time)
+    return set(day) <= set(its_day) and clock == [*its_clock, 0, 0, 0][: len(clock)]
+
+
+def _figures_in(time: str) -> list[list[int]]:
+    """Of its date and of the rest. Each has up to two digits, so 1830 is as 18:30, and 2026 has 26."""
+    day = _FROM_THE_CLOCK.sub("", time) if begins_as_a_date(time) else ""
+    return [list(map(int, _FIGURE.findall(part))) for part in (day, time[len(day) :])]
 
 
 def passed_over(headings: Sequence[str], cells: list[str], time: str, read: Collection[int]) -> int | None:

@@ -14,6 +14,8 @@ from frostline.inputs.loggers.zones import zone_named
 _ORDERS = "ymd", "dmy", "mdy"
 _SLIPS_MAX = 2  # rows of a file that may be mistyped, and so rule no order out
 
+_OFFSETS = timedelta(hours=-12), timedelta(hours=14)  # of any zone
+_INTERVAL = re.compile(r"(?<![\d:])(\d\d?):(\d\d)(?::\d\d)? ?[-−–] ?(\d\d?):(\d\d)(?::\d\d)?$")
 _DAY = r"(\d{1,4}|[A-Za-z]{3,9})[-/. ]+(\d{1,2}|[A-Za-z]{3,9})[-/., ]+(\d{1,4})"
 _BEGINS_AS_A_DATE = re.compile(
     rf"(?=\d|[A-Za-z]{{3,9}}[-/. ]+\d+[-/., ]+\d\d){_DAY}|\d{{8}}(T|$)|\d{{4}}-?W\d"
@@ -62,7 +64,29 @@ def read_times(
     for row, found in others.items():
         if day := days.get(found["day"]):
             times[row] = _time_on(day, found)
-    return times
+    return [
+        one if one and _OFFSETS[0] <= (one.time.utcoffset() or timedelta()) <= _OFFSETS[1] else None
+        for one in times
+    ]
+
+
+def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
+    """One such as 06:00-07:00, if that is no time with its offset. `zone` is the one that the user gave.
+
+    Then each ends after it begins. And the ends change as no zone's offset does, or contradict the user.
+    """
+    lengths, ends = set(), set()
+    for cell in filter(begins_as_a_date, cells):
+        if not (found := _INTERVAL.search(cell)):
+            return ""
+        start, end = (60 * int(found[hour]) + int(found[hour + 1]) for hour in (1, 3))
+        lengths.add((end or 24 * 60) - start)
+        ends.add(timedelta(minutes=-end))
+    if not ends or min(lengths) <= 0:
+        return ""
+    told = {datetime(2020, month, 1, tzinfo=zone).utcoffset() for month in (1, 7)}
+    contradicts = zone and "T" not in cells[0] and cells[0].count(":") != 3 and not ends <= told
+    return cells[0] if len(ends) > min(len(lengths), 2) or contradicts else ""
 
 
 def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dict[str, datetime]:

@@ -1,12 +1,14 @@
 """The unit of a column that is wanted.
 
 A file *states* a unit in a row or column of units, or in a heading: with a word for degrees, in brackets or
-after a comma. A sensor's name or a title can only *hint* at one. A value is converted by a statement or by
-the user's word, and never by a hint. A hint matters only where nothing is stated, and then the user is asked.
+after a comma. A sensor's name, a title or another column can only *hint* at one. A value is converted by a
+statement or by the user's word, and never by a hint. A hint matters only where nothing is stated, and then
+the user is asked.
 """
 
 import re
 import unicodedata
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -55,6 +57,26 @@ class Said(NamedTuple):
     def hints_against(self, unit: str) -> dict[str, str]:
         others = _OF_ITS_QUANTITY.get(unit, set()) - {unit}
         return {one: words for one, words in self.hinted.items() if one in others}
+
+
+class UnitCells:
+    """Words in columns that are not read, under any heading. They may be of any column, so they only hint.
+
+    They count if most rows have them, or if they are nothing but degrees. So a note or a flag `F` does not.
+    """
+
+    def __init__(self, places: Sequence[int]) -> None:
+        self._places = places
+        self._counts: Counter[str] = Counter()
+        self._rows = 0
+
+    def note(self, cells: Sequence[str]) -> None:
+        self._rows += 1
+        if words := {cells[at] for at in self._places if cells[at].strip("-.,0123456789")}:
+            self._counts.update(words)
+
+    def found(self) -> list[str]:
+        return [one for one, rows in self._counts.items() if 2 * rows > self._rows or _DEGREES.fullmatch(one)]
 
 
 def unit_spelt(text: str) -> str:
@@ -134,7 +156,8 @@ def _hints_in_a_name(heading: str) -> set[str]:
 def _hints_in_a_title(title: str) -> set[str]:
     words = re.findall(r"[\w/]{2,}|[(\[](?:m|in|V)[)\]]", _MEASURE.sub(" ", title))
     letters = map("".join, _LETTER_IN_A_TITLE.findall(title))
-    found = *words, *_DEGREES.findall(title), *letters
+    cells = filter(is_a_unit, title.split(", "))
+    found = *cells, *words, *_DEGREES.findall(title), *letters
     return {unit_spelt(one) for one in found if one == "oF" or one.lower() not in ("of", "in")}
 
 

@@ -255,8 +255,17 @@ class LiveMesh:
             settled_at,
             mote in dead,
             is_wiped,
-            _was_damaged(mote, at_s, faults),
+            fate == "pending" and _was_damaged(mote, at_s, faults) and not self._flash_has(mote, reading_id),
         )
+
+    def _flash_has(self, mote: int, reading_id: str) -> bool:
+        from frostline.testbed.live.kept import readings_on
+        from frostline.testbed.process.flash_file import image_in
+
+        with suppress(OSError):
+            image = image_in(self.run / "flash" / f"{mote}.bin", self.survey().flash_bytes)
+            return reading_id in readings_on(image)
+        return False
 
     def wait(self, reading_id: str, timeout_s: float = math.inf) -> Reading:
         """Until it seals or expires, its source has lost it, it is two windows old, or that many real seconds

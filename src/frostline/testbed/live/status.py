@@ -20,7 +20,7 @@ class Reading(Struct, frozen=True):
     settled_at: float | None  # when it sealed or expired
     source_destroyed: bool  # then a pending one stays so, though the drone may still return it
     source_wiped: bool = False  # or rolled back to before it, with the same outcome
-    source_damaged: bool = False  # its flash has lost something else since, so it may have lost this
+    source_damaged: bool = False  # it is pending, but its flash was damaged since and no longer gives it
 
 
 class Injected(Struct, frozen=True):

@@ -1,0 +1,95 @@
+"""Which periods of a series have a mean: those with a good value in each slot of the interval (promise 4).
+
+A period in which a channel's interval changes is judged in parts, and each part counts by its length.
+"""
+
+from math import inf
+
+import numpy as np
+from numpy.typing import NDArray
+
+from frostline.sites.gaps import LATE
+from frostline.sites.series import Flag, Series
+from frostline.sites.stations import Channel, Station
+
+Times = NDArray[np.int64]
+Floats = NDArray[np.float64]
+
+_DRIFT_MAX = 0.05  # of an interval, as of a logger that sleeps for one after each measurement
+_JITTER_SLOTS = 0.1  # of a period's, that jitter in the mean step may seem to take away
+
+
+def whole_means(station: Station, series: Series, edges_s: Times, plain: Floats) -> Floats:
+    """By period and channel, from the `plain` means of whatever values each has. The others are NaN."""
+    means = np.full(plain.shape, np.nan)
+    for column, channel in enumerate(series.channels):
+        if not (is_good := series.flags[:, column] == Flag.good).any():
+            continue
+        times_s, spans = series.times_s[is_good], _spans_of(station, channel)
+        cuts_s = np.union1d(edges_s, _changes_s(spans, edges_s))
+        is_whole = _are_whole(times_s, cuts_s, _intervals_s(spans, cuts_s), ~np.isin(cuts_s, edges_s))
+        periods = np.searchsorted(edges_s, cuts_s[:-1], "right") - 1  # of each part
+        parts = np.searchsorted(cuts_s, times_s, "right") - 1  # of each value
+        weights = np.diff(cuts_s)[parts] / np.bincount(parts)[parts]
+        means[:, column] = plain[:, column]
+        for period in np.intersect1d(np.flatnonzero(np.bincount(periods) > 1), periods[parts]):
+            its = periods[parts] == period
+            means[period, column] = np.average(series.values[is_good, column][its], weights=weights[its])
+        means[periods[~is_whole], column] = np.nan
+    return means
+
+
+def _spans_of(station: Station, channel: Channel) -> list[tuple[float, float, int]]:
+    """From and until when each logger serves it, as declared or as corrected, and that logger's interval."""
+    spans = [(one.from_s, one.until_s, one.every_s) for one in station.deployments if channel in one.channels]
+    for move in station.corrections:
+        moved = {old for old, new in move.changes.items() if old != new.moved_to == channel}
+        spans += (
+            (max(one.from_s, move.from_s), min(one.until_s, move.until_s), one.every_s)
+            for one in station.deployments
+            if moved.intersection(one.channels)
+        )
+    return [span for span in spans if span[0] < span[1]]
+
+
+def _intervals_s(spans: list[tuple[float, float, int]], edges_s: Times) -> Floats:
+    """The shortest that is in force between each two edges."""
+    every_s = np.full(len(edges_s) - 1, inf)
+    for from_s, until_s, its_s in spans:
+        np.minimum(every_s, its_s, out=every_s, where=(from_s < edges_s[1:]) & (edges_s[:-1] < until_s))
+    return every_s
+
+
+def _changes_s(spans: list[tuple[float, float, int]], edges_s: Times) -> Times:
+    """When another interval begins."""
+    ends_s = [-inf, inf, *(end_s for span in spans for end_s in span[:2])]
+    bounds_s = np.unique(np.clip(ends_s, edges_s[0], edges_s[-1]).astype(np.int64))
+    every_s = _intervals_s(spans, bounds_s)
+    changes_s: Times = bounds_s[:-1][every_s < inf][1:][np.diff(every_s[every_s < inf]) != 0]
+    return changes_s
+
+
+def _are_whole(
+    times_s: Times, edges_s: Times, every_s: Floats, is_a_change: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Times jitter, so a record that lacks may be due on either side of an edge. A period therefore also
+    needs as many values as it has slots, and no gap may begin in it."""
+    starts_s, ends_s = edges_s[:-1], edges_s[1:]
+    periods = np.searchsorted(edges_s, times_s, "right") - 1
+    steps = np.diff(times_s) / every_s[periods[1:]]
+    is_near = np.abs(steps - 1) < _DRIFT_MAX
+    excess, counted = (np.bincount(periods[1:], one * is_near, len(starts_s)) for one in (steps - 1, 1))
+    slots = (ends_s - starts_s) / every_s
+    slots = np.floor(np.minimum(slots, slots / (1 + excess / np.maximum(counted, 1)) + _JITTER_SLOTS))
+    firsts, ends = np.searchsorted(times_s, starts_s), np.searchsorted(times_s, ends_s)
+    begins_in_time = np.append(times_s, inf)[firsts] - starts_s < every_s
+    ends_in_time = ends_s - np.append(-inf, times_s)[ends] <= every_s
+    whole: NDArray[np.bool_] = (ends - firsts >= np.maximum(slots, 1)) & begins_in_time & ends_in_time
+    # A part may be too short to have a slot.
+    whole |= (firsts == ends) & ((is_a_change[:-1] & begins_in_time) | (is_a_change[1:] & ends_in_time))
+    skips = (periods[1:] == periods[:-1]) & (np.diff(times_s) >= LATE * every_s[periods[1:]])
+    whole[periods[1:][skips]] = False
+    step_s = np.maximum(every_s[periods[1:]], every_s[periods[:-1]])
+    skipped_s = (times_s[:-1] + step_s)[np.diff(times_s) >= LATE * step_s]
+    whole[np.searchsorted(edges_s, skipped_s, "right") - 1] = False
+    return whole
