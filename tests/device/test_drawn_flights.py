@@ -26,7 +26,6 @@ class History:
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch, seed: int) -> None:
         self.field, self.rng, self.met = Field(folder, patch), random.Random(seed), Counter[str]()
         self.images: list[dict[int, bytes]] = []
-        self.unseen: set[int] = set()  # their clocks have jumped since their last dated reports
         self.lasting: dict[int, float] = {}
         self.given_up: set[str] = set()  # sealed, and not home, though the deadline has moved past them
         self.told: list[object] = []
@@ -69,15 +68,13 @@ class History:
         for mote in self.some():
             field.hosts[mote].flash.image[:] = images[mote]
             field.restart(mote)
-            if abs(field.hosts[mote].mote.clock.wall_s - field.now_s) > 60:  # it has lost a setting
-                self.unseen.add(mote)
         self.given_up = set()  # an old flash may bring them back
 
     def split(self) -> None:
         self.field.apart = set() if self.field.apart else set(self.some()[:2])
 
     def jump(self) -> None:
-        self.unseen.add(mote := self.some()[0])
+        mote = self.some()[0]
         if self.rng.random() < 0.5:
             self.field.jump(self.lead_hours(), mote)
         else:
@@ -91,8 +88,6 @@ class History:
             (field.fly_with_the_backup if is_other_team else field.fly)(
                 *options, *start_over, route=route, **keys
             )
-            if options == ("--trust-clock",) and not keys:
-                self.unseen -= set(route or field.all)
         self.met.update(flights=1, killed=bool(commit))
 
     def flight(self) -> None:
@@ -132,7 +127,7 @@ class History:
 
     def hold(self) -> dict[int, float]:
         field = self.field
-        as_of_s = field.hold(unseen=self.unseen)
+        as_of_s = field.hold()
         assert not self.given_up & field.home, "a flight that came in time would have been too late for them"
         lacking = field.sealed_s.keys() - field.home
         self.given_up = {

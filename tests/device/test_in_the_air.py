@@ -294,6 +294,15 @@ def test_a_retired_mote_that_replies_only_to_a_probe_is_recorded_as_speaking(air
         assert archive.rosters().speaking == {LIVING[0]}
 
 
+@pytest.mark.parametrize("sorties", [1, 2])
+def test_a_mote_that_replies_only_to_a_probe_is_not_written_off(air: Air, sorties: int) -> None:
+    requests = count()
+    air.passes = lambda to: to != LIVING[0] or not next(requests)
+    facts = air.facts("--roll-call", "--sortie", f"1/{sorties}", *DEAD)
+    facts = air.facts("--sortie", "2/2") if sorties > 1 else facts
+    assert (facts["roll_call"]["heard"], facts["roster"]["motes"]) == (5, 6)
+
+
 def test_a_sortie_does_not_count_retired_motes_as_met(air: Air) -> None:
     assert "5 of 6 motes met" in over(air, LIVING, "--sortie", "1/2", "--retire", f"1-{LIVING[0]}")
 

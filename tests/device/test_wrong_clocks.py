@@ -280,3 +280,51 @@ def test_a_slow_clock_that_shows_an_earlier_flights_time_is_found_out(tmp_path, 
         field.log(1)
     named = field.facts("--trust-clock")["clock"]["misdated_flights"]
     assert named == [1, 2]
+
+
+def test_readings_that_died_with_a_mote_that_had_jumped_are_named_at_their_true_time(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch)
+    field.fly("--trust-clock")
+    field.log(1, 2)
+    field.jump(3, 2)
+    field.log(3, 2)
+    field.apart = {2}
+    field.log(1, 2)
+    field.kill(2)
+    field.log(4)
+    field.fly("--trust-clock")
+    field.hold()
+
+
+def test_a_clock_that_only_seems_slow_hides_no_loss(field: Field):
+    field.fly("--trust-clock", lead_hours=0.5)
+    lose_readings_of(field, 4)
+    field.log(2, 4)
+    field.fly("--trust-clock", lead_hours=-3)
+    field.restart(0, 1, 2, 3, 5, down_hours=1)
+    field.fly("--trust-clock")
+    assert 3 not in undated(field)
+    field.hold()
+
+
+def test_a_second_witness_that_has_jumped_does_not_silence_the_first(field: Field):
+    field.fly("--trust-clock", lead_hours=2, route=[0, 1])
+    field.jump(5, 1)
+    field.log(3)
+    assert field.facts()["clock"]["misdated_flights"] == [2]
+
+
+def test_a_slow_clock_that_met_one_mote_displaces_no_flight_for_good(field: Field):
+    field.fly("--trust-clock", lead_hours=-5, route=[5])
+    field.restart(5, wipes=True, down_hours=1)
+    assert field.facts()["is_dated"] and undated(field) == [2]
+
+
+@pytest.mark.parametrize("by", ["the drone", "a jump"])
+def test_a_clock_that_was_ahead_until_a_wipe_hides_no_loss(field: Field, by):
+    field.fly("--trust-clock", lead_hours=3) if by == "the drone" else field.jump(3, 4)
+    field.log(4, 4)
+    lose_readings_of(field, 4)
+    field.log(4)
+    field.fly("--trust-clock")
+    field.hold()

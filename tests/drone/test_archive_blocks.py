@@ -180,7 +180,7 @@ def test_condensed_reports_give_the_account_that_all_do():
         for _, some in groupby(reports, lambda row: row.flight // 7):
             summary = summary.after(Readings(), some, basis)
         ground, whole = _Ground(500, None, (), inf), Summary(reports=tuple(reports))
-        assert _account_of(summary, (), (), ground) == _account_of(whole, (), (), ground)
+        assert _account_of(summary, (), (), (), ground) == _account_of(whole, (), (), (), ground)
         left_out += len(reports) - len(summary.reports)
     assert left_out > 3_000
 

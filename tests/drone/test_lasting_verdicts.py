@@ -70,3 +70,14 @@ def test_a_page_that_only_its_owner_stored_leaves_no_hour_undecodable(tmp_path, 
     said = teams.told("a")
     assert len(said["readings"]) == 14 and said["judged"][1].verdict == "unconfirmed"
     assert "undecodable" not in {one.verdict for one in said["judged"]}
+
+
+def test_a_backlog_that_has_all_come_home_takes_no_verdict_back(tmp_path):
+    run = play(tmp_path, 1.5, CAMP, k=40, fault=[{"at": 1.4, "until": 6, "kind": "partition", "motes": [63]}])
+    run.runner.offer(63, bytes(64))
+    fly_at(run, 5.5, tmp_path, range(63))
+    assert 1 in as_of(tmp_path)
+    flown = fly_at(run, 8, tmp_path, range(60, 64))
+    of_the_hour = [one for one in run.ledger if one.offer.at_s // HOUR_S == 1]
+    assert all(one.sealed_at_s and one.reading in ids(flown) for one in of_the_hour)
+    assert 1 in as_of(tmp_path)

@@ -1,4 +1,4 @@
-"""One board's report must not account for the readings of another under the same id."""
+"""A copy that nothing tells from a restart accounts for the readings of its original."""
 
 import shutil
 

@@ -111,11 +111,8 @@ class Field(Desk):
         with open_archive(self.path) as archive:
             return accounts_of(archive)
 
-    def hold(self, path: Path | None = None, unseen=()) -> dict[int, float]:
-        """Return the date of each hour that is complete.
-
-        The `unseen` motes' clocks have jumped since their last reports, and only those give later times.
-        """
+    def hold(self, path: Path | None = None) -> dict[int, float]:
+        """Return the date of each hour that is complete."""
         with open_archive(path or self.path) as archive:
             home = {one.reading for one in archive.readings()}
             judged, accounts = archive.judged(), accounts_of(archive)
@@ -129,8 +126,6 @@ class Field(Desk):
         for reading in lacking & self.sealed_s.keys():
             assert as_of_s.get(self.taken_s[reading][1] // HOUR_S, -1) < self.sealed_s[reading], reading
         for mote, at_s in *map(self.taken_s.get, sorted(lacking)), *self.refused_s:
-            if mote in unseen and at_s > (accounts[mote].heard_s or 0):
-                continue
             rows = list(accounts[mote].rows())
             assert any(row[1] - _RIGHT_TO_S <= at_s <= row[2] + _RIGHT_TO_S for row in rows), (
                 mote,

@@ -42,31 +42,21 @@ def _may_be_full(history, flight, readings, own):
 
 def what_is_missing_is_named(history):
     for flight in history.flights:
-        silences = _stretches(flight, "silent", "missing")
+        silences = _stretches(flight, "silent", "unchecked", "missing")
         heard = {int(mote) for other in history.flights if other.t0 <= flight.t0 for mote in other.visits}
         heard &= {int(row["mote"]) for row in flight.export["sources"]} if _is_begun_anew(history) else heard
         for one in history.readings.values():
             if one.t1 < flight.t1 and one.id not in flight.rows and one.mote in heard:
                 text = f"{flight.where}: {one.id} of hour {one.h0}, and its mote has {silences[one.mote]}"
                 is_named = _touches(silences[one.mote], one.h0, one.h1)
-                if not is_named and _has_an_unseen_jump(history, flight, one):
-                    stamp = int(one.id.split("-")[1], 16) / _TICKS_AN_HOUR
-                    is_named = _touches(silences[one.mote], stamp, stamp)
                 yield "D29 a missing reading is named, or in a silence", is_named, text
-
-
-def _has_an_unseen_jump(history, flight, one):
-    """Since its last visit, a mote's silences are by its own clock."""
-    visits = [row["at"] for row in flight.export["health"] if int(row["mote"]) == one.mote]
-    visited = max(map(float, filter(None, visits)), default=-inf)
-    return any(jump["h1"] > visited for jump in history.at("jump", one.mote, until=one.t1))
 
 
 def what_was_not_taken_is_named(history):
     """An offer that found its daemon down, or had no reply and left no reading."""
     untaken = [event for event in history.of["submit"] if {"down", "lost"} & event["reply"].keys()]
     for flight in history.flights:
-        silences, spells = _stretches(flight, "silent"), _stretches(flight, "refused")
+        silences, spells = _stretches(flight, "silent", "unchecked"), _stretches(flight, "refused")
         payloads = {row["payload"] for row in flight.rows.values()}
         for event in untaken:
             named = silences[event["mote"]] + spells[event["mote"]]

@@ -21,7 +21,7 @@ from frostline.audit.workers import begin
 from frostline.coding.shares import Coding
 from frostline.drone.decode import Decoded, Recovered, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import Answer, BatchState, HeldShare
+from frostline.formats.answer import Answer, HeldShare
 from frostline.formats.batch import BatchName
 from frostline.formats.batch_check import places_in, unpack_batch
 from frostline.formats.page_log import name_in
@@ -76,8 +76,6 @@ class FlightEvidence:
         self.symbols: dict[str, dict[int, range]] = defaultdict(dict)  # by reading, then batch
         self.attempts: list[DecodeAttempt] = []
         self._found: dict[Recovered, Recovered] = {}  # so that all attempts share one copy of each
-        self.whole: set[BatchName] = set()  # by all answers together
-        self.short: set[BatchName] = set()  # though they are sealed
         self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
         self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
@@ -146,10 +144,6 @@ class FlightEvidence:
             coding = matrix.sums.coding
             for reading, unknowns in symbols_of(self.record.survey, name, content, coding) if content else ():
                 self.symbols[reading][len(self.batches)] = unknowns
-            if content:
-                self.whole.add(name)
-            elif matrix.state == BatchState.SEALED:
-                self.short.add(name)
             self.copiers[len(self.batches)] = self._copiers[page]
             self.batches.append(matrix)
 

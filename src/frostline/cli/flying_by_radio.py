@@ -188,7 +188,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         if paused:
             link.traffic.update(paused.traffic)
             encounters.answered |= paused.answered
-            encounters.verified |= paused.flight.answered
+            encounters.verified |= paused.flight.answered | paused.flight.replied
         flown, changes = paused.flown if paused else frozenset[int](), (paused or orders).changes
         has_given_up = not (paused or orders.start_over or is_last) and archive.paused() is not None
 

@@ -143,7 +143,7 @@ class ClockHistory:
                 keeping[-1 - set_s // _SORTIE_S].append(mote)
             elif by in self.unproved:
                 keeping[self.unproved[by].clock].append(mote)
-        found = (_dispute(check, sortie, keeping[clock]) for clock in sorted(keeping))
+        found = (one for clock in sorted(keeping) for one in _disputes(check, sortie, keeping[clock]))
         alone = ClockHistory(self.unproved, (*self.disputes, *filter(None, found)))
         upheld = {clock: len(check.agreeing.intersection(motes)) for clock, motes in keeping.items()}
         agreeing = len(check.agreeing) - sum(upheld.values())
@@ -216,10 +216,12 @@ class ClockHistory:
         """The take-offs of their flights."""
         return {self.unproved[sortie].flight_s for sortie in self.misdated(in_the_air)}
 
-    def doubts(self, in_the_air: InTheAir) -> SlowClocks:
+    def doubts(self, in_the_air: InTheAir, only_of_the_dated: bool = False) -> SlowClocks:
         """Of the dates that wrong clocks have left on the motes and in the record, with no flight's name."""
         spells, fast_s = [], []
-        for clock, (lead_s, shown_s, _) in self.findings(in_the_air).items():
+        for clock, (lead_s, shown_s, is_sure) in self.findings(in_the_air).items():
+            if is_sure and only_of_the_dated:
+                continue
             if lead_s < 0:
                 spells.append(Spell(clock, shown_s, allowed_s(shown_s - clock) - lead_s))
             else:
@@ -243,8 +245,14 @@ def _joined(unproved: Mapping[int, Unproved], clocks: set[int]) -> dict[int, Unp
     return {at_s: one._replace(clock=first) if one.clock in clocks else one for at_s, one in unproved.items()}
 
 
+def _disputes(check: ClockCheck, sortie: int, motes: Sequence[int]) -> list[Dispute | None]:
+    """One clock had set them all. Of two that are out by different amounts, either may have jumped."""
+    if (one := _dispute(check, sortie, motes)) or len(motes) > _WITNESSES or check.agreeing & {*motes}:
+        return [one]
+    return [_dispute(check, sortie, [mote]) for mote in sorted(motes)]
+
+
 def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | None:
-    """One clock had set them all."""
     if not (out := [mote for mote in motes if mote not in check.agreeing]):
         return None
     lead_s = median_low(check.leads_s[mote] for mote in out)

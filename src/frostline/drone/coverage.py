@@ -18,6 +18,7 @@ from frostline.formats.dates import UNDATED, Calendar
 from frostline.formats.survey import HOUR_S, Survey
 
 SETTLES_WITHIN_S = 3 * HOUR_S  # of an hour's end. Until then many of its readings may have been pending
+SURELY_LATER_S = 2  # than a time that is rounded to seconds
 
 
 def date_of(at_s: float) -> int:

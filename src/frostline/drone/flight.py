@@ -104,6 +104,7 @@ class PausedFlight(NamedTuple):
     twins: frozenset[int]
     told_ids: int
     keyless: frozenset[int]  # as in a `BackupCheck`
+    replied: frozenset[int] = frozenset()  # to a probe
 
 
 class FlightResult(NamedTuple):
@@ -157,6 +158,7 @@ class Flight:
         self._link = link
         self._archive = archive
         self._keep_copy = setup.keep
+        self._replied: set[int] = set()  # to a probe, under their own keys
         self._has_reported: set[int] = set()  # their health
         unplaced = [None] * (survey.motes - len(setup.positions_m))
         places_m = [*setup.positions_m, *unplaced]
@@ -190,6 +192,7 @@ class Flight:
             take_off_s=date_of(self.at_s),
             flight=self.number,
             calls_roll=setup.calls_roll,
+            reported_s=self._reported_s,
         )
         if paused:
             self._resume(paused)
@@ -254,7 +257,7 @@ class Flight:
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
-        self.rosters.note_emptied(self._survey, self._archive.emptied_s(), has_left_nothing=False)
+        self.rosters.note_emptied(self._survey, self._emptied_s(), has_left_nothing=False)
         self._keep(self.rosters)
 
     def fly(self, route: Sequence[int], to_the_end: bool = False) -> Iterator[VisitSummary]:
@@ -276,6 +279,7 @@ class Flight:
         """Meet every mote that comes into reach. There is no going back, so nothing is left for later."""
         encounters.on_verified = self._note_speaking  # the reply to a probe is under the mote's own key too
         self._note_speaking(encounters.verified)
+        self._replied = encounters.verified
         motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
         encounters.awaits_a_board = lambda: any(self.rosters.boards_of(mote).is_awaited for mote in motes)
         is_guest = partial(_is_an_id, self._survey)
@@ -321,8 +325,9 @@ class Flight:
         heard = answered - self.twins - self.newcomers
         if not self._survey.is_quorum(heard - self._without_key - self.rosters.retired):
             heard &= self.rosters.in_service(self._survey)  # too few were told of new ids to show a backup so
+        living = self._replied - self.answered - self.other_formats.keys()
         self.rosters.called_s = date_of(self.at_s)
-        self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s())
+        self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s(), living)
         if self.rosters.news == news:
             return
         self._keep(self.rosters)
@@ -353,6 +358,7 @@ class Flight:
             frozenset(self.twins),
             self._told_ids,
             frozenset(self.keyless),
+            frozenset(self._replied - self.rosters.retired),
         )
 
     def land(self) -> FlightResult:
@@ -444,10 +450,18 @@ class Flight:
             survey, self.at_s, self.decoder.claimed_since_s(), fetched_s
         ):
             rosters.claimed_s = fetched_s = self.at_s
-        emptied_s = archive.emptied_s()
+        emptied_s = self._emptied_s()
         rosters.note_emptied(survey, emptied_s, has_left_nothing=fetched_s >= self.at_s)
         holders = set() if fetched_s >= self.at_s else rosters.holders or set()
         return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
+
+    def _reported_s(self, mote: int) -> float:
+        return next((one.heard_s for one in self._archive.health_of(mote)[-1:] if one.is_dated), 0)
+
+    def _emptied_s(self) -> dict[int, float]:
+        """Not of a mote whose last visit was to another board."""
+        pairs = self._archive.emptied_s().items()
+        return {mote: at_s for mote, at_s in pairs if self.rosters.boards_of(mote).other is None}
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)

@@ -24,7 +24,8 @@ from msgspec import UNSET, UnsetType
 from frostline.drone.clock_check import allowed_s
 from frostline.drone.clock_history import ClockHistory, Jump
 from frostline.drone.corrections import Correction, Doubt
-from frostline.drone.coverage import date_of, whole_hour_s
+from frostline.drone.coverage import SURELY_LATER_S, date_of, whole_hour_s
+from frostline.drone.rival_boards import Rival, ended, pooled
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
@@ -126,6 +127,8 @@ class Rosters:
     reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
     boards: dict[int, Boards] | UnsetType = UNSET  # a testbed has none, and its record leaves this out
+    rivals: dict[int, list[Rival]] = field(default_factory=dict)
+    saved_s: dict[int, int] = field(default_factory=dict)  # the last visit on its flash, if it had a later
     steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
     jumps: dict[int, list[Jump]] = field(default_factory=dict)  # beyond what its clock can drift
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
@@ -144,6 +147,7 @@ class Rosters:
     in_the_air_s: dict[int, int] = field(default_factory=dict)  # from and until when its sorties set clocks
     upholders: set[int] | None = None  # those met with no later roster, since one told of a flight it lacks
     missed_s: int = 0  # when that flight was, at the latest
+    harmless_s: int = 0  # a flight has shown that no roster of its making had sealed by then
     missed_visits_s: set[int] = field(default_factory=set)  # one a minute, for a merge to account for
     shown_ids: dict[int, int] = field(default_factory=dict)  # by mote: how many it first knew of after it
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
@@ -288,8 +292,11 @@ class Rosters:
         is_undated = self.recovered_epoch and not self.upheld_s  # an earlier release's recovery
         return self.doubted_until_s(mote) if is_undated else self.upheld_s
 
-    def note_missed_flight(self, visited_s: int, take_off_s: int) -> bool:
-        """It may have called the roll, and retired motes. Return whether this is news."""
+    def note_missed_flight(self, visited_s: int, take_off_s: int, after_s: int = 0) -> bool:
+        """It may have called the roll, and retired motes. Return whether this is news.
+
+        Whatever its clock showed, it came after the record's own last visit to that mote.
+        """
         before, shown_before = self.upholders, self.shown_ids
         if self.may_lack_retirements and not self.missed_visits_s:  # by an earlier release
             self.missed_visits_s.add(UNKNOWN_VISIT_S)
@@ -300,7 +307,9 @@ class Rosters:
         elif any(self.missed_s <= own_s <= visited_s for own_s in self.in_the_air_s):  # so it is a second one
             self.upholders = {mote for mote in before if self.set_s.get(mote, 0) >= visited_s}
             self.shown_ids = {}
-        self.missed_s = min(visited_s, take_off_s, LAST_S if before is None else self.missed_s)
+        missed_s = min(max(visited_s, after_s + SURELY_LATER_S), take_off_s)
+        if before is None or missed_s < self.missed_s:
+            self.missed_s, self.harmless_s = missed_s, 0
         self.may_lack_retirements = True
         if visited_s < min(self.in_the_air_s, default=LAST_S):  # so its own first flight was not the survey's
             self.unwatched_s = 0
@@ -321,6 +330,11 @@ class Rosters:
             self._void_since(0)
         return is_news
 
+    @property
+    def in_doubt_from_s(self) -> int:
+        """The flights since then may have met only motes that a missed one wrote off."""
+        return max(self.missed_s, self.harmless_s)
+
     def yet_to_uphold(self, survey: Survey) -> set[int]:
         """Any one of them may hold the roster of a missed flight, and pass it on."""
         return set() if self.upholders is None else set(range(survey.motes)) - self.upholders - self.retired
@@ -336,10 +350,12 @@ class Rosters:
         self.upholders.update(motes)
         self.shown_ids = {**ids, **self.shown_ids}
         if self.yet_to_uphold(survey):
-            return not self._may_have_sealed_without(survey, motes)
+            if is_harmless := not self._may_have_sealed_without(survey, motes):
+                self.harmless_s = date_of(now_s) + SURELY_LATER_S
+            return is_harmless
         if self._may_have_sealed_without(survey, self.upholders):
             self.doubted_s |= dict.fromkeys(range(survey.motes), date_of(now_s))
-            self._void_since(self.missed_s)
+            self._void_since(self.in_doubt_from_s)
             # That flight may also have reinstated those on whose silence a roster had closed, or will close.
             at_risk = [one for one in self.presumed_closed if self._may_reopen(survey, one)]
             presumed = {mote for one in (*at_risk, *self.open) for mote in one.moved - one.certain}
@@ -601,8 +617,13 @@ class Rosters:
         if self.named is not None:
             self.named |= named
 
-    def call_roll(self, survey: Survey, answered: Collection[int], now_s: float) -> RollCall:
-        """Those who answered become the roster, under the newest key. If too few did, nothing changes."""
+    def call_roll(
+        self, survey: Survey, answered: Collection[int], now_s: float, living: Iterable[int] = ()
+    ) -> RollCall:
+        """Those who answered become the roster, under the newest key. If too few did, nothing changes.
+
+        A member that is only known to be `living` stays on it, and helps no roll call to stand.
+        """
         old = self.standing
         heard = set(answered) - self.retired
         members = old.size - sum(mote in old for mote in self.retired)
@@ -612,7 +633,9 @@ class Rosters:
             self.added.update(mote for mote in heard if mote >= survey.deployed)
             self.key_epoch = self.newest_key_epoch
             self.given_next_key.clear()
-        called = self._roster_of(survey, max(old.version, self.strange_version) + 1, heard)
+        staying = {mote for mote in living if mote in old and not self.may_lack_newest_key(mote)}
+        staying -= self.retired | self.twins | self.with_unwanted_key
+        called = self._roster_of(survey, max(old.version, self.strange_version) + 1, heard | staying)
         is_surpassed = self.strange_version >= max(old.version, 1)
         if stands and (is_surpassed or (called.members, called.in_service) != (old.members, old.in_service)):
             self._move_to(survey, called, now_s)
@@ -682,6 +705,7 @@ class Rosters:
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s, self.behind_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
+        self.harmless_s = min(self.harmless_s, date_of(now_s) + SURELY_LATER_S)
         if max(self.claimed_s, self.emptied_s) > now_s:  # so it is not known when
             self.claimed_s = self.emptied_s = 0
         if self.unwatched_s:
@@ -748,6 +772,16 @@ class Rosters:
             self.boards = {} if self.boards is UNSET else self.boards
             self.boards[mote] = after
         return is_another or after != before
+
+    def note_rivals(self, mote: int, *rivals: Rival) -> bool:
+        """Return whether it is news."""
+        before = self.rivals.get(mote, [])
+        self.rivals[mote] = pooled([*before, *rivals])
+        return self.rivals[mote] != before
+
+    def end_rivals(self, mote: int, eui64: bytes | None, now_s: float | None) -> None:
+        if now_s is not None and mote in self.rivals:
+            self.rivals[mote] = ended(self.rivals[mote], eui64, date_of(now_s))
 
     def note_board_emptied(self, mote: int) -> None:
         if self.boards is not UNSET:

@@ -4,8 +4,9 @@ A verdict speaks only of sealed readings. One that was refused, or was still pen
 is in no verdict. A visit takes all that a source keeps, and ends with its health report. So two reports of
 one boot, at most a window apart, account for all that it accepted between them. Any other time is a
 *silence*, unless the readings' numbers say what it held (numbered.py, placing.py). So is what damage may have
-taken from the archive, until the source has given it again. Times are survey seconds at which the mote took a
-reading.
+taken from the archive, until the source has given it again. Only stamps say where a silence lies in a time
+that no report vouches for, and a clock may have jumped unseen, so the rest of that time is *unchecked*.
+Times are survey seconds at which the mote took a reading.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -17,7 +18,7 @@ from typing import NamedTuple
 from frostline.drone.archive import Archive, HealthRow
 from frostline.drone.archive.summaries import Summary
 from frostline.drone.clock_history import Jump
-from frostline.drone.coverage import name_spans
+from frostline.drone.coverage import date_of, name_spans
 from frostline.drone.numbered import (
     RIGHT_TO_S,
     Boot,
@@ -31,7 +32,9 @@ from frostline.drone.numbered import (
 )
 from frostline.drone.placing import Interval, intervals_of
 from frostline.drone.refused import Refusal, refusals_of
+from frostline.drone.rival_boards import Rival, stretches
 from frostline.drone.rosters import Rosters, Spell
+from frostline.drone.slow_clocks import SlowClocks
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 
@@ -49,6 +52,8 @@ class Account(NamedTuple):
     silences: list[Span]  # in order. The last has no end
     holes: Sequence[Hole] = ()
     proved: Sequence[Span] = ()  # whole by the numbers, whatever the hours' verdicts
+    unchecked: Sequence[Span] = ()  # nothing is known to be missing, but no visit has been able to check that
+    shared: Sequence[Span] = ()  # of the silences: a second board had its id
 
     def is_whole(self, from_s: float, until_s: float) -> bool:
         doubts = *self.refusals, *self.silences, *self.holes
@@ -61,6 +66,7 @@ class Account(NamedTuple):
         """Each stretch: its kind, its ends, how many readings, and the number of the first."""
         yield from (("missing", *one) for one in self.holes)
         yield from (("refused", *one, None) for one in self.refusals)
+        yield from (("unchecked", *one, None, None) for one in self.unchecked)
         yield from (("silent", *one, None, None) for one in self.named_silences)
 
     @property
@@ -89,6 +95,7 @@ class _Ground(NamedTuple):
     numbered_s: float | None
     damaged_s: Sequence[tuple[int, float, float]]  # as in `Archive`, up to when the flights before had landed
     landed_s: float  # the last flight
+    slow: SlowClocks = SlowClocks()  # the flights that only seem slow, and so keep their dates
 
 
 def accounts_of(archive: Archive) -> dict[int, Account]:
@@ -101,8 +108,9 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         for flight, from_s, until_s in archive.damaged_times_s()
     ]
     ground = _Ground(archive.window_s(), archive.numbered_s(), damaged_s, max(landings_s.values(), default=0))
+    ground = ground._replace(slow=rosters.clocks.doubts(rosters.in_the_air_s, only_of_the_dated=True))
     listed = (row.mote for row in archive.motes()) if archive.last_health() else ()
-    return {
+    accounts = {
         mote: _account_of(
             summaries.get(mote, Summary()),
             rosters.refusals.get(mote, ()),
@@ -112,6 +120,21 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         )
         for mote in sorted({*summaries, *rosters.refusals, *rosters.awaited, *listed})
     }
+    for mote in rosters.rivals.keys() & accounts.keys():
+        accounts[mote] = _with_rivals(accounts[mote], rosters.rivals[mote], rosters.slow_clocks)
+    return accounts
+
+
+def _with_rivals(account: Account, noted: Sequence[Rival], clocks: SlowClocks) -> Account:
+    rivals = [
+        one._replace(is_sure=False) if one.met_s and clocks.may_be_wrong(one.met_s) else one for one in noted
+    ]
+    shared = united(stretches(rivals, is_sure=True))
+    silences = united([*account.silences, *shared])
+    unchecked = without(united([*account.unchecked, *stretches(rivals, is_sure=False)]), silences)
+    return account._replace(
+        silences=silences, proved=without(account.proved, shared), unchecked=unchecked, shared=shared
+    )
 
 
 def _account_of(
@@ -121,11 +144,13 @@ def _account_of(
     boots = _boots_of(summary, dated, ground.numbered_s)
     proof = proof_of_all(boots)
     proved = sorted(surely(proof.whole, jumps))
-    unwatched, silences = [], []
+    unwatched, silences, beside_silences = [], [], []
     for interval in intervals_of(dated, jumps):
-        if (until_s := _vouched_from_s(interval, ground.window_s)) > interval.from_s:
+        if (until_s := _latest_vouched_from_s(interval, ground)) > interval.from_s:
             unwatched.append((interval.from_s, min(until_s, ground.landed_s + HOUR_S)))
-            silences += without([(interval.from_s, until_s)], interval.surely_whole(boots))
+            if left := without([(interval.from_s, until_s)], interval.surely_whole(boots)):
+                silences += left
+                beside_silences.append((interval.from_s, until_s))
     silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
     first_s = _first_s(summary, dated)
     refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched)
@@ -135,7 +160,8 @@ def _account_of(
     # The source has told its last visit of no later number, so its last run reaches to there.
     if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):
         proved = [*proved[:-1], (proved[-1][0], max(proved[-1][1], account.heard_s))]
-    return account._replace(proved=proved)
+    unchecked = [one for one in without(beside_silences, silences) if one[0] + RIGHT_TO_S < one[1]]
+    return account._replace(proved=proved, unchecked=unchecked)
 
 
 def _boots_of(summary: Summary, dated: Sequence[HealthRow], since_s: float | None) -> list[Boot]:
@@ -162,6 +188,15 @@ def _vouched_from_s(interval: Interval, window_s: float) -> float:
     if interval.new(*_FAULTS):
         return report.heard_s
     return max(report.heard_s - window_s, interval.from_s if interval.is_one_boot else report.booted_s)
+
+
+def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:
+    """Whether or not the flight at its end had a slow clock."""
+    from_s = _vouched_from_s(interval, ground.window_s)
+    if not (report := interval.report) or (from_s <= interval.from_s and interval.is_one_boot):
+        return from_s
+    lag_s = ground.slow.latest_s(date_of(report.heard_s)) - date_of(report.heard_s)
+    return from_s + lag_s
 
 
 def _lost_to_damage(
@@ -228,13 +263,16 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
         return ", ".join(motes[:_NAMED_MAX]) + more, name_spans([(touched.start, touched.stop - 1)], calendar)
 
     retired = {row.mote for row in archive.motes() if row.state == "retired"}
-    lacking, refused, broken, unheard = {}, {}, {}, {}
+    lacking, refused, broken, unheard, shared = {}, {}, {}, {}, {}
     for mote, account in accounts.items():
         *closed, last = account.silences_in_service
         if holes := [one for one in account.holes if one.until_s >= since_s]:
             lacking[mote] = holes
         if refusals := [one for one in account.refusals if one.until_s >= since_s]:
             refused[mote] = refusals
+        if lately := [one for one in account.shared if one[1] >= since_s]:
+            shared[mote], closed = lately, without(closed, lately)
+            last = max(last[0], account.heard_s or 0), inf
         if has_reports and (silences := [one for one in closed if one[1] >= since_s]):
             broken[mote] = silences
         if has_reports and last[0] < take_offs_s[-1] and not (since_s and mote in retired):
@@ -258,6 +296,7 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
     for spans, why in (
         (unheard, "gave the last flight no report"),
         (broken, "restarted, stalled, had flash faults or went over a window unvisited"),
+        (shared, "had a second board under their id"),
     ):
         if spans:
             motes, when = name(spans)

@@ -9,10 +9,11 @@ from itertools import count
 from math import floor, inf
 from typing import TypeVar
 
-from frostline.drone.clock_check import ClockCheck
+from frostline.drone.clock_check import ClockCheck, allowed_s
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
+from frostline.drone.rival_boards import Rival
 from frostline.drone.rosters import Rosters, Spell
 from frostline.errors import Malformed
 from frostline.formats import visit
@@ -126,6 +127,7 @@ class VisitContext:
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
     calls_roll: bool = True  # as far as it knows yet
+    reported_s: Callable[[int], float] = lambda _mote: 0  # the date of a mote's last report, if it has one
 
     @property
     def valid_s(self) -> float:
@@ -164,6 +166,7 @@ class VisitClient:
         self.is_another_board = False
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
+        self._are_boards_told_apart = False  # by their radios: this visit's and the last one's
         self._context = context
         self._own_key = context.survey.key_of(mote)
         self._challenge = b""
@@ -228,7 +231,7 @@ class VisitClient:
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
             by_s = min(context.took_off_by_s, self._by_this_clock_s(visited_s))
-            context.keep_news(rosters.note_missed_flight(visited_s, by_s))
+            context.keep_news(rosters.note_missed_flight(visited_s, by_s, rosters.set_s.get(self.mote, 0)))
         yield from self._check_record(check)
         is_another = context.backup_check is not None and (yield from self._is_another_board())
         yield from self._hand_roster(self.report.roster_version)
@@ -249,10 +252,10 @@ class VisitClient:
         newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         is_same_flash = rosters.lives.get(self.mote) == self.report.life
+        is_replaced = check is not None and (yield from self._is_another_device(is_same_flash))
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
-        # If it missed the last visit, the drone met another device then, though the two may share a life.
-        if check and self._has_missed_a_visit((yield from self._last_visit_s())):
+        if is_replaced:
             self._note_another_device()  # now, since the setting wipes out that sign too
         was_set = self.mote in rosters.set_s or self.mote in rosters.set_in_ram_s
         if context.tells_time and was_set and self.report.life and is_out(self.report.wall_s, *bracket_s):
@@ -267,15 +270,22 @@ class VisitClient:
         self.was_told_time = bracket_s != NO_TIME_S
         if is_twin := bool(self.freshness.marks & visit.IS_TWIN):
             context.twins.add(self.mote)
+            if self.mote not in rosters.twins:
+                since_s = rosters.set_s.get(self.mote, 0)
+                rosters.note_rivals(self.mote, Rival(since_s, None), Rival(0, None, is_sure=False))
         context.keep_news(rosters.note_twin(self.mote, is_twin))
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
-        if has_missed_a_visit := self._has_missed_a_visit(self.freshness.visited_s):
+        if has_missed_a_visit := is_replaced or self._lacks_a_saved_visit(self.freshness.visited_s):
             context.replaced.add(self.mote)
         if self.was_told_time:
             self._note_setting(is_same_flash)
         if self.was_told_time and self.report.life:
             rosters.note_set(self.mote, sync.earliest_s, context.clock.began_s)
+            if self.freshness.marks & visit.HAS_UNSAVED_VISIT:
+                rosters.saved_s.setdefault(self.mote, self.freshness.visited_s)
+            else:
+                rosters.saved_s.pop(self.mote, None)
         now_s = context.trusted_now_s()
         if not is_strange:
             rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
@@ -298,6 +308,14 @@ class VisitClient:
         context, rosters = self._context, self._context.rosters
         told = (yield from self._ask(visit.BoardRequest(rosters.boards_of(self.mote).own), Data)).raw
         is_another = self.is_another_board = any(told[:1])
+        own = rosters.boards_of(self.mote).own
+        parted_s = min((yield from self._last_visit_s()), rosters.set_s.get(self.mote, 0))
+        if is_another:  # which has stopped by now
+            rosters.note_rivals(self.mote, Rival(parted_s, told[1:]))
+            rosters.end_rivals(self.mote, told[1:], context.trusted_now_s())
+        elif own and told[1:] not in (b"", own):
+            rosters.note_rivals(self.mote, Rival(parted_s, own, is_sure=False))
+        self._are_boards_told_apart = is_another or rosters.boards_of(self.mote).other is not None
         context.keep_news(rosters.note_board(self.mote, told[1:], is_another, context.trusted_now_s()))
         return is_another
 
@@ -309,6 +327,29 @@ class VisitClient:
 
     def _has_missed_a_visit(self, visited_s: int) -> bool:
         return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)
+
+    def _lacks_a_saved_visit(self, visited_s: int) -> bool:
+        """A restart is enough to lose the visits that its flash did not take."""
+        saved_s = self._context.rosters.saved_s.get(self.mote, inf)
+        return self._has_missed_a_visit(visited_s) and visited_s + _PROMPT_S < saved_s
+
+    def _is_another_device(self, is_same_flash: bool) -> Dialogue[bool]:
+        """Than at the last visit, though the two may share a life. If it was running then, there are two."""
+        context, rosters = self._context, self._context.rosters
+        if not self._has_missed_a_visit(visited_s := (yield from self._last_visit_s())):
+            return False
+        met_s = 0 if self._are_boards_told_apart else context.reported_s(self.mote)
+        if visited_s + _PROMPT_S < met_s and (yield from self._was_up_at(met_s)):
+            rosters.note_rivals(self.mote, Rival(visited_s, None, met_s=date_of(met_s)))
+            return True
+        if not is_same_flash:  # as the operator leaves it, with the other device off
+            rosters.end_rivals(self.mote, None, context.trusted_now_s())
+        return self._lacks_a_saved_visit(visited_s)
+
+    def _was_up_at(self, then_s: float) -> Dialogue[bool]:
+        """By the later of its clock and the drone's, since either may be slow."""
+        vitals, _ = yield from self.fetch_health()
+        return 0 <= max(self.now_s(), self.report.wall_s) - then_s < vitals.up_s - allowed_s(vitals.up_s)
 
     def _note_another_device(self) -> None:
         context = self._context

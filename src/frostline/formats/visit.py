@@ -229,6 +229,7 @@ IS_SET_IN_RAM = 4  # its flash has not taken the drone's setting of its clock
 HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
 IS_FIRST_BOOT = 16  # of a first image
 HAS_COPIES = 32  # of other motes' shares
+HAS_UNSAVED_VISIT = 64  # its flash has not taken the time of the last visit
 
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks")

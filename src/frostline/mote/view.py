@@ -60,6 +60,7 @@ class MoteView:
         self._budget = radio.budget
         self._opened = state.clock.sample()
         self._visited_s = 0  # the earliest true time of the last visit, as this one found it
+        self._has_unsaved_visit = False
         self._state = state
         self._source = source
         self._failures_before = 0  # this visit
@@ -157,6 +158,7 @@ class MoteView:
             + visit.DOUBTS_NOTICE * self._doubts_notice
             + visit.IS_FIRST_BOOT * state.is_first_boot
             + visit.HAS_COPIES * bool(state.store.copies.segments)
+            + visit.HAS_UNSAVED_VISIT * self._has_unsaved_visit
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
         )
@@ -168,8 +170,10 @@ class MoteView:
             clock.synchronise(self._opened, sync.earliest_s, sync.latest_s)
             if step_s := clock.correction_s - correction_s:
                 self._telemetry.report(ClockSet(step_s))
+            self._has_unsaved_visit = True
             with suppress(OSError, NoRoom):
                 state.save_setting()
+                self._has_unsaved_visit = False
                 # A page may have been stored since the opening, and that is all that the drone has dated.
                 latest_s = sync.latest_s + ceil(self._since_s(self._opened))
                 state.store.note_visit(sync.earliest_s, latest_s, int(clock.hardware_s), state.now_s)

@@ -62,7 +62,8 @@ class Causes:
     def __init__(self, account: Account | None, readings: Readings, flown_s: float, start_s: float) -> None:
         """`start_s` is the survey's hour 0 in the sensor's time, or NaN if it has no date."""
         self._readings, self._flown_s, self._start_s = readings, flown_s, start_s
-        self._rows = list(account.rows()) if account else [("silent", -inf, inf, None, None)]
+        rows = account.rows() if account else [("silent", -inf, inf, None, None)]
+        self._rows = [row for row in rows if row[0] != "unchecked"]  # a gap lies between stamps, true or not
         self._firsts_s, self._lasts_s = np.array([row[1:3] for row in self._rows]).reshape(-1, 2).T
         self._last_loss_s = max((row[2] for row in self._rows if row[0] == "missing"), default=None)
 

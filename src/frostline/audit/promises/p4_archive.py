@@ -21,7 +21,6 @@ from frostline.drone.exports.bulk import write_readings
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.tables import write_hours
 from frostline.errors import UserError
-from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S
 from frostline.sim.replayed_motes import fly_again
 
@@ -61,7 +60,6 @@ class ArchiveIntegrity(Checker):
         self._scratch = tempfile.TemporaryDirectory(prefix="frostline-check-")
         self._path = Path(self._scratch.name) / "archive.sqlite"
         self._is_given = given is not None
-        self._whole: set[BatchName] = set()  # at any flight so far
         self._last = self._judge(given, str(given)) if given else _Export(-math.inf, {}, [], {}, [], set())
 
     def prepare(self, flight: FlightRow, jobs: int) -> None:
@@ -77,7 +75,7 @@ class ArchiveIntegrity(Checker):
         says_all_is_well = self._is_all_well()
         export = self._judge(self._path, label)
         self._check_complete(evidence, export, label)
-        self._check_lasting(evidence, export, label)
+        self._check_lasting(export, label)
         kept = {found.reading for found in export.readings}
         left = [
             row.reading
@@ -141,14 +139,11 @@ class ArchiveIntegrity(Checker):
             lapsed = [f"hour {hour}" for hour in sorted(behind & fresh)]
             self.finding.breach(f"{label}: no longer complete, after a timely flight with a quorum", lapsed)
 
-    def _check_lasting(self, evidence: FlightEvidence, export: _Export, label: str) -> None:
-        """This archive is not damaged, and its clock is true. So only a later seal can replace a verdict.
-
-        No archive can tell which readings a batch has that does not decode, but only the span of their hours.
-        That is let pass even if they have all come home another way, which is the known issue A32.
-        """
-        self._whole |= evidence.whole
-        lacking_hours = {hour for name in evidence.short - self._whole for hour in name.hours()}
+    def _check_lasting(self, export: _Export, label: str) -> None:
+        """This archive is not damaged, and its clock is true. So only a later seal can replace a verdict."""
+        kept = {found.reading for found in export.readings}
+        sealed = (row for row in self.history.safely_sealed if row.sealed_at <= export.at + _ROUNDING)
+        lacking_hours = {int(row.at) for row in sealed if row.reading not in kept}
         replaced = [
             f"hour {hour}"
             for hour, as_of in self._last.complete_as_of.items()

@@ -406,6 +406,8 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
             merged.doubts[mote] = list(dict.fromkeys([*merged.doubts.get(mote, []), *doubts]))
         for mote, jumps in record.jumps.items():
             merged.jumps[mote] = sorted({*merged.jumps.get(mote, []), *jumps})
+        for mote, rivals in record.rivals.items():
+            merged.note_rivals(mote, *rivals)
         for mote, spells in record.refusals.items():
             merged.note_refusals(mote, spells)
         for mote, spell in record.awaited.items():
@@ -433,6 +435,9 @@ def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]])
             merged.lives[mote] = last.lives[mote]
         if mote in merged.replaced_s and mote not in merged.reflashed:  # so all have met the same flash
             merged.replaced_s[mote] = min(one.replaced_s[mote] for _, one in kept if mote in one.replaced_s)
+        merged.saved_s.pop(mote, None)
+        if mote in last.saved_s:
+            merged.saved_s[mote] = last.saved_s[mote]
         merged.note_twin(mote, mote in last.twins)
         if last.boards is not UNSET and mote in last.boards:
             merged.boards = {} if merged.boards is UNSET else merged.boards
@@ -460,7 +465,8 @@ def _pool_doubts(merged: Rosters, records: Sequence[Rosters]) -> None:
                 merged.missed_visits_s |= visits_s or {UNKNOWN_VISIT_S}
             if record.upholders is not None:
                 is_first = merged.upholders is None
-                merged.missed_s = record.missed_s if is_first else min(merged.missed_s, record.missed_s)
+                if is_first or record.missed_s < merged.missed_s:
+                    merged.missed_s, merged.harmless_s = record.missed_s, record.harmless_s
                 merged.upholders = set()
     merged.reopened_s = min(voided_s, default=None)
     if merged.reopened_s is not None and merged.claimed_s + 1 >= merged.reopened_s:

@@ -49,6 +49,7 @@ class Dates:
         self._void: dict[int, int] = {}  # the sorties of `misdated`
         self._noted_since_s: float = min(in_the_air, default=inf)  # the first releases noted no sorties
         wrong_s = rosters.clocks.misdated_flights_s(in_the_air)
+        wrong_s |= _displacing_in_vain(stored, rosters, wrong_s)
         self._filed_s = set[float]()  # the times that the tables give to visits with no date
         starts_s, take_offs_s = sorted(in_the_air), {date_of(one.began_s or 0) for one in stored}
         self._stored = _put_back(stored, in_the_air.keys() - wrong_s)
@@ -134,6 +135,26 @@ class Dates:
 def _is_within(sorties: dict[int, int], at_s: float) -> bool:
     """As `sortie_at`, but quick for a recent time."""
     return any(first_s - 1 <= at_s <= last_s for first_s, last_s in reversed(sorties.items()))
+
+
+def _displacing_in_vain(stored: Sequence[StoredFlight], rosters: Rosters, wrong_s: set[int]) -> set[int]:
+    """The take-offs of unproved clocks which the order of flights shows to be slow.
+
+    Each has displaced another clock. Then its motes were found to lag, or others upheld that clock again.
+    """
+    standing_s = rosters.in_the_air_s.keys() - wrong_s
+    take_offs_s = [at_s for one in stored if (at_s := date_of(one.began_s or 0)) in standing_s]
+    if take_offs_s == sorted(take_offs_s):
+        return set()
+    unproved, seem_slow = rosters.clocks.unproved, rosters.clocks.findings(rosters.in_the_air_s)
+    clocks = [unproved[at_s].clock if at_s in unproved else None for at_s in take_offs_s]
+    slow_s = set()
+    for place, (at_s, clock) in enumerate(zip(take_offs_s, clocks, strict=True)):
+        if clock is not None:
+            displaced = {clocks[other] for other in range(place) if take_offs_s[other] > at_s} - {clock}
+            if displaced and (clock in seem_slow or not displaced.isdisjoint(clocks[place:])):
+                slow_s.add(at_s)
+    return slow_s
 
 
 def _put_back(stored: Sequence[StoredFlight], standing_s: Container[int]) -> list[StoredFlight]:

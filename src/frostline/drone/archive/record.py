@@ -15,7 +15,7 @@ from frostline.drone.archive.dates import Dates, StoredFlight
 from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, MissingBatch, MoteRow
 from frostline.drone.archive.series import period_of
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
-from frostline.drone.coverage import Cover, CoverChain, date_of, name_spans, spans_of
+from frostline.drone.coverage import SURELY_LATER_S, Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -25,8 +25,6 @@ from frostline.formats.health import Link
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.geo.geography import UNKNOWN, Geography
-
-_SURELY_LATER_S = 2  # than a time that is rounded to seconds
 
 _Self = TypeVar("_Self", bound="Record")
 _Answer = TypeVar("_Answer")
@@ -165,7 +163,7 @@ class Record:
         if not since_s or (first := self.dates().undated_at(since_s)) is None:
             return since_s
         earlier = range(first) - self.undated_flights().keys()
-        return date_of(max((self.landings_s()[flight] for flight in earlier), default=0)) + _SURELY_LATER_S
+        return date_of(max((self.landings_s()[flight] for flight in earlier), default=0)) + SURELY_LATER_S
 
     def links(self) -> Iterator[tuple[int, Link]]:
         """Each mote's, as it last told them."""
@@ -191,13 +189,13 @@ class Record:
         # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
         is_upheld = bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.newly_retired
         if rosters.upholders is not None and not is_upheld:
-            # The flights since a missed one may have met only motes that it wrote off.
-            covers = doubted(chain.covers, rosters.missed_s, rosters)
+            covers = doubted(chain.covers, rosters.in_doubt_from_s, rosters)
             chain = CoverChain(covers, chain.unwatched_s)
         since = self.damaged_hours()
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()
         due: dict[int, int] = {}  # by hour: the first flight that lacked a batch which had sealed before it
+        hidden = set[int]()
         query = "SELECT name, first_hour, last_hour, iif(spoils, 0, due_at_flight), rank FROM missing"
         for name, first_hour, last_hour, flight, rank in self._run(query).fetchall():
             was_rebuilt = self._is_batch_in_doubt(name)
@@ -206,6 +204,7 @@ class Record:
                     ranks[hour] += rank
                     if flight is not None:
                         due[hour] = min(flight, due.get(hour, flight))
+                        hidden.update([hour] * chain.is_complete(last_hour))
         judged = []
         complete = cache(lambda until: HourVerdict("complete", until, 0, chain.covers[until].at_s))
         for hour in chain.hours:
@@ -214,7 +213,8 @@ class Record:
                 until = None
             # What sealed in mid-flight is the next flight's to fetch, and no loss yet.
             is_lacking = hour in due and until != last
-            if until is not None and chain.stands(hour, until) and (not is_lacking or self.is_all_home(hour)):
+            stands = chain.stands(hour, until)
+            if stands and not (is_lacking and self._is_known_to_lack(hour, hour in hidden)):
                 judged.append(complete(until))
             elif ranks[hour] or is_lacking:  # a flight that was killed has noted no rank
                 judged.append(HourVerdict("undecodable", until, ranks[hour]))
@@ -224,8 +224,16 @@ class Record:
                 judged.append(HourVerdict("unconfirmed", until, 0, is_early=is_early))
         return judged
 
-    def is_all_home(self, hour: int) -> bool:
-        """Whether the sources themselves have given every reading of that hour. `Archive` can tell."""
+    def _is_known_to_lack(self, hour: int, is_hidden: bool) -> bool:
+        """A later seal leaves a verdict true, and a batch that does not decode shows only its span of hours.
+
+        It `is_hidden` if all of those have verdicts that last, so that no gap would tell of its loss.
+        """
+        whole, lacking = self.hours_by_sources()
+        return hour in lacking or (is_hidden and hour not in whole)
+
+    def hours_by_sources(self) -> tuple[set[int], set[int]]:
+        """Those of which the sources have given every reading, and those that surely lack one."""
         raise NotImplementedError
 
     def gaps(self) -> list[tuple[int, int]]:

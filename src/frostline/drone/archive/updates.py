@@ -56,18 +56,19 @@ class Archive(Queries):
         self._has_saved = False
         self._has_new_rosters = False
 
-    def is_all_home(self, hour: int) -> bool:
-        return hour in self._hours_all_home()
-
     @remembered()
-    def _hours_all_home(self) -> set[int]:
+    def hours_by_sources(self) -> tuple[set[int], set[int]]:
         from frostline.drone.sources import accounts_of, doubts_by_hour  # which stands on the archive
 
         accounts = accounts_of(self)
+        holes = (hole for one in accounts.values() for hole in one.holes)
+        lacking = {
+            int(one.from_s // HOUR_S) for one in holes if one.from_s // HOUR_S == one.until_s // HOUR_S
+        }
         if not accounts or any(row.mote not in accounts for row in self.motes()):
-            return set()
+            return set(), lacking
         doubts = enumerate(doubts_by_hour(accounts, len(self.chain().hours)))
-        return {hour for hour, one in doubts if not one.silent_sources + one.lacking_sources}
+        return {hour for hour, one in doubts if not one.silent_sources + one.lacking_sources}, lacking
 
     @contextmanager
     def saving(self) -> Iterator[None]:

@@ -65,6 +65,7 @@ class TxBudget:
         self._owes_answer = False  # to the first call after a visit
         self._unproven_s = 0.0  # when the last went, in monotonic time
         self._answered_s = self._probed_s = 0.0  # likewise, of those to a call and to a new probe
+        self._resumes_s = 0.0
         self._reported_slot = -1
         self._overpaid_s = 0.0  # by which set-backs have been rounded up to whole slots
 
@@ -137,6 +138,7 @@ class TxBudget:
 
     def take_answer(self) -> bool:
         """Whether the answer to a call may go. If so, it is charged."""
+        self._resume_for_the_drone()
         now_s = self._clock.monotonic_s
         is_early = self._unproven.tokens(int(now_s)) > _UNPROVEN_AT_ONCE - _ANSWERS_AT_ONCE
         is_due = is_early or self._owes_answer or now_s >= self._unproven_s + _ANSWER_EVERY_S
@@ -184,6 +186,7 @@ class TxBudget:
         return is_taken
 
     def _take_token(self, bucket: TokenBucket, left: int) -> bool:
+        self._resume_for_the_drone()
         now_s = int(self._clock.monotonic_s)
         if has_one := bucket.tokens(now_s) >= 1 + left:
             bucket.spend(now_s, 1)
@@ -221,6 +224,12 @@ class TxBudget:
     def resume(self) -> None:
         """The flash works."""
         if self._unsaved_from is not None:
+            self._save()
+
+    def _resume_for_the_drone(self) -> None:
+        """It may be gone before the next heartbeat puts the flash to the test."""
+        if self._unsaved_from is not None and self._clock.monotonic_s >= self._resumes_s:
+            self._resumes_s = self._clock.monotonic_s + _UNPROVEN_EVERY_S
             self._save()
 
     def _save(self) -> bool:

@@ -1,8 +1,7 @@
-"""The drone says too little after a visit that its archive, or a mote's flash, has not kept."""
+"""The drone says all that it owes after a visit that its archive, or a mote's flash, has not kept."""
 
 import pytest
 
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import fail
 from tests.support.statements import Field
 
@@ -15,7 +14,6 @@ def field(tmp_path, monkeypatch) -> Field:
     return field
 
 
-@known_bug("A61")
 def test_verdicts_last_through_a_short_flight_of_a_restored_archive(field: Field):
     backup = field.path.read_bytes()
     field.fly()
@@ -28,22 +26,18 @@ def test_verdicts_last_through_a_short_flight_of_a_restored_archive(field: Field
     assert 2 in field.hold()
     field.fly(route=[0])
     hours = field.hold()
-    with promised():
-        assert 2 in hours
+    assert 2 in hours
 
 
-@known_bug("A63")
 def test_a_mote_that_could_not_save_a_visit_has_no_other_flash(field: Field, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(field.hosts[3].flash, "program", fail)
         assert not field.facts()["motes"]["silent"]
     field.restart(3)
     replaced = field.facts()["replaced"]
-    with promised():
-        assert not replaced
+    assert not replaced
 
 
-@known_bug("A61")
 def test_a_missed_flight_with_a_slow_clock_costs_no_verdict_from_before_it(field: Field):
     field.log(7, 0)
     field.fly("--trust-clock", route=range(4))
@@ -56,5 +50,4 @@ def test_a_missed_flight_with_a_slow_clock_costs_no_verdict_from_before_it(field
     field.log(1)
     field.fly("--trust-clock")
     hours = field.hold()
-    with promised():
-        assert 4 in hours
+    assert 4 in hours
