@@ -23,3 +23,5 @@ If two files wait at one mote at once, or another sensor gets in between, the ro
 The count is of rows that were offered, and not of those that were left in the file.
 
 **Tests.** `tests/device/test_awaited_readings.py` draws histories of refusals, retries, restarts and flights, and ends the command in each way.
+
+**An independent test of this mend** found a refusal that stayed named if the first flight had been told of it. I had taken the date at which a flash was first met for a wipe.

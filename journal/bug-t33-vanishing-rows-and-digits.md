@@ -29,3 +29,5 @@ I tried to spare a number that no value of its column could begin with, such as 
 
 What still passes cannot be told from a whole number: a small or unsteady change from a logger that drops zeros, a table of under eight values, and cuts that outnumber the padded numbers around them.
 `tests/inputs/test_last_numbers.py` draws 600 whole files in ten ways of writing numbers, of which no row is named, and 240 with cuts, all of which are.
+
+**A third independent test** found the long table and the declared code too, and a cut before a trailing comma, which the vote had already mended. It also found that a correction rounded 2.5e-11 to 0. Corrected values are now rounded by their size (`tests/sites/test_fine_values.py`).

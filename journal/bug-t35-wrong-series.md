@@ -22,3 +22,5 @@ Profiles that name no borehole stay unread if their mote's name or its other rec
 **A third independent test** found no mean for the period in which an interval changes, nor for a moved depth of the slower of two loggers. The shortest interval had been asked of the whole period, and for a moved depth that of any logger.
 `sites/periods.py` now parts a period where the interval changes, and weighs the parts by their lengths (`tests/sites/test_periods.py`).
 It also found that the wait for `taken_until` never ran on a live mesh, which keeps its date under another key (`tests/live/test_waits.py`).
+
+A row of six decimals that went in before a site file, and again with it, conflicted with itself, since a profile at the depths of the survey keeps four. Temperatures within that rounding now agree (`tests/sites/test_fine_values.py`).

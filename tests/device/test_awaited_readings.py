@@ -82,6 +82,21 @@ def test_one_that_a_flight_was_told_of_stays_named_if_its_mote_forgets_it(field,
         assert refused(field) == 1
 
 
+@pytest.mark.parametrize("is_wiped_first", [False, True])
+def test_a_retry_undoes_what_the_first_visit_to_a_flash_was_told(
+    tmp_path, monkeypatch, is_wiped_first
+) -> None:
+    field = Field(tmp_path, monkeypatch)
+    if is_wiped_first:
+        field.fly("--trust-clock")
+        field.restart(MOTE, wipes=True)
+    for has_room in False, True:
+        offer(field, 1, has_room)
+        field.log(1)
+        field.fly("--trust-clock")
+        assert refused(field) == (not has_room)
+
+
 def test_the_next_reading_tells_of_it_though_its_mote_is_never_met_again(field) -> None:
     offer(field, 0, has_room=True)
     offer(field, 1, has_room=False)

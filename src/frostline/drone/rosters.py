@@ -735,7 +735,8 @@ class Rosters:
         was = self.awaited.get(mote)
         has_news = self.note_refusals(mote, [one for one in told if one[2] > 0])
         now = next(((first_s, last_s, -count) for first_s, last_s, count in told if count < 0), None)
-        has_forgotten = was and not self.replaced_s.get(mote, 0) <= was[0] <= visited_s
+        reflashed_s = self.replaced_s.get(mote, 0) if mote in self.reflashed else 0
+        has_forgotten = was and (0 < visited_s < was[0] or reflashed_s > was[1] + 60)
         if was and was[2] and has_forgotten and not (now and now[0] <= was[1]):
             self.note_refusals(mote, [was])
         if now := now or (was and (was[0], was[1], 0)):

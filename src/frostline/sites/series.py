@@ -7,11 +7,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.formats.probe import MEASURED_C_MAX
+from frostline.formats.probe import MEASURED_C_MAX, STEPS_PER_DEGREE
 from frostline.inputs.loggers.columns import CONVERTED_DECIMALS, celsius
 from frostline.sites.stations import Channel, Station
 
-_CORRECTED_DECIMALS = 10  # finer than any sensor, and coarser than the noise of the arithmetic
+_CORRECTED_DECIMALS = 10  # of values from 1 up, and more of smaller ones. It hides the arithmetic's noise
+# A profile at the survey's depths is rounded more than a record, so one row can differ from itself by this.
+_ROUNDING_C = 0.51 / STEPS_PER_DEGREE
 
 
 class Flag(IntEnum):
@@ -70,7 +72,12 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     cells[rows] = at_time[:, None] * len(channels) + judged.columns[rows]
     cells[judged.flags == Flag.missing] = -1
     chosen = _chosen(
-        cells.ravel(), raw.values.ravel(), judged.flags.ravel(), judged.keeps.ravel(), raw.last_turns
+        cells.ravel(),
+        raw.values.ravel(),
+        judged.flags.ravel(),
+        judged.keeps.ravel(),
+        raw.last_turns,
+        _ROUNDING_C * (station.kind == "borehole"),
     )
     shape, at = (len(times_s), len(channels)), cells.ravel()[chosen]
     values, given, flags = (
@@ -114,7 +121,7 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
             if not (change := correction.changes.get(channel)):
                 continue
             if (change.gain, change.offset) != (1, 0):
-                values[rows] = np.round(change.gain * values[rows] + change.offset, _CORRECTED_DECIMALS) + 0.0
+                values[rows] = _corrected(values[rows], change.gain, change.offset)
             if correction.gives_depths:
                 judged.columns[rows, column] = channels.index(change.moved_to)
             if correction.keep:
@@ -143,6 +150,12 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     return judged
 
 
+def _corrected(values: NDArray[np.float64], gain: float, offset: float) -> NDArray[np.float64]:
+    sizes = np.fmax(np.abs(gain * values), abs(offset))
+    scales = 10.0 ** (_CORRECTED_DECIMALS - np.floor(np.log10(np.clip(sizes, 1e-200, 1))))
+    return np.asarray(np.rint((gain * values + offset) * scales) / scales + 0.0)
+
+
 def _in_celsius(codes: Sequence[float], unit: str) -> list[float]:
     """As a record has them."""
     return [round(one, CONVERTED_DECIMALS) for code in codes if (one := celsius(code, unit)) is not None]
@@ -154,6 +167,7 @@ def _chosen(
     flags: NDArray[np.int8],
     keeps: NDArray[np.int8],
     last_turns: NDArray[np.intp],
+    rounding: float,
 ) -> NDArray[np.intp]:
     """The raw value that stands for each cell that has any. It flags good ones that differ as conflicts."""
     found = np.flatnonzero(cells >= 0)
@@ -164,7 +178,7 @@ def _chosen(
     rivals = rivals[np.lexsort((in_turn, flags[rivals] != Flag.good, cells[rivals]))]
     _, firsts, of_cell = np.unique(cells[rivals], return_index=True, return_inverse=True)
     best, is_good = rivals[firsts][of_cell], flags[rivals] == Flag.good
-    differs = is_good & (given[rivals] != given[best])
+    differs = is_good & (np.abs(given[rivals] - given[best]) > rounding)
     is_open = np.isin(of_cell, of_cell[differs]) & (keeps[best] == 0)
     flags[rivals[differs | (is_open & is_good)]] = Flag.conflict
     return np.concatenate([found[~has_rivals], rivals[firsts]])
