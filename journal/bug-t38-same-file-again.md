@@ -16,3 +16,4 @@
 More positions would only have moved the limit. So the daemon now keeps an index from each id on its flash to its positions (`device/own_index.py`), which costs the mote's own tables nothing.
 It says only where to look, and the entry is then read. It reads on from its last end if that finds just the readings accepted since, and else begins anew. While the flash fails, the mote's own search answers as before.
 `tests/device/test_own_index.py` counts the reads for three orders of asking, and holds the index to the mote's own search while readings seal, move and expire.
+An independent test then found that one bad sector made it begin anew at every question. It now reads block by block, salvages what a bad one gives, and reads only the bad ones again when an id is not found.

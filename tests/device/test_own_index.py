@@ -7,6 +7,7 @@ import pytest
 from frostline.device.own_index import OwnIndex
 from frostline.mote.store.stream import Stream
 from tests.device.board import Board
+from tests.device.test_worn_flash import fail_at
 from tests.support.stored import pending_on
 
 
@@ -30,6 +31,16 @@ def test_each_question_costs_a_few_looks(board, monkeypatch, asked) -> None:
         assert board.fate(one) == ("pending" if one in readings else "unknown")
         board.offer()
     assert len(readings) <= len(looks) < 10 * len(readings)
+
+
+def test_a_bad_sector_costs_only_the_answers_for_its_own_readings(board, monkeypatch) -> None:
+    readings, looks, read = [board.offer() for _ in range(400)], [], Stream._read
+    monkeypatch.setattr(Stream, "_read", lambda *its, **more: looks.append(1) or read(*its, **more))
+    with monkeypatch.context() as patch:
+        fail_at(patch, "pread", board.folder.flash.read_bytes().index(bytes.fromhex(readings[300][-8:])))
+        states = [board.ask(do="fate", reading=one).get("state") for one in readings]
+    assert set(states) == {"pending", None} and states.count(None) < 10 and len(looks) < 20 * len(readings)
+    assert set(map(board.fate, readings)) == {"pending"}
 
 
 @pytest.mark.parametrize("seed", range(3))
