@@ -254,6 +254,8 @@ def _of_the_roll_call(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
         )
     if motes := name(facts.get("spared", ())):
         how = "" if facts["may_have_missed_motes"] else ", and number the sorties, as in --sortie 2/3"
+        if facts["is_call_inherited"]:
+            how = ", and give --roll-call again if its first sortie is cut short"
         yield FlightWarning(
             AGAIN,
             f"no roll call: it would write off motes {motes}, which the drone may not have listened for",

@@ -85,6 +85,11 @@ class Orders(NamedTuple):
         )
         return Changes(frozenset(self.retire), frozenset(self.reinstate), recover, self.new_key, key_for)
 
+    def inherits_a_call(self, paused: Paused) -> bool:
+        """The operator may have given that flight up, and be flying a routine one."""
+        is_asked_for = self.roll_call or self.changes != Changes()
+        return paused.roll_call and not is_asked_for and (self.sortie.is_first or paused.is_call_inherited)
+
     def after(self, paused: Paused) -> "Orders":
         """For a flight that goes on, and has made its changes."""
         roll_call = self.roll_call or paused.roll_call
@@ -136,6 +141,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
         vouched_for = {*orders.give_key, *(paused or orders).changes.vouched_for}
+        is_call_inherited = paused is not None and orders.inherits_a_call(paused)
         orders = orders.after(paused) if paused else orders
         rosters.upgrade(
             survey, {row.mote: row.health.roster_version for row in archive.motes() if row.health}
@@ -194,7 +200,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
 
         def keep_for_the_next_sortie(state: PausedFlight) -> Paused:
             kept = orders.roll_call, False, link.traffic, encounters.answered, flown, orders.sortie.of
-            (waiting := Paused(state, link.now_s(), *kept, changes)).keep_in(archive)
+            (waiting := Paused(state, link.now_s(), *kept, changes, is_call_inherited)).keep_in(archive)
             return waiting
 
         with archive.saving():
@@ -217,7 +223,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         def briefings() -> Iterator[int]:
             # Sooner, it would write off those not yet met. So it might if it has not heard the whole basin.
             if orders.roll_call and ends_the_flight() and not is_cut_short():
-                if link.may_have_missed_motes or not orders.sortie.of:
+                if link.may_have_missed_motes or not orders.sortie.of or is_call_inherited:
                     spared.update(mote for mote in set(motes) - flight.answered if mote in rosters.standing)
                 if not spared:
                     yield from flight.call_roll(encounters.meet)
@@ -284,6 +290,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             if any(mote in one.roster and mote not in one.moved for one in rosters.open)
         ),
         "spared": sorted(spared),
+        "is_call_inherited": is_call_inherited,
         **outage,
         "clock": _clock_facts(flight, orders),
         **_unvisited(setup, encounters, silent - flight.other_formats.keys()),

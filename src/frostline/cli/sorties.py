@@ -64,6 +64,7 @@ class Paused(NamedTuple):
     flown: frozenset[int] = frozenset({1})  # the numbers of the sorties that ran to their end with a radio
     of: int = 0  # how many there are, if one has said
     changes: Changes = Changes()
+    is_call_inherited: bool = False  # from a first sortie that was cut short, by one that did not ask for it
 
     def left_out(self) -> list[int]:
         """The numbers of those before the last that are yet to be flown."""

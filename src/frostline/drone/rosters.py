@@ -128,7 +128,7 @@ class Rosters:
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
     boards: dict[int, Boards] | UnsetType = UNSET  # a testbed has none, and its record leaves this out
     rivals: dict[int, list[Rival]] = field(default_factory=dict)
-    saved_s: dict[int, int] = field(default_factory=dict)  # the last visit on its flash, if it had a later
+    saved_s: dict[int, int] = field(default_factory=dict)  # an earlier visit that may be its flash's last
     steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
     jumps: dict[int, list[Jump]] = field(default_factory=dict)  # beyond what its clock can drift
     digests: dict[int, bytes] = field(default_factory=dict)  # by version, of the rosters that were replaced
@@ -289,6 +289,15 @@ class Rosters:
 
     def allowed_for_s(self, mote: int) -> float:
         """Until when the mote may have had visits that the record lacks, and no harm done."""
+        if self.slow_clocks.may_be_fast(self.upheld_s):  # so it was before then
+            return max(
+                (
+                    at_s
+                    for at_s in self.in_the_air_s
+                    if at_s < self.upheld_s and not self.slow_clocks.may_be_fast(at_s)
+                ),
+                default=0,
+            )
         is_undated = self.recovered_epoch and not self.upheld_s  # an earlier release's recovery
         return self.doubted_until_s(mote) if is_undated else self.upheld_s
 
@@ -333,7 +342,7 @@ class Rosters:
     @property
     def in_doubt_from_s(self) -> int:
         """The flights since then may have met only motes that a missed one wrote off."""
-        return max(self.missed_s, self.harmless_s)
+        return max(self.missed_s, 0 if self.slow_clocks.may_be_fast(self.harmless_s) else self.harmless_s)
 
     def yet_to_uphold(self, survey: Survey) -> set[int]:
         """Any one of them may hold the roster of a missed flight, and pass it on."""
@@ -708,6 +717,9 @@ class Rosters:
         self.harmless_s = min(self.harmless_s, date_of(now_s) + SURELY_LATER_S)
         if max(self.claimed_s, self.emptied_s) > now_s:  # so it is not known when
             self.claimed_s = self.emptied_s = 0
+        if self.called_s > date_of(now_s):
+            self.called_s = 0
+        self.steps = {mote: step for mote, step in self.steps.items() if step[0] <= date_of(now_s)}
         if self.unwatched_s:
             self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
         for known in self.corrections.values():

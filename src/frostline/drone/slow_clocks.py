@@ -27,8 +27,10 @@ class SlowClocks:
 
     def may_be_wrong(self, dated_s: float) -> bool:
         """Whether a date may be by a clock that has proved slow or fast."""
-        was_fast = any(from_s <= dated_s < until_s for from_s, until_s in self.fast_s)
-        return was_fast or self.latest_s(dated_s) != dated_s
+        return self.may_be_fast(dated_s) or self.latest_s(dated_s) != dated_s
+
+    def may_be_fast(self, dated_s: float) -> bool:
+        return any(from_s <= dated_s < until_s for from_s, until_s in self.fast_s)
 
     def latest_s(self, dated_s: float, take_off_s: float = 0) -> float:
         """The latest true time that a date may stand for. A flight has allowed for the spells before it."""

@@ -329,22 +329,21 @@ class VisitClient:
         return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)
 
     def _lacks_a_saved_visit(self, visited_s: int) -> bool:
-        """A restart is enough to lose the visits that its flash did not take."""
+        """A restart loses the visits that its flash did not take, and a merge may misorder two."""
         saved_s = self._context.rosters.saved_s.get(self.mote, inf)
         return self._has_missed_a_visit(visited_s) and visited_s + _PROMPT_S < saved_s
 
     def _is_another_device(self, is_same_flash: bool) -> Dialogue[bool]:
         """Than at the last visit, though the two may share a life. If it was running then, there are two."""
         context, rosters = self._context, self._context.rosters
-        if not self._has_missed_a_visit(visited_s := (yield from self._last_visit_s())):
+        if not self._lacks_a_saved_visit(visited_s := (yield from self._last_visit_s())):
             return False
         met_s = 0 if self._are_boards_told_apart else context.reported_s(self.mote)
         if visited_s + _PROMPT_S < met_s and (yield from self._was_up_at(met_s)):
             rosters.note_rivals(self.mote, Rival(visited_s, None, met_s=date_of(met_s)))
-            return True
-        if not is_same_flash:  # as the operator leaves it, with the other device off
+        elif not is_same_flash:  # as the operator leaves it, with the other device off
             rosters.end_rivals(self.mote, None, context.trusted_now_s())
-        return self._lacks_a_saved_visit(visited_s)
+        return True
 
     def _was_up_at(self, then_s: float) -> Dialogue[bool]:
         """By the later of its clock and the drone's, since either may be slow."""

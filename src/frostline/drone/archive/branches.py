@@ -10,7 +10,7 @@ meanings of one version, and only a recovery goes above both. No doubt is droppe
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import fields, replace
 from math import inf, nextafter
@@ -19,9 +19,11 @@ from typing import Any, NamedTuple
 from msgspec import UNSET
 from msgspec.msgpack import encode
 
+from frostline.drone.archive.dates import DISPLACED
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow
 from frostline.drone.archive.saves import Saves, lacking_in
 from frostline.drone.archive.tables import Row
+from frostline.drone.archive.team_clocks import TeamClocks
 from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, visit_that_gave
@@ -104,6 +106,11 @@ class Branch(NamedTuple):
             if key not in known or key in unsaved or is_further(steps, *known[key])
         ]
 
+    def earliest_s(self, flights: Collection[FlightKey]) -> float:
+        """The first of their take-offs, or 0 if one of them has lost its date."""
+        rows = (row for key, row in zip(self.flights, self.rows, strict=True) if key in flights)
+        return 0 if any(row.is_undated == DISPLACED for row in rows) else min(flights)[0]
+
     def may_void(self, other: "Branch") -> bool:
         """Whether it may have voided the other's covers, for a cause that `combined` does not carry over."""
         return not self.rosters or not other.rosters or _has_further_doubts(self.rosters, other.rosters)
@@ -178,6 +185,7 @@ def copies_that_count(
     """
     plain, doubted = defaultdict(list), defaultdict(list)
     others = [_without_explained_doubts(one, tips) for one in tips]
+    clocks = TeamClocks(one.rosters for one in tips)
     for one in (one for one in branches if not _is_outdone(one, tips)):
         outdone = {
             key for other in others if _was_outdated_only_by(one, other, tips) for key in other.flights
@@ -185,7 +193,9 @@ def copies_that_count(
         rows = dict(zip(one.flights, one.rows, strict=True))
         left = dict(rows)
         for other in others:
-            for key, from_s, certain_s in _overtaken(_without_explained_doubts(one, tips), other, survey):
+            for key, from_s, certain_s in _overtaken(
+                _without_explained_doubts(one, tips), other, survey, clocks
+            ):
                 left[key] = left[key].doubted_from(from_s, certain_s)
         for key in rows:
             if key not in outdone or rows[key].is_undated:
@@ -197,7 +207,9 @@ def copies_that_count(
     return plain, doubted
 
 
-def _overtaken(one: Branch, other: Branch, survey: Survey) -> Iterable[tuple[FlightKey, float, float]]:
+def _overtaken(
+    one: Branch, other: Branch, survey: Survey, clocks: TeamClocks
+) -> Iterable[tuple[FlightKey, float, float]]:
     """Its flights that may have counted motes which the other's roster left out.
 
     Each comes with the arguments of `Cover.doubted_from`.
@@ -207,7 +219,12 @@ def _overtaken(one: Branch, other: Branch, survey: Survey) -> Iterable[tuple[Fli
     if (unknown := other.beyond(one)) and (has_doubts or not (theirs and _allows_for_rosters(own, other))):
         certain_s = own.certain_since_s if own.certain_ids >= (theirs or own).certain_ids else {}
         for key in one.beyond(other):
-            yield key, 0 if has_doubts else min(unknown)[0], certain_s.get(one.flights.index(key), inf)
+            is_unordered = has_doubts or any(clocks.differ(own, key[0], theirs, at_s) for at_s, _ in unknown)
+            yield (
+                key,
+                0 if is_unordered else other.earliest_s(unknown),
+                certain_s.get(one.flights.index(key), inf),
+            )
 
 
 def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) -> bool:
@@ -269,6 +286,7 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     if not kept:
         return Orders(None)
     records, every = [record for _, record in kept], [record for _, record in (*kept, *partial)]
+    clocks = TeamClocks(every)
     disputed = set.union(*(one.retired for one in every)) - set.intersection(
         *(one.retired for one in records)
     )
@@ -276,14 +294,15 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     disputed -= taken_back
     for one, record in *kept, *partial:
         for mote in sorted(record.retired - record.speaking):
-            if any(_doubts_silence(other, one, mote) for other in tips):
+            if any(_doubts_silence(other, one, mote, clocks) for other in tips):
                 record.note_speaking(survey, mote)
     by_rosters = [own for own in records if all(_allows_for_rosters(own, other) for other, _ in kept)]
     leaders = [own for own in by_rosters if all(_allows_for_keys(own, other) for other, _ in kept)]
     merged = deepcopy((leaders or records)[-1])
     if len(every) > 1:
         _pool(merged, every)
-        _pool_by_last_visit(merged, [*kept, *partial])
+        _pool_by_last_visit(merged, [*kept, *partial], clocks)
+        _pool_settings(merged, every, clocks)
         _pool_doubts(merged, records)
         merged.unwatched_s = min(kept, key=lambda pair: pair[0].flights[0])[1].unwatched_s
     ids = max([survey.motes, *(mote + 1 for mote in taken_back)])  # the survey's file may be an old one
@@ -295,7 +314,7 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     merged.may_lack_retirements |= bool(disputed) and merged.next_key_epoch > merged.key_epoch
     for one in tips:  # damage took its record, and with it the orders of these flights
         if unknown := set.intersection(*(set(one.beyond(other)) for other, _ in kept)):
-            merged.note_missed_flight(*2 * [date_of(min(unknown)[0])])
+            merged.note_missed_flight(*2 * [date_of(one.earliest_s(unknown))])
     if leaders:
         return Orders(merged, disputed=sorted(disputed))
     versions = sorted(one.standing.version for one in records)
@@ -354,9 +373,11 @@ def _is_taken_back(mote: int, records: Sequence[Rosters]) -> bool:
     )
 
 
-def _doubts_silence(other: Branch, own: Branch, mote: int) -> bool:
+def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -> bool:
     """Whether it has heard a mote that `own` has retired, or may have taken that retirement back."""
-    if other.heard_s.get(mote, -inf) > own.heard_s.get(mote, -inf):
+    own_s, other_s = own.heard_s.get(mote, -inf), other.heard_s.get(mote, -inf)
+    is_later = clocks.likely_s(other.rosters, other_s) > clocks.likely_s(own.rosters, own_s)
+    if is_later or clocks.differ(own.rosters, own_s, other.rosters, other_s):
         return True
     if not (record := other.rosters or other.since_a_loss):
         return False
@@ -426,18 +447,29 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
     merged.note_clocks(ClockHistory.pooled([one.clocks for one in records], merged.in_the_air_s))
 
 
-def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]]) -> None:
+def _pool_settings(merged: Rosters, records: Sequence[Rosters], clocks: TeamClocks) -> None:
+    """Where nothing orders two teams' last visits to a mote, it may remember either."""
+    for mote in merged.set_s:
+        setting = [one for one in records if mote in one.set_s]
+        last = max(setting, key=lambda one: clocks.likely_s(one, one.set_s[mote]))
+        at_s = merged.set_s[mote] = last.set_s[mote]
+        unordered = (one for one in setting if clocks.differ(last, at_s, one, one.set_s[mote]))
+        merged.saved_s.pop(mote, None)
+        if (saved_s := min(one.saved_s.get(mote, one.set_s[mote]) for one in (last, *unordered))) < at_s:
+            merged.saved_s[mote] = saved_s
+        if mote in last.set_by:
+            merged.set_by[mote] = last.set_by[mote]
+
+
+def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]], clocks: TeamClocks) -> None:
     for mote in sorted({mote for one, _ in kept for mote in one.heard_s}):
-        _, last = max(kept, key=lambda pair: pair[0].heard_s.get(mote, -inf))
+        _, last = max(kept, key=lambda pair: clocks.likely_s(pair[1], pair[0].heard_s.get(mote, -inf)))
         if len({record.lives[mote] for _, record in kept if mote in record.lives}) > 1:
             merged.reflashed.add(mote)
         if mote in last.lives:
             merged.lives[mote] = last.lives[mote]
         if mote in merged.replaced_s and mote not in merged.reflashed:  # so all have met the same flash
             merged.replaced_s[mote] = min(one.replaced_s[mote] for _, one in kept if mote in one.replaced_s)
-        merged.saved_s.pop(mote, None)
-        if mote in last.saved_s:
-            merged.saved_s[mote] = last.saved_s[mote]
         merged.note_twin(mote, mote in last.twins)
         if last.boards is not UNSET and mote in last.boards:
             merged.boards = {} if merged.boards is UNSET else merged.boards

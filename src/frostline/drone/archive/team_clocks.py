@@ -1,0 +1,42 @@
+"""How far a merge may compare the times of teams that flew apart.
+
+Two times are in order only if one clock gave both, or the motes have proved both (clock_history.py). Any
+other clock may have been wrong, whether or not a flight has shown that yet.
+"""
+
+from collections.abc import Iterable
+
+from frostline.drone.clock_history import ClockHistory, sortie_at
+from frostline.drone.coverage import date_of
+from frostline.drone.rosters import Rosters
+
+
+class TeamClocks:
+    """What the teams' records show together. A time always comes with the record that has its sortie."""
+
+    def __init__(self, records: Iterable[Rosters | None]) -> None:
+        kept = list(filter(None, records))
+        in_the_air = dict(sorted(sortie for one in kept for sortie in one.in_the_air_s.items()))
+        history = ClockHistory.pooled([one.clocks for one in kept], in_the_air)
+        self._unproved, self._found = history.unproved, history.findings(in_the_air)
+
+    def differ(self, own: Rosters | None, own_s: float, other: Rosters | None, other_s: float) -> bool:
+        """Whether nothing orders the two. A sortie that both records have came before they parted."""
+        if not (own and other and self._unproved) or own is other:
+            return False
+        sorties = _sortie_of(own, own_s), _sortie_of(other, other_s)
+        if None in sorties or sorties[0] in other.in_the_air_s or sorties[1] in own.in_the_air_s:
+            return False
+        return self._clock_of(sorties[0]) != self._clock_of(sorties[1])
+
+    def likely_s(self, record: Rosters | None, at_s: float) -> float:
+        """Without the lead that its clock was found to have."""
+        clock = self._clock_of(_sortie_of(record, at_s)) if record and self._found else None
+        return at_s - self._found[clock].lead_s if clock in self._found else at_s
+
+    def _clock_of(self, sortie: int | None) -> int | None:
+        return self._unproved[sortie].clock if sortie in self._unproved else None
+
+
+def _sortie_of(record: Rosters, at_s: float) -> int | None:
+    return sortie_at(record.in_the_air_s, date_of(at_s)) if at_s >= 0 else None
