@@ -18,4 +18,7 @@ The chart follows the mote that is picked, names the boreholes that it leaves ou
 **An independent test of this mend** found no word of a borehole's second logger that never gave a row. Each deployment is now looked at.
 
 **A second such test** found no warning of a logger with only error codes or doubtful times. Gaps that touch now count as one, and only records with a slot count as data.
-A wipe before the first record shows as a silence, which is still left out (`tests/known/test_files.py`). Counting any silence after hour 0, or any that has an end, gave the guide's crushed mote a false gap, and was undone. A borehole is compared only at the depths that its series has.
+A wipe before the first record shows as a silence. Counting any silence after hour 0, or any that has an end, gave the guide's crushed mote a false gap, and was undone.
+It now counts if it began while the mote was known to run, and ended by a later visit (`tests/sites/test_first_rows.py`). The crushed mote has no later visit. A plain restart counts too, since a rollback looks the same.
+A wipe before the first visit, or after the last, leaves the same archive as none, so there only `from` can show that rows are lacking.
+A borehole is compared only at the depths that its series has.

@@ -8,7 +8,7 @@
 
 **Fix.** One within 2 cm of 0 is written as 0.02 m.
 
-**Wrong guesses, and what is left.** A raster that names no unit, and whose values could be heights, still passes: a map of 272 K is a plain at 272 m. Only the user can tell. `tests/known/test_files.py` shows it.
+**The rest of T39,** a raster that names no unit, has [a page of its own](bug-t39-terrain-without-a-unit.md).
 
 **Cost.** None.
 

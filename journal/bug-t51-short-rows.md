@@ -19,3 +19,4 @@ A later test found a time in a note taken for such a row, so a number must follo
 
 **A third independent test** ran a row on after a cut in a table whose time comes first, and a battery passed for a temperature. Run-ons had been looked for only where the time is not first, and only at the start of a cell.
 Now any later cell that ends in a date of the same form as that of its row shows one. A row that is longer than the others, and fills their empty last cell, is named too. `tests/inputs/test_other_columns.py` cuts at every byte after the first cell, for every order of four columns and four forms of date.
+It also found whole rows refused, since a spreadsheet had ended them before a column `observer`. Rows may now end before any columns that are mostly empty, whatever their headings.

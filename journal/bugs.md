@@ -377,6 +377,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [M39: readings were misdated with no mark](bug-m39-misdated-unmarked.md)
 - [M40: a recording or a fast clock kept the drone from a mote](bug-m40-openings.md)
 - [M41: Failing reads stopped a refill until the next boot](bug-m41-refill-after-failing-reads.md)
+- [M42: a busy daemon was called absent](bug-m42-busy-daemon.md)
 - [M43: A mote on a read-only disk did not start](bug-m43-read-only-disk.md)
 - [M44: A failed write made the archive name a missing reading](bug-m44-failed-write-uses-a-number.md)
 - [M45: `provision --add` gave out a running mote's id](bug-m45-an-id-given-twice.md)
@@ -399,6 +400,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T39: a waypoint could have the altitude 0](bug-t39-altitude-zero.md)
 - [T39: terrain with no unit was taken for metres](bug-t39-terrain-without-a-unit.md)
 - [T40: ordinary input was refused, and vast input late](bug-t40-ordinary-input.md)
+- [T41: a paused mote, many sensors or a full disk stopped the testbed](bug-t41-testbed-under-stress.md)
 - [T42: an export overlooked damage, and deleted the only copy](bug-t42-export-overlooks-damage.md)
 - [T43: one mistyped date picked the order of all](bug-t43-one-date-picks-the-order.md)
 - [T44: a period with error codes was complete](bug-t44-period-with-error-codes.md)

@@ -114,3 +114,8 @@ def test_a_loggers_message_is_no_other_header(tmp_path, line) -> None:
     assert times_in(found) == TRUE and "line 4" in found.faults[0]
     with pytest.raises(UserError, match="line 4 is another header"):
         read(tmp_path, "".join([*lines[:3], "Zeit,Luft,Schnee\n", *lines[3:]]), TOLD)
+
+
+def test_rows_may_end_before_a_column_that_is_mostly_empty(tmp_path) -> None:
+    text = text_of(time=TRUE, T="-1.50", observer=["JS", *[""] * 5])
+    assert times_in(read(tmp_path, text.replace(",\n", "\n", 2), TOLD)) == TRUE

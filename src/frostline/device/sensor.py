@@ -25,6 +25,7 @@ Fate = Literal["pending", "sealed", "expired", "unknown"]
 
 _REPLY_WITHIN_S = 60.0
 _POLL_S = 0.5
+_KNOCK_EVERY_S = 0.05
 GRACE_S = 2.0  # for a reply, however little of a timeout is left
 
 
@@ -34,6 +35,10 @@ class NotAccepted(UserError):
 
 class NoDaemon(NotAccepted):
     """No daemon listens on the socket, so nothing was sent."""
+
+
+class Busy(NotAccepted):
+    """A daemon listens, but had too many callers waiting for as long as this one would. Nothing was sent."""
 
 
 class NoReply(UserError):
@@ -75,7 +80,7 @@ class Sensor:
             try:
                 if (fate := self.fate(reading, left_s)) != "pending" or left_s <= 0:
                     return fate
-            except (NoDaemon, NoReply):
+            except (NoDaemon, Busy, NoReply):
                 if time.monotonic() >= deadline_s:
                     raise
             time.sleep(_POLL_S)
@@ -85,9 +90,12 @@ class Sensor:
 
     def _ask(self, request: dict[str, Any], timeout_s: float = inf) -> dict[str, Any]:
         with socket.socket(socket.AF_UNIX) as link:
-            link.settimeout(min(self._reply_within_s, max(timeout_s, GRACE_S)))
+            within_s = min(self._reply_within_s, max(timeout_s, GRACE_S))
+            link.settimeout(within_s)
             try:
-                link.connect(os.fspath(self.socket))
+                _connect(link, self.socket, time.monotonic() + within_s)
+            except BlockingIOError as error:
+                raise Busy(f"the mote at {self.socket} is busy or paused, so nothing was sent") from error
             except PermissionError as error:
                 raise UserError(f"{self.socket} is for the daemon's user and group; join it") from error
             except OSError as error:
@@ -103,3 +111,14 @@ class Sensor:
         if "error" in reply:
             raise Untold(reply["error"])
         return reply
+
+
+def _connect(link: socket.socket, path: Path, until_s: float) -> None:
+    """A socket that has a timeout does not wait for a place in a full queue."""
+    while True:
+        try:
+            return link.connect(os.fspath(path))
+        except BlockingIOError:
+            if time.monotonic() >= until_s:
+                raise
+        time.sleep(_KNOCK_EVERY_S)

@@ -51,7 +51,7 @@ def listen_at(path: Path) -> socket.socket:
     try:
         listener.bind(os.fspath(path))
         path.chmod(_OWNER_AND_GROUP)  # nobody can connect before `listen`
-        listener.listen()
+        listener.listen(socket.SOMAXCONN)
     except OSError as error:
         listener.close()
         raise UserError(

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings
+from frostline.drone.numbered import RIGHT_TO_S
 from frostline.drone.sources import Account
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
@@ -66,6 +67,8 @@ class Causes:
         self._rows = [row for row in rows if row[0] != "unchecked"]  # a gap lies between stamps, true or not
         self._firsts_s, self._lasts_s = np.array([row[1:3] for row in self._rows]).reshape(-1, 2).T
         self._last_loss_s = max((row[2] for row in self._rows if row[0] == "missing"), default=None)
+        silences, heard_s = (account.silences_in_service, account.heard_s or 0) if account else ([], 0)
+        self._broken_s = min((from_s for from_s, until_s in silences if until_s <= heard_s), default=inf)
 
     def between(self, before: int | None, after: int | None, from_s: float) -> str:
         """Of a gap that begins at `from_s`."""
@@ -75,10 +78,14 @@ class Causes:
         return f"{cause} missing"
 
     def before(self, first: int) -> str:
-        """What its mote is known to have lost before that reading."""
-        return " ".join(
-            one for one in self._if_in_order(None, first).split() if one in ("missing", "refused")
-        )
+        """What its mote may have lost before that reading.
+
+        A silence counts only if a later visit found its cause. Every mote has one before its first start,
+        and every dead one since its last visit.
+        """
+        is_broken = self._broken_s <= self._readings.at_s[first] + RIGHT_TO_S
+        found = self._if_in_order(None, first).split()
+        return " ".join([*(one for one in found if one in ("missing", "refused")), *["silent"] * is_broken])
 
     def _if_in_order(self, before: int | None, after: int | None) -> str:
         """A file's rows may all have one stamp, so their numbers are asked first."""

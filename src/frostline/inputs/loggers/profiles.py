@@ -558,7 +558,7 @@ def _may_end(table: Table, needed: int, length: int, is_open: bool) -> bool:
     alike = table.lengths.count(length)
     if table.is_toa5 or length < needed:
         return False
-    if all(map(headed.is_optional, table.headings[length:])):
+    if length >= table.filled or all(map(headed.is_optional, table.headings[length:])):
         return not is_open or alike > 1 or len(table.lengths) - alike <= _ROWS_ALIKE
     return alike >= _ROWS_ALIKE and alike == max(Counter(table.lengths).values())
 

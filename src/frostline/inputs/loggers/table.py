@@ -8,8 +8,9 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache
 from itertools import chain, islice, takewhile
+from math import inf
 from pathlib import Path
-from statistics import median_low
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 from frostline.errors import UserError
@@ -53,6 +54,7 @@ class Table(NamedTuple):
     is_toa5: bool = False
     grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
     lengths: tuple[int, ...] = ()  # of its first rows, in cells
+    filled: float = inf  # most of the full ones have nothing beyond so many cells
 
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:
@@ -153,6 +155,9 @@ def read_table(path: Path, lines: list[str] | None = None, time_column: str | No
         is_toa5,
         lambda: grouping_mark(records_of(lines, separator, path), separator),
         tuple(map(len, firsts)),
+        median_high(
+            [len(_trimmed(cells)) for cells in firsts if len(cells) >= len(headings)] or [len(headings)]
+        ),
     )
 
 

@@ -28,7 +28,13 @@ from frostline.record.run_folder import home_of, is_live, require_whole
 from frostline.record.state import RunState
 from frostline.sim.backend import Receipt
 from frostline.testbed.live import control
-from frostline.testbed.live.folder import Checkpoint, read_checkpoint, require_own, save_checkpoint
+from frostline.testbed.live.folder import (
+    Checkpoint,
+    noted_failure,
+    read_checkpoint,
+    require_own,
+    save_checkpoint,
+)
 from frostline.testbed.live.status import Injected, Reading, State, Status, injected
 
 if TYPE_CHECKING:
@@ -176,7 +182,8 @@ class LiveMesh:
             faults=faults,
             snapshots=[at_s / HOUR_S for at_s in state.snapshots_s],
             flights=len(state.flights),
-            failure=saved.failure
+            failure=noted_failure(self.run)
+            or saved.failure
             or ("it was killed, or is still starting or stopping" if was_killed else ""),
         )
 
@@ -392,7 +399,8 @@ class LiveMesh:
         while daemon.returncode is None and not self._is_running():
             time.sleep(_POLL_WALL_S)
         if daemon.returncode:
-            raise UserError(f"the mesh did not start: {read_checkpoint(self.run).failure or f'see {log}'}")
+            why = noted_failure(self.run) or read_checkpoint(self.run).failure or f"see {log}"
+            raise UserError(f"the mesh did not start: {why}")
 
     def _is_running(self) -> bool:
         return control.is_attended(home_of(self.run))

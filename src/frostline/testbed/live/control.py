@@ -5,9 +5,12 @@ this way: a client answers them from the log and the checkpoint, so they can be 
 """
 
 import os
+import resource
+import select
 import socket
 import struct
 import threading
+import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -22,6 +25,8 @@ from frostline.errors import UserError
 
 _TAKEN_WITHIN_WALL_S = 5.0
 _SILENCE_WALL_S_MAX = 60.0  # of a client, such as a drone that holds the clock
+_OWN_DESCRIPTORS = 32  # that no client may take, for the log, the checkpoint and flights
+_FULL_WALL_S = 0.02  # between looks for a free one
 _LENGTH = struct.Struct(">I")
 _MESSAGE_BYTES_MAX = 1 << 24  # a record of rosters takes some tens of bytes a mote
 _CREDENTIALS = struct.Struct("iII")  # process, user, group
@@ -93,12 +98,17 @@ class Command(NamedTuple):
 
 
 class ControlServer:
-    """Queues the clients' commands. A thread for each waits for it, so that a silent one holds nobody up."""
+    """Queues the clients' commands. A thread for each waits for it, so that a silent one holds nobody up.
+
+    Clients beyond those that it has descriptors for wait at the socket.
+    """
 
     def __init__(self, home: Path) -> None:
         """The caller holds the mesh's lock, so a socket that is already there is a dead daemon's."""
         self.submissions: deque[Command] = deque()
         self.commands: deque[Command] = deque()
+        free = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - len(list(Path("/proc/self/fd").iterdir()))
+        self._clients_max = max(free - _OWN_DESCRIPTORS, free // 4, 2)
         self._listener = socket.socket(socket.AF_UNIX)
         (home / "socket").unlink(missing_ok=True)
         with socket_address(home) as address:
@@ -111,16 +121,29 @@ class ControlServer:
         self._listener.close()
 
     def _accept(self) -> None:
+        links: list[socket.socket] = []
         while self._listener.fileno() >= 0:
-            with suppress(OSError):  # it was closed, or for a moment there are too many clients
-                threading.Thread(target=self._admit, args=[self._listener.accept()[0]], daemon=True).start()
+            links = [one for one in links if one.fileno() >= 0]
+            if len(links) >= self._clients_max:
+                time.sleep(_FULL_WALL_S)
+                continue
+            with suppress(OSError):  # it was closed
+                links.append(self._listener.accept()[0])
+                threading.Thread(target=self._admit, args=links[-1:], daemon=True).start()
 
     def _admit(self, link: socket.socket) -> None:
         link.settimeout(_SILENCE_WALL_S_MAX)
-        if is_own_user(link) and (command := receive(link)):
+        if is_own_user(link) and (command := receive(link)) and not _is_given_up(command):
             (self.submissions if isinstance(command.request, Submit) else self.commands).append(command)
         else:
             link.close()
+
+
+def _is_given_up(command: Command) -> bool:
+    """Whether it is a reading whose sensor has hung up, and so will offer it again."""
+    poll = select.poll()
+    poll.register(command.link, select.POLLHUP)
+    return isinstance(command.request, Submit) and bool(poll.poll(0))
 
 
 def is_own_user(link: socket.socket) -> bool:

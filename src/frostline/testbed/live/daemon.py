@@ -18,7 +18,7 @@ from frostline.inputs.links import read_links
 from frostline.logs import start_logging
 from frostline.record.run_folder import RunFolder
 from frostline.sim.scenario.resolved import Basin
-from frostline.testbed.live.folder import read_checkpoint, save_checkpoint
+from frostline.testbed.live.folder import note_failure, read_checkpoint, save_checkpoint
 from frostline.testbed.live.session import LiveSession
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
@@ -34,7 +34,10 @@ def main() -> None:
             traceback.print_exc()
         saved = read_checkpoint(run)
         saved.failure = str(error).partition("\n")[0] or repr(error)
-        save_checkpoint(run, saved)
+        try:
+            save_checkpoint(run, saved)
+        except (OSError, UserError) as unsaved:
+            note_failure(run, "; ".join(dict.fromkeys([saved.failure, str(unsaved)])))
         sys.exit(1)
 
 
@@ -42,6 +45,7 @@ def _keep(run: Path, pace: str) -> None:
     saved = read_checkpoint(run)
     saved.process = os.getpid()
     saved.failure = ""
+    note_failure(run, "")
     if pace not in ("same", "none"):
         saved.hour_seconds = float(pace)
     save_checkpoint(run, saved)

@@ -5,6 +5,7 @@ The log has the history. The checkpoint has only what is replaced as time goes o
 
 import os
 import stat
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,6 +19,7 @@ from frostline.record.run_folder import home_of, is_live
 
 NO_METER = Raw(msgspec.msgpack.encode(None))
 _ROUNDING_S = 1.0
+_FAILURE_BYTES = 1_024
 
 
 class Checkpoint(Struct):
@@ -63,6 +65,22 @@ def require_own(*folders: Path) -> None:
 def save_checkpoint(run: Path, checkpoint: Checkpoint) -> None:
     checkpoint.format = FORMAT
     replace_durably(home_of(run) / "checkpoint", msgspec.msgpack.encode(checkpoint))
+
+
+def note_failure(run: Path, why: str) -> None:
+    """It is written over the last one in place, so a full disk still takes it."""
+    with (
+        suppress(OSError),
+        os.fdopen(os.open(home_of(run) / "failure", os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file,
+    ):
+        file.write(os.fsencode(why).ljust(_FAILURE_BYTES)[:_FAILURE_BYTES])
+
+
+def noted_failure(run: Path) -> str:
+    """Why the mesh stopped, if its checkpoint could not be saved to say so."""
+    with suppress(OSError):
+        return (home_of(run) / "failure").read_text(errors="replace").strip()
+    return ""
 
 
 def read_checkpoint(run: Path) -> Checkpoint:

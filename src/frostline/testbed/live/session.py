@@ -9,7 +9,6 @@ Readings are submitted while the clock runs. A flight is one command, and so one
 
 import math
 import random
-import time
 from collections.abc import Iterable
 from typing import Any
 
@@ -53,7 +52,6 @@ from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.time_scale import TimeScale
 
 _SEGMENT_WALL_S_MAX = 0.5  # at the quickest pace; a command waits for a segment's end
-_ROUSE_WALL_S = 10.0  # a mote that is paused from outside all but stops the clock
 _SUBMISSIONS_A_STEP_MAX = 16  # each waits for the disk
 _FAULT_HOURS_MAX = 1e6
 _ROUNDING_S = HOUR_S / 2_000  # a snapshot's hour is printed with three decimals
@@ -88,7 +86,6 @@ class LiveSession:
         self._faults = self._runner.faults
         self._segment_s = min(POLL_S, _SEGMENT_WALL_S_MAX * time_scale.top_rate)
         self._is_stopping = False
-        self._roused_wall_s = time.monotonic()
         self._killed: list[int] = []
         pool.on_killed = self._killed.append
 
@@ -183,9 +180,6 @@ class LiveSession:
 
     def _poll(self, server: ControlServer) -> bool:
         """False once the mesh is to stop."""
-        if time.monotonic() > self._roused_wall_s + _ROUSE_WALL_S:
-            self._roused_wall_s = time.monotonic()
-            self._pool.rouse(self._pool.addresses)
         if self._runner.queue.now_s < self._saved.horizon_s:
             for _ in range(min(len(server.submissions), _SUBMISSIONS_A_STEP_MAX)):
                 self._submit(server.submissions.popleft())

@@ -15,6 +15,7 @@ from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
 
 _WATCH_WALL_S = 0.25  # between looks for a dead process, for which the clock may be waiting
+_ROUSE_WALL_S = 10.0  # a mote that is paused from outside all but stops the clock
 
 
 class PoolBackend:
@@ -27,7 +28,7 @@ class PoolBackend:
         self._shared = pool.shared
         self._record = record
         self._destroyed: set[int] = set()
-        self._began_wall_s = self._watched_wall_s = time.monotonic()
+        self._began_wall_s = self._watched_wall_s = self._roused_wall_s = time.monotonic()
 
     def set_clock(self, now_s: float) -> None:
         """For a run that is resumed, before any mote has booted."""
@@ -41,6 +42,9 @@ class PoolBackend:
     def _watch_if_due(self) -> None:
         if time.monotonic() > self._watched_wall_s + _WATCH_WALL_S:
             self.watch()
+        if time.monotonic() > self._roused_wall_s + _ROUSE_WALL_S:
+            self._roused_wall_s = time.monotonic()
+            self._pool.rouse(self._pool.addresses)
 
     def finish(self) -> dict[str, Any]:
         """Take the last replies, and return what run.json should say of how the machine kept up."""
