@@ -30,6 +30,10 @@ The sweep of pages showed that a backup from between two sorties made no damage 
 **Tests.** `tests/drone/test_two_teams.py` has a history for each. `test_merged_histories.py` draws 40 seasons of three teams with the real verdicts. `test_each_page_and_kill.py` blanks each page in turn, and kills a merge and a mend at each step.
 `test_archives_of_0_4_0.py` opens and merges real files of that release.
 
+**Later finds,** by an independent test of the operator's tools.
+- A merge took back a stolen mote's retirement, unsaid, by another branch's reinstatement of an earlier one. Each branch had counted its retirements from 0. Each retirement now has a random mark, only a record that has the mark can take it back, and the merge names such motes (`test_a_reinstatement_takes_back_no_retirement…`). One that 0.4.0 made has no mark, so there the naming is the only guard.
+- A backup that turns up after a recovery retires a mote which the recovery named. That stays, and is said aloud: the backup may know of a theft that the operator forgot, and a recovery with that backup in hand would have kept the retirement too.
+
 **Cost.** The archive's format is 9, with the same tables. The record grows by about 40 bytes a sortie. A merge with a lost flight, or with an archive from before checksums, reads all health reports once more.
 
 **Limits.** A flight has one report of each mote, so where two teams end one flight, the later counts. Its cover is the lesser of the two.

@@ -12,6 +12,8 @@ A block that is set aside gives no new error at the second visit. A sector that 
 **Mend.** The mote says whether it doubts the notice, and the guess is gone. It doubts it from each boot and from each listing of all its readings, until it takes one after a visit with no failure and no damage among them.
 The marks on the listed entries could not serve, since an erased segment leaves the same as damage. A notice after damage still moves the position, or one lasting scratch would spoil the order of erasure for good.
 
+A third test found that a listing which began in mid-block checked no link, and so missed a blank rest of that block. It now reads from the block's start.
+
 **Tests.** `test_a_read_error_after_a_restore…`, in `tests/drone/test_two_teams.py`. `test_a_passing_misread…` and the drawn histories after it, in `tests/drone/test_own_readings.py`.
 
 **Cost.** A mote lists the short ids of all its readings at its first visit after a boot, and from one that met damage among them until that is erased.

@@ -7,6 +7,7 @@ import pytest
 
 from frostline.errors import UserError
 from tests.support.desk import Desk
+from tests.support.statements import killed_after_reports
 
 
 def recovers(desk, *options):
@@ -86,11 +87,27 @@ def test_and_so_does_one_of_two_sorties(desk):
     assert len(keys_in_use(desk, range(6))) == 1
 
 
+@pytest.mark.parametrize(
+    ("wiped", "again"), [([], ()), ([], ("--recover", "0-5")), ([0], ("--recover", "0-5"))]
+)
+def test_even_if_its_first_sortie_is_killed_and_flown_again(desk, wiped, again):
+    assert recovers(desk)  # so that the last visits are well after the survey's start
+    lose_the_archive(desk)
+    wipe(desk, *wiped)
+    desk.wait(600)
+    with killed_after_reports([0]):
+        desk.fly("--sortie", "1/2", "--recover", "0-5")
+    desk.frozen = {3, 4, 5}
+    assert desk.facts("--sortie", "1/2", *again)["paused"]
+    desk.frozen = {0, 1, 2}
+    assert desk.facts("--sortie", "2/2")["key"]["in_use"]
+
+
 def test_a_mote_that_it_cannot_go_back_to_is_no_member_until_it_has_the_key(desk):
     wipe(desk, 0)
     facts = desk.facts("--trust-clock", "--recover", "0-5", route=range(6))
     assert facts["roll_call"]["stands"] and facts["roster"]["motes"] == 5
-    assert desk.facts()["owed_key"] == [0]
+    assert facts["owed_key"] == desk.facts()["owed_key"] == [0]
     assert desk.facts("--roll-call", "--give-key", 0)["roster"]["motes"] == 6
     assert_all_seal_and_come_home(desk, range(6))
 

@@ -65,9 +65,12 @@ def test_and_though_it_seals_more_than_a_window_after_it_was_taken(tmp_path, mon
     assert teams.sealed_by_s and teams.told("a")["readings"][0].state == "sealed"
 
 
-def misread(patch, host, how, offset, size):
-    """For a while, and in the block with its newest readings. The flash itself stays as it is."""
-    start, read = blocks_of(host.mote.state.store.readings.stream)[-1] * BLOCK_BYTES + offset, host.flash.read
+def misread(patch, host, how, offset, size, block=-1):
+    """For a while, in one block of its readings. The flash itself stays as it is."""
+    start, read = (
+        blocks_of(host.mote.state.store.readings.stream)[block] * BLOCK_BYTES + offset,
+        host.flash.read,
+    )
 
     def read_wrongly(address, length):
         hit = range(max(start - address, 0), min(start + size - address, length))
@@ -100,6 +103,22 @@ def test_a_passing_misread_hides_no_reading_from_the_next_visit(
         misread(patch, teams.desk.hosts[3], how, offset, size)
         for _ in range(2):
             teams.fly("a", over=[3])
+    assert taken - home(teams, "a")
+    teams.fly("a", over=[3])
+    assert taken == home(teams, "a")
+
+
+@pytest.mark.parametrize("later", [10, 50])
+@pytest.mark.parametrize("how", ["error", "ones", "zeros", "bits"])
+def test_nor_does_one_of_all_that_follows_the_notice_in_its_block(tmp_path, monkeypatch, how, later):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.desk.apart = {3}
+    taken = set().union(*(teams.log(0, [3]) for _ in range(10)))
+    teams.fly("a", over=[3])
+    taken = taken.union(*(teams.log(0, [3]) for _ in range(later)))
+    with monkeypatch.context() as patch:
+        misread(patch, teams.desk.hosts[3], how, 512, BLOCK_BYTES - 512, block=0)
+        teams.fly("a", over=[3])
     assert taken - home(teams, "a")
     teams.fly("a", over=[3])
     assert taken == home(teams, "a")

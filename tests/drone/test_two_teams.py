@@ -182,6 +182,22 @@ def test_a_mote_that_one_team_reinstated_is_not_presumed_silent(teams, is_retire
     assert record.retired == record.speaking == ({7} if is_retired_again else set())
 
 
+@pytest.mark.parametrize(("into", "other"), ["ab", "ba"])
+@pytest.mark.parametrize("mistakes", [1, 2])
+def test_a_reinstatement_takes_back_no_retirement_that_it_never_knew_of(teams, into, other, mistakes):
+    teams.copy("a", "b")
+    for order in ["--retire", "--reinstate"] * mistakes:
+        teams.fly("b", order, 7, over=NEAR)
+    teams.fly("a", "--retire", 7, over=FAR)
+    for _ in range(2):
+        assert teams.merge(into, other).orders.rosters.retired == {7}
+    teams.copy(into, "before")
+    teams.fly("before", over=NEAR)
+    teams.fly(into, "--reinstate", 7)
+    orders = teams.merge("before", into).orders
+    assert not orders.rosters.retired and orders.taken_back == [7]
+
+
 def test_a_mended_layout_stays_whoever_flew_last(teams):
     def lay_out(names):
         with teams.desk.survey.with_name("motes.csv").open("w") as file:

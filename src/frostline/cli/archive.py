@@ -126,7 +126,7 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
 
 
 def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[str]:
-    rosters, rival_rosters, has_rival_keys, disputed = merged.orders
+    rosters, rival_rosters, has_rival_keys, disputed, taken_back = merged.orders
     yield (
         f"{opened.path}: gained {merged.flights:,} flights and {merged.readings:,} readings, and has"
         f" {len(opened.flights()):,} and {sum(opened.reading_counts().values()):,};"
@@ -146,6 +146,11 @@ def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[st
         yield (
             f"RETIRED BY ONE TEAM: motes {id_ranges(disputed)} are retired in only some archives, and stay"
             " so; --reinstate any that are in service"
+        )
+    if taken_back:
+        yield (
+            f"motes {id_ranges(taken_back)} were reinstated by one team, and are in service; --retire any"
+            " that are not yours"
         )
     if merged.overruled_layout:
         yield (

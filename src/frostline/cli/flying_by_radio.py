@@ -1,5 +1,6 @@
 """`frostline fly --radio`: a flight over real motes, with nothing but the survey's file and the archive."""
 
+import secrets
 import signal
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
@@ -53,6 +54,7 @@ from frostline.mote.settings import most_suited
 from frostline.mote.time.clock import LAST_S
 
 _SORTIES_MIN = 2  # of a flight whose sorties have no numbers
+_MARK_BITS = 48  # so that no two copies of a record mark their retirements alike
 _LANDING_SIGNALS = signal.SIGINT, signal.SIGTERM
 _LANDS_WITHIN_REAL_S = 2.0  # of a signal. The visit under way may come to its end meanwhile
 
@@ -142,11 +144,13 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
         vouched_for = {*orders.give_key, *(paused or orders).changes.vouched_for}
         is_call_inherited = paused is not None and orders.inherits_a_call(paused)
+        is_recovery = orders.recover is not None  # also if its first sortie is flown again
         orders = orders.after(paused) if paused else orders
         rosters.upgrade(
             survey, {row.mote: row.health.roster_version for row in archive.motes() if row.health}
         )
-        rosters.date_recovery(0)  # its flight was killed, so nothing shows which visits came before it
+        if not paused:
+            rosters.date_recovery(0)  # its flight was killed, so nothing shows which visits came before it
         if orders.named is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
         if not paused:
@@ -165,7 +169,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
         setup = setup._replace(
             expect=link.expect,
-            is_recovery=orders.recover is not None and not paused,
+            is_recovery=is_recovery,
             vouched_for=vouched_for,
             calls_roll=orders.roll_call,
         )
@@ -313,6 +317,7 @@ def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
     has_spoilt_a_key = rosters.next_key_epoch > rosters.key_epoch and set(orders.retire) - rosters.retired
     rosters.reinstate(survey, orders.reinstate)
     rosters.retire(survey, orders.retire, None)
+    rosters.retirement_marks.update((mote, secrets.randbits(_MARK_BITS)) for mote in orders.retire)
     if orders.recover is not None:
         rosters.recover(survey, orders.recover)
         return orders._replace(roll_call=True)

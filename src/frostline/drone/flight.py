@@ -252,7 +252,12 @@ class Flight:
     def keyless(self) -> set[int]:
         """The motes that missed a change of key, and wait for the operator's word."""
         check = self._context.backup_check
-        return check.keyless - self.rosters.retired if check else set()
+        rosters = self.rosters
+        # A recovery sent them a key, then made a higher one, and could not go back.
+        outdone = {
+            one for one in self._without_key if 0 < rosters.given_epochs.get(one, 0) < rosters.key_epoch
+        }
+        return (check.keyless | outdone) - rosters.retired if check else set()
 
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
@@ -490,6 +495,8 @@ class Flight:
             with self._archive.saving():
                 self._dated_after += self._archive.date_flight(self.at_s)
                 self.misdated = sorted({*self.misdated, *self._dated_after})
+                if self._paused:  # its first sortie may have been killed with no date
+                    self.rosters.date_recovery(self._paused.at_s)
                 self.rosters.bring_back_to(self._link.now_s())
                 self.rosters.missed_s = min(self.rosters.missed_s, date_of(self.at_s))
                 now_s = date_of(self._link.now_s())

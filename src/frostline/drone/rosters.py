@@ -138,6 +138,7 @@ class Rosters:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
     retirements: dict[int, int] = field(default_factory=dict)  # by mote: how often it was named so
     reinstated: dict[int, int] = field(default_factory=dict)  # by mote: how many of those were taken back
+    retirement_marks: set[tuple[int, int]] = field(default_factory=set)  # a mote, and chance, for each
     presumed_closed: list[OpenRoster] = field(default_factory=list)  # only while the others stay silent
     reopened_s: int | None = None  # covers since then are void. Whoever has them voids them, and clears this
     doubted_s: dict[int, int] = field(default_factory=dict)  # by mote: it vouches for nothing before this

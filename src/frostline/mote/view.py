@@ -207,8 +207,12 @@ class MoteView:
         return cut_entries(self._own_entries(start), lambda raw: raw[MINUTE_BYTES:])
 
     def _own_entries(self, start: int) -> Iterator[Entry]:
-        """The chip's own note of damage lasts for the boot, and is of any stream."""
-        chip, entries = self._state.store.chip, self._state.store.readings.stream.entries(start, -1, True)
+        """The chip's own note of damage lasts for the boot, and is of any stream.
+
+        It reads from the block's start, since only an entry or a header lets it check the next block's link.
+        """
+        store = self._state.store
+        chip, entries = store.chip, store.readings.stream.entries(start - start % BLOCK_BYTES, -1, True)
         while True:
             was_damaged, chip.is_damaged = chip.is_damaged, False
             try:
@@ -216,7 +220,8 @@ class MoteView:
             finally:
                 self._has_passed_damage |= chip.is_damaged
                 chip.is_damaged |= was_damaged
-            yield one
+            if one.position >= start or not one.record:
+                yield one
             if not one.record:
                 return
 

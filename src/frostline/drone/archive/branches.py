@@ -59,7 +59,16 @@ _HIGHEST = (
     "flash_bytes",
     "called_s",
 )
-_OF_ANY = "retired", "added", "speaking", "newly_retired", "reflashed", "too_high", "strange_digests"
+_OF_ANY = (
+    "retired",
+    "added",
+    "speaking",
+    "newly_retired",
+    "reflashed",
+    "too_high",
+    "strange_digests",
+    "retirement_marks",
+)
 
 
 class Branch(NamedTuple):
@@ -131,6 +140,7 @@ class Orders(NamedTuple):
     rival_rosters: Sequence[int] = ()  # the standing versions, if no branch leads
     has_rival_keys: bool = False
     disputed: Sequence[int] = ()  # the motes that only some have retired
+    taken_back: Sequence[int] = ()  # likewise, but another has since reinstated them
 
 
 def in_order(record: Rosters) -> Rosters:
@@ -316,7 +326,7 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
         if unknown := set.intersection(*(set(one.beyond(other)) for other, _ in kept)):
             merged.note_missed_flight(*2 * [date_of(one.earliest_s(unknown))])
     if leaders:
-        return Orders(merged, disputed=sorted(disputed))
+        return Orders(merged, disputed=sorted(disputed), taken_back=sorted(taken_back))
     versions = sorted(one.standing.version for one in records)
     merged.is_forked, merged.claimed_s, merged.holders, merged.emptied_s = True, 0, None, 0
     merged.strange_version = max(merged.strange_version, *versions)
@@ -324,7 +334,7 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     merged.known_ids = max([merged.known_ids, *(mote + 1 for mote in merged.added)])
     has_rival_keys = len({(one.key_epoch, one.next_key_epoch) for one in records}) > 1
     rivals = versions * (len({one.standing for one in records}) > 1)
-    return Orders(merged, rivals, has_rival_keys, sorted(disputed))
+    return Orders(merged, rivals, has_rival_keys, sorted(disputed), sorted(taken_back))
 
 
 def _allows_for_rosters(own: Rosters, other: Branch) -> bool:
@@ -360,11 +370,15 @@ def _has_recovered_from(own: Rosters, other: Branch) -> bool:
 
 
 def _is_taken_back(mote: int, records: Sequence[Rosters]) -> bool:
-    """Whether one has reinstated it, and no other has since named it again or made a key without it."""
+    """Whether one has reinstated it, and no other has since named it again or made a key without it.
+
+    Two branches may each have counted up to the same number, so only the marks tell retirements apart.
+    """
     retiring = [one for one in records if mote in one.retired]
     return any(
         all(
             one.retirements.get(mote, 0) <= own.reinstated[mote]
+            and all(named != mote for named, _ in one.retirement_marks - own.retirement_marks)
             and set(one.key_epochs) <= set(own.key_epochs)
             for one in retiring
         )
