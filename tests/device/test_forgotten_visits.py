@@ -51,3 +51,10 @@ def test_a_missed_flight_with_a_slow_clock_costs_no_verdict_from_before_it(field
     field.fly("--trust-clock")
     hours = field.hold()
     assert 4 in hours
+
+
+def test_routine_flights_leave_no_gap_for_motes_that_the_first_did_not_set(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 3, "--holders", 3))
+    assert field.facts(route=range(9))["clock"]["not_set"] == [0, 1, 2, 3]
+    field.log(4, 0, 8)
+    assert field.fly(route=range(4)).exit_code == 0 and list(field.hold()) == [1, 2, 3, 4]

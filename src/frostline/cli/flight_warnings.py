@@ -127,7 +127,7 @@ def _of_the_clock(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
             yield FlightWarning(
                 CLOCK,
                 f"not set at motes {motes}, which were met before most had agreed with the drone's",
-                "next time check it and give --trust-clock, or fly the other way",
+                "next time check it and give --trust-clock, or fly the other way over most motes",
             )
         if misdated := clock["misdated_flights"]:
             yield FlightWarning(

@@ -127,6 +127,7 @@ class Collector:
             tick or index.items[0] & BEFORE_BITS
         )
         self._indexes[mote], self._logs[mote] = _Read(index.items, read_s, is_from_birth, bool(tick)), log
+        self._date_birth(mote)
         wanted: list[list[int]] = []
         if index.listings:
             with archive.saving():
@@ -141,6 +142,11 @@ class Collector:
             with archive.saving():
                 haul.note(mote, [one for one in copies if page_log.is_copy(one[0])], read_s)
         return len(pages), sum(map(len, wanted))
+
+    def _date_birth(self, mote: int) -> None:
+        """A first flight tells no time to the motes that it meets before it trusts its clock."""
+        if (index := self._indexes[mote]).is_from_birth:
+            self._logs[mote].date_birth(index.items, self._rosters.replaced_s.get(mote, inf))
 
     def _take_shares(self, mote: int, items: list[Item]) -> None:
         with self._archive.saving():
@@ -252,6 +258,7 @@ class Collector:
                 self._logs[mote] = MoteLog.of(
                     items, read_s, self.window_start_s, mote in self._rosters.retired
                 )
+                self._date_birth(mote)
                 heads = page_log.parse_items(items)
                 unfinished = [one for one in heads if not self._haul.is_finished(page_log.name_in(one[0]))]
                 self._haul.note(mote, unfinished, read_s)

@@ -651,6 +651,7 @@ class Flight:
         decoder = self.decoder
         yield from client.synchronise()
         self._note_briefing(client)
+        refused = (yield from client.count_refusals()) if client.report.has_health else None
         codewords, fetched = yield from decoder.pull_shares(client)
         visit.codewords, visit.useful = visit.codewords + fetched, visit.useful + fetched
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
@@ -661,12 +662,9 @@ class Flight:
         yield from decoder.pull_own(client, sealed_too)
         if client.report.has_health:  # at every visit, since the last may have been to another board
             with suppress(Malformed):  # which says nothing of its codewords
-                told = yield from client.fetch_refusals()
-                self._keep_news(
-                    self.rosters.note_told_refusals(client.mote, told, client.freshness.visited_s)
-                )
+                yield from self._pull_refusals(client)
                 if is_report_due:
-                    yield from self._pull_health(client, opened_s)
+                    yield from self._pull_health(client, opened_s, refused)
         if sealed_too:
             yield from client.release_board()
         decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.claimed_horizon_s))
@@ -681,8 +679,18 @@ class Flight:
         else:
             self.without_time.add(client.mote)
 
-    def _pull_health(self, client: VisitClient, opened_s: float) -> Dialogue[None]:
+    def _pull_refusals(self, client: VisitClient, has_new_ones: bool = False) -> Dialogue[bool]:
+        """Return whether it has told of any."""
+        told = yield from client.fetch_refusals(has_new_ones)
+        self._keep_news(self.rosters.note_told_refusals(client.mote, told, client.freshness.visited_s))
+        return bool(told)
+
+    def _pull_health(self, client: VisitClient, opened_s: float, refused: int | None) -> Dialogue[None]:
+        """It had `refused` so many at the opening. Later ones are for the next report to count."""
         vitals, battery = yield from client.fetch_health()
+        has_new_ones = refused is not None and refused < vitals.readings_refused
+        if has_new_ones and (yield from self._pull_refusals(client, has_new_ones)):
+            vitals = vitals._replace(readings_refused=refused or 0)
         # The report is dated by the opening, and the mote's boot would seem earlier by the visit's length.
         vitals = vitals._replace(up_s=max(vitals.up_s - max(floor(self._link.now_s() - opened_s), 0), 0))
         links = yield from client.fetch_links()

@@ -82,6 +82,12 @@ class MoteLog:
                 log.unsealed.add(name)
         return cls(log.runs, log.series, is_witness=False) if is_retired else log
 
+    def date_birth(self, items: bytes, met_s: float) -> None:
+        """The mote has booted only once, and had by then. So that dates its first run as a visit would."""
+        for record, marks in islice(page_log.parse_items(items), 1):
+            if record and record[0] & AFTER_BOOT and not marks & page_log.UNSURE:
+                self.runs[1].since_s = min(self.runs[1].since_s, met_s)
+
 
 class Frontier(NamedTuple):
     """What one flight leaves to the next: its horizon holds for all that was assigned up to this page."""

@@ -487,9 +487,17 @@ class VisitClient:
             yield from self._ask_ahead([visit.HealthRequest(), visit.LinksRequest(0)])
         return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
 
-    def fetch_refusals(self) -> Dialogue[list[Spell]]:
-        """Raises `Malformed` at nonsense."""
+    def count_refusals(self) -> Dialogue[int | None]:
+        """Of its present boot, just after `synchronise`. None if it answers nonsense."""
         if not self.freshness.marks & visit.HAS_REFUSED:
+            return 0
+        with suppress(Malformed):
+            return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)[0].readings_refused
+        return None
+
+    def fetch_refusals(self, has_new_ones: bool = False) -> Dialogue[list[Spell]]:
+        """Raises `Malformed` at nonsense."""
+        if not (has_new_ones or self.freshness.marks & visit.HAS_REFUSED):
             return []
         return parse_spells((yield from self._ask(visit.RefusalsRequest(), Data)).raw)
 
