@@ -58,3 +58,11 @@ def test_routine_flights_leave_no_gap_for_motes_that_the_first_did_not_set(tmp_p
     assert field.facts(route=range(9))["clock"]["not_set"] == [0, 1, 2, 3]
     field.log(4, 0, 8)
     assert field.fly(route=range(4)).exit_code == 0 and list(field.hold()) == [1, 2, 3, 4]
+
+
+def test_a_dead_mote_is_not_said_to_have_booted(field: Field):
+    field.log(2, 3)
+    field.kill(3)
+    field.log(2)
+    said = field.fly().stdout
+    assert "motes 3 gave the last flight no report" in said and "motes 3 restarted" not in said

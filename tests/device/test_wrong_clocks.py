@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from frostline.device.clock import SurveyClock
 from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.coverage import date_of
 from tests.support.commands import frostline
@@ -328,3 +329,20 @@ def test_a_clock_that_was_ahead_until_a_wipe_hides_no_loss(field: Field, by):
     field.log(4)
     field.fly("--trust-clock")
     field.hold()
+
+
+@pytest.mark.parametrize("options", [(), ("--roll-call", "--sortie", "1/2"), ("--recover", "0-5")], ids=str)
+@pytest.mark.parametrize("has_flown", [False, True])
+def test_a_clock_from_before_the_survey_collects_all(tmp_path, monkeypatch, has_flown, options):
+    field, hours = Field(tmp_path, monkeypatch), -500_000
+    if has_flown:
+        field.fly("--trust-clock")
+    field.log(3, 0, 5)
+    field.log(1)
+    with monkeypatch.context() as patch:
+        patch.setattr(SurveyClock, "now_s", lambda _: hours * 3600)
+        flown = field.fly(*options, lead_hours=hours, route=range(5))
+    assert flown.exit_code == 1 and "CHECK CLOCK: the flight has no date" in flown.stdout
+    assert not field.hold() and field.home == field.taken_s.keys() == field.export()[0]
+    assert max(abs(field.error_s(mote)) for mote in field.all) < 60
+    assert field.facts()["is_dated"]

@@ -2,12 +2,15 @@
 
 import pytest
 
+from frostline.drone.archive import open_archive
 from frostline.formats import page_log
+from frostline.formats.batch import BatchName
 from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import TICK_S
 from tests.drone.teams import Teams
 from tests.drone.test_page_flight import CAMP, as_of, fly_at, ids, play
 from tests.support.mote_host import MoteHost
+from tests.support.statements import Field, killed_after_reports
 
 
 def test_a_backlog_takes_no_verdict_back_once_every_source_has_given_its_hour(tmp_path):
@@ -81,3 +84,22 @@ def test_a_backlog_that_has_all_come_home_takes_no_verdict_back(tmp_path):
     of_the_hour = [one for one in run.ledger if one.offer.at_s // HOUR_S == 1]
     assert all(one.sealed_at_s and one.reading in ids(flown) for one in of_the_hour)
     assert 1 in as_of(tmp_path)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_lost_page_of_a_fast_owner_marks_its_own_hours_and_no_later_ones(tmp_path, monkeypatch, is_killed):
+    field = Field(tmp_path, monkeypatch, ("--motes", 16, "-k", 16, "--quorum", 11, "--holders", 3))
+    field.log(2, 0)
+    field.fly("--trust-clock")
+    field.restart(*range(9, 16), jump_hours=8)
+    field.log(5, *range(4))
+    with killed_after_reports([7, 8] if is_killed else [0]):
+        field.fly("--trust-clock", route=[7, 8])
+    field.restart(*field.all, wipes=True)
+    field.fly("--trust-clock", "--roll-call")
+    field.log(10, 0)
+    field.fly()
+    with open_archive(field.path) as archive:
+        names = [BatchName.unpack(name) for (name,) in archive.tables.run("SELECT name FROM missing")]
+    assert any(name.hours().start > 9 for name in names)
+    assert set(range(9, 18)) <= field.hold().keys()

@@ -104,8 +104,11 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
     """Fly, leave the drone's files in `out`, and return the facts of the flight."""
     survey = read_survey(survey_path)
     clock = SurveyClock.of(survey)
-    if clock.now_s() < 0:
-        raise UserError("this machine's clock is before the survey's start; set it right")
+    if clock.now_s() < 0 and orders.trust_clock:
+        raise UserError(
+            "this machine's clock is before the survey's start; set it right, or fly without --trust-clock to"
+            " collect what the motes hold"
+        )
     if clock.now_s() >= LAST_S and orders.trust_clock:
         raise UserError(
             "this machine's clock is past the ten years that a survey lasts; set it right. If it is right,"

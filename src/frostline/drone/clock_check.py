@@ -47,7 +47,8 @@ class ClockCheck:
         setting than the record does."""
         if mote not in self.leads_s:  # or else the drone may have set it since
             self.leads_s[mote] = lead_s = _lead_s(wall_s, earliest_s, latest_s)
-            if not wall_s or latest_s >= LAST_S:  # 0 is any time before the survey, and none is after it
+            # A mote shows 0 for any time before the survey.
+            if not wall_s or min(self.began_s, earliest_s) < 0 or latest_s >= LAST_S:
                 self.timeless.add(mote)
             elif abs(lead_s) <= self._allowed_s(mote, earliest_s, set_s):
                 self.agreeing.add(mote)

@@ -273,10 +273,13 @@ def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: flo
         if lately := [one for one in account.shared if one[1] >= since_s]:
             shared[mote], closed = lately, without(closed, lately)
             last = max(last[0], account.heard_s or 0), inf
-        if has_reports and (silences := [one for one in closed if one[1] >= since_s]):
+        closed = [one for one in closed if one[1] >= since_s]
+        unreported = [one for one in closed if one[0] >= (account.heard_s or 0)]
+        if has_reports and (silences := closed[: len(closed) - len(unreported)]):
             broken[mote] = silences
-        if has_reports and last[0] < take_offs_s[-1] and not (since_s and mote in retired):
-            unheard[mote] = [last]
+        unreported += [last] * (last[0] < take_offs_s[-1] and not (since_s and mote in retired))
+        if has_reports and unreported:
+            unheard[mote] = unreported
     lines = []
     if lacking:
         motes, when = name(lacking)

@@ -195,9 +195,11 @@ class Record:
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()
         due: dict[int, int] = {}  # by hour: the first flight that lacked a batch which had sealed before it
-        hidden = set[int]()
+        hidden, sealed_by = set[int](), cache(self._last_hour_before)
         query = "SELECT name, first_hour, last_hour, iif(spoils, 0, due_at_flight), rank FROM missing"
         for name, first_hour, last_hour, flight, rank in self._run(query).fetchall():
+            if flight and last_hour > (by_hour := sealed_by(flight)) + 1:  # so its owner's clock was fast
+                first_hour, last_hour = first_hour - (last_hour - by_hour), by_hour
             was_rebuilt = self._is_batch_in_doubt(name)
             for hour in range(max(first_hour, 0), min(last_hour + 1, chain.hours.stop)):
                 if hour in since or not was_rebuilt:  # or else its readings of this hour are still here
@@ -223,6 +225,12 @@ class Record:
                 is_early &= hour not in due and hour not in since
                 judged.append(HourVerdict("unconfirmed", until, 0, is_early=is_early))
         return judged
+
+    def _last_hour_before(self, flight: int) -> int:
+        """In which a batch may have sealed that this flight was to fetch."""
+        landings_s = self.landings_s()
+        at_s = max(landings_s.get(one, inf) for one in range(flight + 1))
+        return int(at_s // HOUR_S) if at_s < inf else LAST_HOUR
 
     def _is_known_to_lack(self, hour: int, is_hidden: bool) -> bool:
         """A later seal leaves a verdict true, and a batch that does not decode shows only its span of hours.
