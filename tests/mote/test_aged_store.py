@@ -105,7 +105,7 @@ def test_so_is_one_that_a_sealing_round_had_no_room_for(tmp_path, monkeypatch) -
 def spread_among(host: MoteHost, motes: int, spared: int = 0, has_sample: bool = True) -> int:
     """The first so many motes store a round that cannot seal. Return how many readings went in it."""
     readings, _ = host.mote.source.choose(False, 1)
-    sample = sum({sample_of(mote, 4 * host.config.quorum) for mote in range(motes)})
+    sample = sample_of(range(motes), 4 * host.config.quorum, host.config.quorum)
     host.mote.source.note_spread(readings, motes, sample * has_sample, spared)
     return len(readings)
 

@@ -249,7 +249,7 @@ def rounds_of(companies: list[range | list[int]]) -> Counter[int]:
     for company in companies:
         lone.offer()
         readings, _ = source.choose(False, 1)
-        source.note_spread(readings, len(company), sum(sample_of(mote, 49) for mote in company))
+        source.note_spread(readings, len(company), sample_of(company, 49, 49))
         sent.update(reading.address for reading in readings)
     return sent
 

@@ -7,7 +7,7 @@ import pytest
 
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.survey import Survey
-from frostline.mote.store.spreading import COMPANIES_MAX
+from frostline.mote.store.spreading import COMPANIES_MAX, sample_of
 from frostline.mote.store.store import Store
 from frostline.sim.flash import deployed
 from tests.mote.test_offers import assert_all_home, destroy, outliving
@@ -126,3 +126,30 @@ def test_readings_outlive_their_source_in_what_is_left_of_three_groups(tmp_path)
     offers = [(2 + number / 11, 0) for number in range(12)]
     keys = {"motes": 20, "neighbours": 19, "k": 12, "quorum": 9, "holders": 4}
     assert_all_home(outliving(tmp_path, offers, faults, 13, **keys), 12)
+
+
+@pytest.mark.parametrize(("motes", "quorum"), [(100, 8), (200, 12), (400, 28), (1_000, 50)])
+@pytest.mark.parametrize("quorums", [1, 4])
+def test_newcomers_that_take_the_place_of_as_many_are_seen_where_a_quorum_is_small(motes, quorum, quorums):
+    rng, config = Random(1), Survey("many", motes, 6, "guided", bytes(32), 48, quorum, 4).config_of(0)
+    for _ in range(20):
+        host, ids = MoteHost(config=config), rng.sample(range(motes), (quorums + 1) * quorum)
+        host.offer()
+        for company in ids[:-quorum], ids[quorum:]:
+            readings, _ = host.mote.source.choose(False, 1)
+            host.mote.source.note_spread(
+                readings, len(company), sample_of(company, motes, quorum), quorum // 3
+            )
+        assert host.mote.source.choose(False, 1)[0]
+
+
+def test_readings_outlive_their_source_among_such_newcomers(tmp_path):
+    """Of 100 motes that all hear each other, the source and two groups of eight live."""
+    ids = [mote for mote in range(25) if mote % 3]
+    faults = [
+        destroy(0, set(range(1, 100)).difference(ids)),
+        {"at": 0, "kind": "partition", "until": 4, "motes": ids[8:]},
+        destroy(4, ids[:8]),
+    ]
+    keys = {"motes": 100, "neighbours": 99, "k": 6, "quorum": 8}
+    assert_all_home(outliving(tmp_path, [(2, 0)] * 5, faults, 8, **keys), 5)

@@ -60,10 +60,8 @@ _GAP_MIN: Final = 16  # nor is one of fewer places
 
 def sample_with(mote: Context, branch: Branch, mark: int) -> int:
     """With stripes there is none, since each page would seem to have other holders than the last."""
-    sample = 0
-    for one in branch.marks.listed(mark) if mote.config.stripes == 1 else []:
-        sample |= sample_of(one, mote.config.deployed)
-    return sample
+    config = mote.config
+    return sample_of(branch.marks.listed(mark), config.deployed, config.quorum) if config.stripes == 1 else 0
 
 
 class Closing:
@@ -157,7 +155,7 @@ class Closing:
         )
         cargo = affordable(branch.cargo, self._affords()) if self._is_worth_storing() else []
         cargo = self._with_receipts(cargo, room, plan)
-        sooner_s = self._mote.sooner_s if self._should_hurry(len(cargo)) else 0
+        sooner_s = self._sooner_s(len(cargo))
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
@@ -213,6 +211,12 @@ class Closing:
             return self._branch.affords() // 3
         has_worsened = self._is_fading() and not self._branch.wave.forecast.is_fading
         return self._branch.affords() * (5 - 2 * has_worsened) // 5
+
+    def _sooner_s(self, taken: int) -> int:
+        if not self._should_hurry(taken):
+            return 0
+        is_far_behind = self._sums[FRESH] + self._sums[OLD] > 2 * taken and self._affords() >= 2 * taken
+        return self._mote.soonest_s if is_far_behind and not self.can_seal else self._mote.sooner_s
 
     def _should_hurry(self, taken: int) -> bool:
         mote, sums, tally = self._mote, self._sums, self._tally

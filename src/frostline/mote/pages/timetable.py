@@ -145,7 +145,8 @@ class Timetable:
             self.forecast = forecast
             self._is_fast |= self._is_timely and bool(forecast.is_sudden)
             if not wave.is_closed:  # or it told the new time itself
-                self._due_s -= min(terms.sooner_s, mote.sooner_s)
+                self._due_s -= min(terms.sooner_s, mote.sooner_s if forecast.can_seal else mote.soonest_s)
+                self._soonest_s = min(self._soonest_s, self._due_s - mote.crossing_s)
             self.is_heir = mote.config.mote in terms.heirs[:HEIRS]
             self._rank = terms.heirs.index(mote.config.mote) if self.is_heir else -1
             self._watch(wave, forecast, 0 if self._rank == 0 and terms.batches and wave.depth else -1)

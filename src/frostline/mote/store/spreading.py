@@ -12,9 +12,10 @@ goes again only when the last round's company has *outgrown* it.
 - Otherwise no reading is sent twice for the same motes.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
+from frostline.coding.primitives import crc32
 from frostline.formats.malformed import Malformed
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.packing import pack_integers, unpack_integers
@@ -24,6 +25,7 @@ from frostline.mote.store.store import Store
 from frostline.mote.store.stream import Entry
 
 SAMPLE_BITS = 49  # as many as one integer of a frame has
+_SAMPLED_MIN = 14  # ids of a quorum, or over half as many where that is small
 _SPANS_MAX = 12  # so that they fit a register
 COMPANIES_MAX = 4  # of a span. More groups that take turns are sent it at each turn, while room is to spare
 # By the tries in a row that reached nobody new. After two, the next still comes within three hours.
@@ -32,10 +34,17 @@ _STAYED_ROUNDS = 4  # in which the same newcomers were there. That ends any rest
 _HOLES_MAX = 4  # which leaves spans for the readings between them
 
 
-def sample_of(mote: int, deployed: int) -> int:
-    """One mote's part of a sample, which is a bitmap of evenly spaced ids."""
-    step = -(-deployed // SAMPLE_BITS)
-    return 0 if mote % step else 1 << mote // step % SAMPLE_BITS
+def _step(deployed: int, quorum: int) -> int:
+    """Between sampled ids. Each has a bit of its own, unless a quorum would then have too few."""
+    return min(-(-deployed // SAMPLE_BITS), -(-quorum // _SAMPLED_MIN))
+
+
+def sample_of(motes: Iterable[int], deployed: int, quorum: int) -> int:
+    """Each of some evenly spaced ids flips one bit, so a change shows however many share that bit."""
+    sample, step = 0, _step(deployed, quorum)
+    for place in [mote // step for mote in motes if not mote % step]:
+        sample ^= 1 << (place if place < SAMPLE_BITS else crc32(place.to_bytes(2, "big")) % SAMPLE_BITS)
+    return sample
 
 
 def has_grown(before: int, motes: int, quorum: int) -> bool:
@@ -99,7 +108,8 @@ class Spreading:
         self._store = store
         self._quorum = quorum
         # The motes for which a sampled id may stand. Unless all are sampled, that leaves room for chance.
-        self._stands_for = 2 * -(-deployed // SAMPLE_BITS) - 1
+        step = _step(deployed, quorum)
+        self._stands_for = 2 * step - 1 if deployed <= SAMPLE_BITS * step else 3 * step
         self.until = 0  # no round that could not seal has stored a reading from here on
         self._spans: list[Span] = []
         self._last = Company()  # of the last round since the boot
