@@ -14,5 +14,26 @@
 
 **What it costs.** Such a flood takes up to a minute longer. A hub whose neighbours do not hear each other must still send each its piece.
 
-**Still open.** An independent test of this mend, on real daemons, made it 13 camps of three. In two runs 695 and 740 of 1,079 readings were late, and the backlog grew. With five camps none was.
-By reading, the fix leaves the hub one child for each camp, and each is still sent its own pieces. `tests/known/test_spreading.py` shows it in the simulator, and expects to fail. No mend has been tried.
+## Many small camps
+An independent test of this mend, on real daemons, made it 13 camps of three. In two runs 695 and 740 of 1,079 readings were late, and the backlog grew.
+
+**The cause.** That test took it that each child was sent its own pieces. A count of the hub's frames showed that its twelve children did share, but in threes, since a frame names no more. So it sent each page four times.
+It also asked each child again and again what it lacked, while its own train was still on the air.
+
+**The fix.** Where radios overhear, a train for over three children names none. All that await an offer from its sender take it. Small children share it too, if together that saves more than it costs them to ask for what they miss (`Branch._crowd`).
+The wait for an answer now allows for the train. `test_a_hub_that_joins_several_camps_has_frames_enough` has 13 and 20 camps.
+
+| camps, of 40 motes | readings an hour | longest wait in hours, simulated: always on | sleeping |
+| --: | --: | --: | --: |
+| 13 | 240 | 0.46 | 0.51 |
+| 20 | 240 | 0.47 | grows |
+| 26 | 240 | 0.62 | grows |
+| 39 | 120 | 0.90 | grows |
+| 39 | 240 | grows | grows |
+
+**What it costs.** Such a child holds the whole page, and works out its own share.
+
+## What is left
+Each child costs its hub about eight frames a turn, for the wave, answers, offers and the outcome. With 38 of them that leaves too few for 240 readings an hour. Those messages would have to be shared too.
+
+A sleeping radio keeps step with 24 neighbours, and the longest silent gives way to a caller. The hub has 39, and does not know which it can do without. With 20 camps its table missed some in every turn, and 30 to 34 motes took part.

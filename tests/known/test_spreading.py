@@ -3,6 +3,8 @@
 from contextlib import suppress
 from random import Random
 
+import pytest
+
 from frostline.mote.ports import Refused
 from tests.mote import test_offers
 from tests.support.known import known_bug, promised
@@ -24,6 +26,8 @@ def test_a_mote_that_is_cut_off_with_one_neighbour_logs_for_its_window(tmp_path,
 
 
 @known_bug("S25")
-def test_a_hub_that_joins_many_small_camps_has_frames_enough(tmp_path):
+@pytest.mark.parametrize(("camps", "radio"), [(39, {}), (20, {"model": "board"})], ids=["star", "sleeping"])
+def test_a_hub_that_joins_still_more_camps_is_in_time(tmp_path, camps, radio):
+    wait_hours = test_offers.longest_wait_at_a_hub(tmp_path, camps, **radio)
     with promised():
-        test_offers.test_a_hub_that_joins_several_camps_has_frames_enough(tmp_path, 13)
+        assert wait_hours < 1.5

@@ -108,19 +108,27 @@ def test_and_are_spread_in_time_while_nothing_can_seal(tmp_path):
     assert accepted(run, 7.5).keys() - file <= home(run).keys()
 
 
-@pytest.mark.parametrize("camps", [3, 5, 8])
-def test_a_hub_that_joins_several_camps_has_frames_enough(tmp_path, camps):
+def longest_wait_at_a_hub(tmp_path, camps, k=240, **radio):
     ids = range(40)
     (tmp_path / "motes.csv").write_text("id,x,y\n" + "".join(f"{n},{50 * n},0\n" for n in ids))
     links = [f"{a},{b},1\n" for a in ids for b in ids if a != b and (a * b == 0 or (a - b) % camps == 0)]
     (tmp_path / "links.csv").write_text("src,dst,delivery\n" + "".join(links))
     files = {
         "basin": {"layout": str(tmp_path / "motes.csv")},
-        "radio": {"links": str(tmp_path / "links.csv")},
-        "traffic": traffic(tmp_path, [(number / 240, number % 40) for number in range(240, 6 * 240)]),
+        "radio": {"links": str(tmp_path / "links.csv")} | radio,
+        "traffic": traffic(tmp_path, [(number / k, number % 40) for number in range(k, 6 * k)]),
     }
-    run = play_mesh(tmp_path / "run", k=240, quorum=20, holders=13, hours=6, **files)
-    assert max(waits_of(run, 0, 4.5)) < 1.5
+    run = play_mesh(tmp_path / "run", k=k, quorum=20, holders=13, hours=6, **files)
+    return max(waits_of(run, 0, 4.5))
+
+
+@pytest.mark.parametrize("camps", [3, 5, 8, 13, 20])
+def test_a_hub_that_joins_several_camps_has_frames_enough(tmp_path, camps):
+    assert longest_wait_at_a_hub(tmp_path, camps) < 1.5
+
+
+def test_so_has_the_hub_of_a_star_under_half_that_load(tmp_path):
+    assert longest_wait_at_a_hub(tmp_path, 39, k=120) < 1.5
 
 
 def drawn_history(folder, seed: int):
@@ -142,14 +150,17 @@ def drawn_history(folder, seed: int):
     return outliving(folder, offers, faults, 15, loss=0.1, **keys)
 
 
-@pytest.mark.parametrize("seed", range(7, 15))
+@pytest.mark.parametrize("seed", range(7, 16))
 def test_pending_readings_outlive_their_source_in_drawn_histories(tmp_path, seed):
     assert_all_home(drawn_history(tmp_path, seed), 25)
 
 
 @known_bug("M21")
-def test_also_if_so_many_wait_for_the_motes_that_join_that_three_hours_of_pages_cannot_carry_them(tmp_path):
-    finding = drawn_history(tmp_path, 15)
-    assert finding.figures["owed_of_dead_sources"] > 300
+def test_also_if_so_many_wait_for_the_motes_that_join_that_three_hours_of_frames_cannot_carry_them(tmp_path):
+    """A source may send 4,500 frames in that time, which hold fewer readings than it has."""
+    cut = {"at": 0, "kind": "partition", "until": 40, "motes": [*range(11, 21)]}
+    faults = [destroy(0, range(21, 42)), cut, destroy(40, range(1, 11))]
+    finding = outliving(tmp_path, one_source(158, 40), faults, 43.5, motes=42, k=160, quorum=10)
+    assert finding.figures["owed_of_dead_sources"] > 6_000
     with promised():
         assert not finding.breaches

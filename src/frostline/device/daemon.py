@@ -52,6 +52,9 @@ from frostline.mote.retry import succeeds
 from frostline.mote.store.registers import FATES
 from frostline.mote.time.clock import LAST_S
 
+# A neighbour's daemon needs so long, however fast a bench's clock runs. Earlier repeats would only delay it.
+_ANSWER_REAL_MS = 10
+_ANSWER_MS_MAX = 1_000  # by that clock, or each lost frame would cost too long
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
 _SAVE_EVERY_S = HOUR_S // 2
@@ -163,6 +166,7 @@ class Daemon:
         self._saved_s = self._mote.state.now_s
         ages = self._mote.state.store.ages
         ages.hold_to(lambda: uptime_s() * settings.clock.speed, self._mote.state.now_s)
+        self._mote.radio.answer_ms = int(min(_ANSWER_REAL_MS * settings.clock.speed, _ANSWER_MS_MAX))
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
         has_run_before = bool(self._mote.state.owner and self._mote.state.owner.life)

@@ -1,7 +1,7 @@
 """The frames that carry the messages of waves.py, from one mote to its neighbour.
 
 A frame's *way* is its message's origin, its own sender and receiver, and the message's target, each once.
-That of a `Fragment` is its sender and up to three receivers.
+That of a `Fragment` is its sender and up to three receivers, or else `CHILDREN`.
 
 byte 0    24, plus the place of its kind in `KINDS`
 byte 1    the motes on the way (4 bits), the helpers that have had it (3), and the sender's place (1)
@@ -42,6 +42,7 @@ FRAGMENTS_MAX: Final = 48  # a whole batch and its offer, in one train
 MISSING_BYTES: Final = FRAGMENTS_MAX // 8
 _WAY_MAX: Final = 4
 SHARERS_MAX: Final = _WAY_MAX - 1
+CHILDREN: Final = 0xFFFF  # all that await an offer from the sender
 _FRAGMENT: Final = FIRST_KIND + KINDS.index(Fragment)
 
 
@@ -69,6 +70,10 @@ class Hop:
 
 def is_hop(frame: bytes) -> bool:
     return len(frame) > 0 and 0 <= frame[0] - FIRST_KIND < len(KINDS)
+
+
+def is_for_children(frame: bytes) -> bool:
+    return frame[0] == _FRAGMENT and int.from_bytes(frame[2:4], "big") == CHILDREN
 
 
 def is_car(frame: bytes) -> bool:

@@ -1,6 +1,5 @@
 """What keeps a trunk going: batches without the child's own readings, long ways round, and adoption."""
 
-import heapq
 from random import Random
 
 import pytest
@@ -21,6 +20,7 @@ from tests.fuzz.hostile import mutate
 from tests.mote.pages.test_page_links import Seven
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
+from tests.support.slow_air import waits_on_slow_air
 
 KEY = bytes(32)
 PAYLOADS = {
@@ -132,34 +132,23 @@ def test_a_link_that_was_lucky_in_discovery_is_found_out_by_the_calls_of_one_pag
     assert lucky.prr_min < 0.45 and good.prr_min > 0.7
 
 
-@pytest.mark.parametrize("delay_s", [1, pytest.param(5, marks=known_bug("S11"))])
-def test_a_busy_source_is_in_time_where_frames_take_a_second_and_a_quarter_are_lost(delay_s):
+def waits_of_a_busy_source(delay_s, seed):
+    rng, survey = Random(seed), Survey("slow", 15, 90, DEFAULT_PROTOCOL, KEY, chosen_quorum=10, holders=12)
+    sources = rng.choices(range(15), [rank**-1.2 for rank in range(1, 16)], k=85 * 6)
+    return waits_on_slow_air(
+        survey,
+        sources,
+        85,
+        lambda *_: rng.expovariate(1 / delay_s) if rng.random() > 0.25 else None,
+        100 * seed,
+    )
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "seed"), [(1, 0), (2.5, 0), (5, 0), pytest.param(5, 2, marks=known_bug("S11"))]
+)
+def test_a_busy_source_is_in_time_where_frames_take_a_second_and_a_quarter_are_lost(delay_s, seed):
     """Answers that came after their calls were stopped once held every mote's patience at 30 s."""
-    rng, survey = Random(0), Survey("slow", 15, 90, DEFAULT_PROTOCOL, KEY, chosen_quorum=10, holders=12)
-    hosts = [MoteHost(config=survey.config_of(mote), rng=Random(mote)) for mote in range(15)]
-    sources = rng.choices(hosts, [rank**-1.2 for rank in range(1, 16)], k=85 * 6)
-    events = [(HOUR_S + at * HOUR_S / 85, at, host, ()) for at, host in enumerate(sources)]
-    count, offered, sealed, free_s, now_s = len(events), {}, {}, dict.fromkeys(range(15), 0), 0
-    while now_s < 7 * HOUR_S:
-        host = min(hosts, key=lambda one: one.mote.wake_at_s)
-        if events and events[0][0] <= host.mote.wake_at_s:
-            now_s, _, host, frame = heapq.heappop(events)
-            host.clock_s = now_s
-            if frame:
-                host.call("receive_frame", *frame)
-            else:
-                offered[host.offer()] = now_s
-        else:
-            now_s = host.clock_s = max(host.mote.wake_at_s, host.clock_s)
-            host.call("handle_timer")
-        for frame in host.sent:
-            for mote, other in enumerate(hosts):
-                if other is not host and rng.random() > 0.25:
-                    free_s[mote], count = max(free_s[mote], now_s + rng.expovariate(1 / delay_s)), count + 1
-                    heapq.heappush(events, (free_s[mote], count, other, (host.config.mote, frame)))
-        sealed |= {reading: now_s for reading, state in host.notices if state == "sealed"}
-        host.sent.clear()
-        host.notices.clear()
-    waits = [sealed.get(one, 9 * HOUR_S) - at_s for one, at_s in offered.items() if at_s < 5.5 * HOUR_S]
+    waits = waits_of_a_busy_source(delay_s, seed)
     with promised():
         assert sum(wait > 1.5 * HOUR_S for wait in waits) <= len(waits) / 100

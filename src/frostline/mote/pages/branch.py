@@ -7,6 +7,7 @@ after any event the mote serves what it can, and reports once it waits for nothi
 from collections.abc import Callable
 from typing import Final
 
+from frostline.formats.hops import SHARERS_MAX
 from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX
 from frostline.formats.waves import (
     ABLE,
@@ -53,6 +54,7 @@ _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a pa
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
 _HEARD_PERCENT: Final = 75  # of shared trains, at worst, by each child
+_ASKING_PERCENT: Final = 3  # of a shared train, which it takes to ask each child what it has missed
 _READINGS_IN_100_FRAMES: Final = 112  # with their calls
 _HELPED_TRIES: Final = 170  # in hundredths, of each frame that goes to a helper
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
@@ -445,15 +447,37 @@ class Branch:
             return 100
         return 3 * _SHARED_PERCENT // 2 if self._courier.ways.is_fading else _SHARED_PERCENT
 
+    def _crowd(self, whole: int) -> list[Child]:
+        """Many children that overhear, if one train of the page and what each misses cost less than pieces.
+
+        So many pieces are as long as the `whole` page.
+        """
+        if len(self._children) <= SHARERS_MAX or not self._mote.radio.layer.overhears:
+            return []
+        crowd, saved = [], 0
+        for child in self._children:
+            part = 100 if child.takes_batches else 100 * min(len(child.wants), whole) // whole
+            if (gain := part - self._missed_percent(child)) > 0:
+                crowd.append(child)
+                saved += gain
+        return crowd if len(crowd) > SHARERS_MAX and saved > _APART_PERCENT else []
+
+    def _missed_percent(self, child: Child) -> int:
+        return 100 - int(100 * self._mote.radio.neighbours[child.id].prr_min) + _ASKING_PERCENT
+
     def _share_batches(self, page: Page, now_s: int) -> list[Child]:
         """Large children are kept in step, so that one train serves all. Return those that must wait.
 
         A fork that is still being served, or a child that is passing a batch on, would miss a fifth of them.
         So they wait for the whole page, but only near the owner, since each such wait is half a minute.
         """
+        crowd = self._crowd(max(page.pieces_max, 1))
+        if 2 * len([one for one in crowd if one.batches_had() < one.batches]) > len(crowd):
+            for child in crowd:
+                child.note_crowd(len(crowd), now_s)
         least = max(min(page.pieces_max, WANTS_MAX) * self._shared_percent() // 100, 1)
         large = [one for one in self._children if one.batches < page.terms.batches and one.keeps_up(now_s)]
-        large = [one for one in large if one.takes_batches or len(one.wants) > least]
+        large = [one for one in large if one.takes_batches or len(one.wants) > least or one in crowd]
         beginning = len([one for one in large if not one.batches])
         for child in large:
             child.takes_batches |= beginning > 1 or len(child.wants) > min(page.pieces_max, WANTS_MAX - 1)
@@ -568,6 +592,8 @@ class Branch:
         frames, shared = 1, 0  # for each hundred that the page fills
         large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]
         is_apart = sum([one.lacks_percent() for one in large]) <= _APART_PERCENT
+        crowd = self._crowd(whole)
+        frames += 100 * bool(crowd)
         for child in self._children:
             part = 100 * min(len(child.wants), whole) // whole
             tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
@@ -575,7 +601,9 @@ class Branch:
             tries = max(tries, _FOGGY_TRIES * self._courier.ways.is_foggy)
             if not self._mote.radio.layer.acknowledges:  # asking what is missing takes frames too
                 tries += self._courier.usual_tries // 8
-            if is_apart:
+            if child in crowd:
+                frames += self._missed_percent(child) * tries // 100
+            elif is_apart:
                 frames += (child.lacks_percent() if part == 100 else part) * tries // 100
             elif part > self._shared_percent():
                 frames, shared = frames + tries - shared, 50 if is_fading else _HEARD_PERCENT

@@ -6,7 +6,7 @@ from typing import Final
 from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
-from frostline.mote.pages.courier import SEEK_FOR_MOTES, Courier, Transfer
+from frostline.mote.pages.courier import SEEK_FOR_MOTES, SHARER_MS, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.lifted import KEY_BYTES, abridged, body_in, kept_max, key_of
 from frostline.mote.pages.page import Page
@@ -17,6 +17,7 @@ _RECALL_S: Final = REPORT_EVERY_S + 25  # after which it is called to the wave a
 SILENCE_S: Final = REPORT_EVERY_S + 120  # after which it is not waited for. Most flickers end by then
 RELAYED_MIN: Final = 10  # motes, for a relay to wait long for the outcome
 _STALLED_S: Final = 8  # after which a batch holds up no sibling
+_CROWD_TRIES: Final = 10
 WANTS_MAX: Final = 400  # ids. A branch that wants so many takes the whole page, so the rest need no names
 _ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
 _OVERTAKEN_MAX: Final = 8
@@ -49,7 +50,7 @@ class Child:
         self._echoes = bytearray()  # its last report, as the parent began each of its own
         self._awaited_until_s = 0
         self._recall_s = 0  # or 0 once it has been
-        self._sent_s = 0
+        self._stalls_s = 0  # when the offer that is on its way ceases to hold up its siblings
         self.is_ready = False  # it has said what it wants, and has not been given up since
         self._overtaken: list[int] = []  # the numbers of its reports that have yet to come
         self.is_sought = False  # since its last report
@@ -74,11 +75,15 @@ class Child:
         if now_s >= self._awaited_until_s:
             return 0
         if self.takes_batches and self._transfer and self.keeps_up(now_s):
-            return self._sent_s + _STALLED_S
+            return self._stalls_s
         return self._recall_s or self._awaited_until_s
 
     def keeps_up(self, now_s: int) -> bool:
-        return self.is_ready and not (self._transfer and now_s >= self._sent_s + _STALLED_S)
+        return self.is_ready and not (self._transfer and now_s >= self._stalls_s)
+
+    def note_crowd(self, children: int, now_s: int) -> None:
+        """Most of so many have yet to answer. Each that fell out of step would take a train of its own."""
+        self._stalls_s = now_s + _STALLED_S + _CROWD_TRIES * SHARER_MS * children // 1_000
 
     def batches_had(self) -> int:
         return self.batches - bool(self._transfer)
@@ -183,7 +188,7 @@ class Child:
                 self._offers += 1
                 if offer.data:
                     self._await()
-                    self._sent_s = self._mote.now_s()
+                    self._stalls_s = self._mote.now_s() + _STALLED_S
                 data, offer.data = offer.data, b""
                 self._transfer = Transfer(
                     self._courier, self.id, Offer, offer.pack(), self._on_end, bulk=data

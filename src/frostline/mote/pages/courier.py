@@ -14,6 +14,7 @@ from frostline.coding.primitives import Random, crc32
 from frostline.formats import hops
 from frostline.formats.hops import (
     CAR_BYTES,
+    CHILDREN,
     DIGEST_BYTES,
     FIRST_CAR,
     FRAGMENT_BYTES,
@@ -49,6 +50,7 @@ _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by as much each 
 _PAUSE_MAX_S: Final = 30
 _PATIENCE_MS: Final = 100  # for an answer, where nothing acknowledges. Late answers raise it
 _PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
+SHARER_MS: Final = 300  # of patience for each that shares a train, since all their answers queue behind it
 _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
 # The round may compute for seconds. So it is told of a frame only once the radio has its next order,
 _ORDER_S: Final = 0.012
@@ -96,6 +98,7 @@ class Courier:
         self.ways = Ways(radio, rng)
         self.search = Search(radio, timers, self.ways)
         self.wave_for: Callable[[int], bytes] = lambda _: b""  # that in which a mote is an awaited child
+        self.is_served_by: Callable[[int], bool] = lambda _: False  # that mote, which has more to offer
         self.sharers: list[int] = []  # of the last shared train, until their transfers have begun
         self._detours: dict[int, tuple[int, int]] = {}  # by target: until when that helper is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
@@ -126,10 +129,9 @@ class Courier:
             layer.share(cars, motes)
             self.sharers = list(motes)
         elif layer.overhears:
-            for at in range(0, len(motes), SHARERS_MAX):
-                way = [self.radio.mote] + motes[at : at + SHARERS_MAX]
-                for car in cars:
-                    self.radio.post(self.parcel_of(Hop(Fragment, way, 0, car)), way[1])
+            way = [self.radio.mote] + (motes if len(motes) <= SHARERS_MAX else [CHILDREN])
+            for car in cars:
+                self.radio.post(self.parcel_of(Hop(Fragment, way, 0, car)), motes[0])
             self.sharers = list(motes)
 
     def shares(self) -> bool:
@@ -227,6 +229,8 @@ class Courier:
         if sender in self.ways.silent:
             self.ways.silent.remove(sender)
         hop = hops.open_hop(radio.layer.mesh_key, sender, radio.mote, frame)
+        if hop is None and hops.is_for_children(frame) and self.is_served_by(sender):
+            hop = hops.open_hop(radio.layer.mesh_key, sender, CHILDREN, frame)
         if hop is None:
             return False
         radio.opened += 1
@@ -401,6 +405,7 @@ class Transfer:
             self.count = -(-len(tail) // size)
             message = self.digest + bytes((crc32(tail) & 0xFF,)) + message[:head]
         self._opening = message
+        self._sharers = is_shared * (len(courier.transfers) + len(courier.sharers))  # at most
         self._hops = [to]  # the neighbours that have yet to be tried in this pass
         if not (is_brief or is_shared or self.helpers > 1):
             self._hops = [one for one in courier.helper_for(to) if one not in self._before] + self._hops
@@ -497,7 +502,7 @@ class Transfer:
                 courier.radio.post(
                     courier.parcel_of(Hop(Fragment, [courier.radio.mote, self.hop], 0, car)), self.hop
                 )
-            patience_ms = max(courier.patience_ms, courier.radio.answer_ms)
+            patience_ms = max(courier.patience_ms, courier.radio.answer_ms, SHARER_MS * self._sharers)
             wait_ms = patience_ms * (2 + self._tries) // 2  # since repeats slow all down
             courier.timers.after(wait_ms / 1_000, self._look)
         courier.radio.post(parcel, self.hop)

@@ -139,6 +139,10 @@ class Owner:
                 self.flood()
             return
         closing = Closing(mote, branch, tally, self._stakes.failures > 0)
+        if is_all and short > 0 and self._forecast.can_seal and not (closing.can_seal or is_late):
+            is_all = False  # since it cannot spare even so few
+            if not is_still:
+                return
         if not (closing.can_seal or is_all or branch.wave.repeat) and self._may_repeat(branch):
             self.flood()
             return

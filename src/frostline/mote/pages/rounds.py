@@ -75,7 +75,7 @@ class PageRounds:
         self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
         mote.radio.layer.ack_note = 1  # in no wave
-        self._courier.wave_for = self._wave_for
+        self._courier.wave_for, self._courier.is_served_by = self._wave_for, self._is_served_by
         mote.radio.layer.train_room = self._train_room
 
     def is_in_round(self) -> bool:
@@ -278,6 +278,9 @@ class PageRounds:
     def _wave_for(self, child: int) -> bytes:
         awaiting = [one for one in self._branches if one.awaits(child) and not one.is_over()]
         return awaiting[0].pack_wave(False) if awaiting else b""
+
+    def _is_served_by(self, parent: int) -> bool:
+        return any(one.parent == parent and one.awaits_offer() for one in self._branches)
 
     def _take_links(self, sender: int, links: Links) -> None:
         if links.asks == IS_IT_DUE:
