@@ -80,9 +80,10 @@ def test_a_sensor_without_a_clock_keeps_the_hours_before_its_motes_silence(desk:
     assert hourly(desk) == [(3, True), (4.5, True), (6, False)]
     with pytest.warns(SurveyWarning, match="SILENT: motes 0 "):
         data = load(desk.folder / "drone")
-    [silence] = data.sources.query("mote == 0").itertuples()
+    unchecked, silence = data.sources.query("mote == 0").itertuples()
     last_numbered = start_of(desk) + timedelta(hours=6)  # it follows the one before, so none lies between
     assert (silence.kind, silence[3]) == ("silent", last_numbered)
+    assert (unchecked.kind, unchecked.until) == ("unchecked", last_numbered)  # since its visit
     assert re.search("had sealed by then. 3 0 1 ", Watched(desk.survey).words("hours"))
     assert list(data.hours.silent_sources[3:8]) == [0, 0, 0, 1, 1]
     assert re.search(r"Silent: from .*\(hour 6.00\) on", Watched(desk.survey).words("mote", mote=0))
