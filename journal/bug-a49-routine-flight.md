@@ -9,9 +9,13 @@
 **Mend.** `watch/off_route.py` asks what else speaks against such a mote. It stays silent if the flight met no quorum, if it has missed a roll call, if its neighbours on the route have lost it, or if no links join it to the route. Otherwise it is `unvisited`.
 No mote is spared while readings wait and none seals. The first mend overlooked that, and an independent test showed it.
 Another showed that a logger off the route was called stopped while its last rows waited for a round. Rows since its mote's last visit now count only once they are three hours old (`tests/sites/test_risks.py`).
+A third found two more. A dead mote's own old link still joined it to the route, so of a landslide only the rim was named; now the later report of a link's two ends stands.
+And `fly` had a second copy of the test for readings that have waited long, which took a reading that was lost in a wipe for one. Both now use `drone/waits.py`.
 Each flight notes the survey's quorum and flash in the record.
 
 **Options.** To spare every mote of a flight that called no roll would never show a death to a team that seldom calls one. Fresh seals alone say nothing of a mote that logs once a day.
+
+**What is left.** A visit to fewer motes than a quorum still counts all the others as silent. For seven hours it cannot be told from a flight over what a landslide has left, since a mote does not say how lately it heard a neighbour. Of the two wrong answers, the alarm was kept.
 
 **Tests.** `tests/watch/test_routine_flights.py`.
 

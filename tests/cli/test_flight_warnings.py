@@ -60,3 +60,14 @@ def test_a_flight_that_sees_nothing_seal_says_so(desk):
     assert not desk.facts("--trust-clock")["not_sealing"]
     desk.wait(4 * 3600)
     assert "CHECK MOTES: motes 1 have had readings pending" in desk.fly("--trust-clock").stdout
+
+
+def test_a_reading_that_a_wipe_took_is_not_one_that_waits(desk):
+    desk.awake()[1].offer()
+    desk.fly("--trust-clock")
+    desk.kill(1)
+    desk.wipe(1)
+    desk.start(1)
+    desk.wait(5 * 3600)
+    desk.awake()[1].offer()
+    assert not desk.facts("--trust-clock")["not_sealing"]

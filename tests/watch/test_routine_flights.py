@@ -3,9 +3,11 @@
 import pytest
 
 from frostline.csv_files import rows_of
+from frostline.mote.view import MoteView
 from tests.drone.teams import Teams
 from tests.support.bench import SIX
 from tests.support.commands import told_in_json
+from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import started
 
 ROUTE, OTHERS = range(6), range(6, 12)
@@ -53,3 +55,28 @@ def test_no_mote_is_spared_while_nothing_seals(teams):
     teams.fly("a")
     said = told_in_json("status", teams.desk.survey.parent)
     assert set(map(int, said["to_replace"])) == set(OTHERS) and "NOT SEALING" in str(said["troubles"])
+
+
+def test_a_dead_mote_is_not_kept_alive_by_its_own_old_links(tmp_path, monkeypatch):
+    def poor(view):
+        return [one._replace(percent_in=30, percent_out=30) for one in links(view)]
+
+    links = MoteView.links
+    monkeypatch.setattr(MoteView, "links", poor)
+    teams = Teams(tmp_path, monkeypatch, 8, 4)
+    teams.log()
+    teams.fly("a")
+    teams.desk.kill(7)
+    teams.log(8)
+    teams.log()
+    teams.fly("a")
+    said = told_in_json("status", teams.desk.survey.parent)
+    assert "7" in said["to_replace"] and said["motes"].get("silent") == 1
+
+
+@known_bug("A49")
+def test_a_visit_to_one_mote_shows_no_other_dead(teams):
+    teams.fly("a", over=[0])
+    said = told_in_json("status", teams.desk.survey.parent)
+    with promised():
+        assert not said["to_replace"]

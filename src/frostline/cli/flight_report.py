@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import astuple
-from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +19,7 @@ from frostline.drone.coverage import SETTLES_WITHIN_S, in_hours, name_spans
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
+from frostline.drone.waits import late_motes
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
@@ -117,13 +117,7 @@ def _not_sealing(flight: Flight, archive: Archive) -> list[int]:
     lately = archive.every_hour()[max(int(since_s // HOUR_S), 0) :]
     if flight.briefed or any(hour.readings > hour.pending for hour in lately):
         return []
-    met = (row for row in archive.motes() if row.mote in flight.answered and row.state != "retired")
-    return [
-        row.mote
-        for row in met
-        if row.health and row.health.pending
-        if min(archive.pending_or_since(row.mote, inf).at_s, default=inf) < since_s
-    ]
+    return sorted(late_motes(archive).intersection(flight.answered) - flight.rosters.retired)
 
 
 def _health_of(archive: Archive, flight: int) -> dict[str, Any]:

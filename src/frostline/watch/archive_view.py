@@ -4,10 +4,11 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, Health, MoteRow, Readings
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow, Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
+from frostline.drone.waits import LATE_S, VISIT_S_MAX, late_motes
 from frostline.formats.probe import own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S, Survey
@@ -17,7 +18,6 @@ from frostline.watch.batteries import flat_at
 from frostline.watch.off_route import motes_as_shown, unused_ids
 from frostline.watch.profiles import is_ahead, may_be_latest
 
-_LATE_S = 3 * HOUR_S  # the longest that promise 7 lets a reading wait
 _MEASURING_S = 15 * 60  # after its boot, a mote's Hellos take about so long to tell a good link
 
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
@@ -40,7 +40,6 @@ _UNDECIDED = (
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
 CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], LATE[0], _UNDECIDED[0]
-_VISIT_S_MAX = 300  # a reading may be taken so long after its mote told of itself, and still be fetched
 _UNHEARD = "silent", "retired"
 _TROUBLES = {
     "rounds_left": "it has left a round early since it booted",
@@ -82,7 +81,7 @@ class ArchiveView:
         self.landings_s = archive.landings_s()
         self.last_readings: list[Recovered] = []
         self.fetched_s: dict[str, float] = {}  # of those
-        self.late: set[int] = set()  # motes, when last heard
+        self.late = late_motes(archive)
         stamps_s = []
         rosters = archive.rosters()
         self.is_old = rosters is not None and rosters.is_old
@@ -94,11 +93,8 @@ class ArchiveView:
                 self.last_readings.append(one)
                 self.fetched_s[one.reading] = fetched_s[one.reading]
             stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, fetched_s[one.reading])][-1:]
-            leads_s = self._leads_s(flights, rosters.steps.get(mote) if rosters else None)
-            if _has_waited_long(self.motes[mote].health, readings, leads_s):
-                self.late.add(mote)
         self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
-        lately = hours[max(int(self.hour - _LATE_S / HOUR_S), 0) :]
+        lately = hours[max(int(self.hour - LATE_S / HOUR_S), 0) :]
         has_sealed = any(hour.readings > hour.pending for hour in lately)
         if has_sealed or all(self.motes[mote].state in _UNHEARD for mote in self.late):
             self.motes = motes_as_shown(archive)  # or else the stoppage speaks against all that were not met
@@ -116,14 +112,6 @@ class ArchiveView:
         }
         measured = {mote for mote, report in self.reports.items() if report.vitals.up_s >= _MEASURING_S}
         self.unlinked = {mote for mote in measured - linked if self.motes[mote].state not in _UNHEARD}
-
-    def _leads_s(self, flights: dict[str, int], step: tuple[int, int] | None) -> dict[str, int]:
-        """By reading that it may have stamped before its clock was last set from far out: by how far."""
-        if step is None:
-            return {}
-        set_s, lead_s = step
-        by_then = {one.flight for one in self.flights if one.at_s <= set_s}
-        return {one: lead_s for one, flight in flights.items() if flight in by_then}
 
     @property
     def is_sure_since_first_met(self) -> bool:
@@ -181,34 +169,15 @@ def _latest_and_pending(
         measured_s = summary.last_own_s - metadata.start.timestamp() if metadata.start else -inf
     since_s = measured_s - HOUR_S  # for another logger's depths of that time
     is_plain = (
-        not (summary.moved or summary.in_doubt or is_clamped(at_s)) and measured_s <= at_s + _VISIT_S_MAX
+        not (summary.moved or summary.in_doubt or is_clamped(at_s)) and measured_s <= at_s + VISIT_S_MAX
     )
     if is_plain and -inf < archive.closed_until_s(mote) < since_s:
         found = archive.pending_or_since(mote, since_s)
         payload = found.payload[-1]
         is_latest = not probe or (probe.has_packed([payload]) and own_time_s(payload) == summary.last_own_s)
-        if is_latest and at_s <= landings_s.get(found.flight[-1], inf) + _VISIT_S_MAX:
+        if is_latest and at_s <= landings_s.get(found.flight[-1], inf) + VISIT_S_MAX:
             return found
     return archive.columns_of(mote)
-
-
-def _has_waited_long(health: Health | None, readings: list[Recovered], leads_s: dict[str, int]) -> bool:
-    """The archive also calls expired readings pending, so only as many count as the mote said that it has."""
-    if not (health and health.pending):
-        return False
-    lead_s = health.clock_error_s or 0
-    waits_s = [
-        _least_wait_s(health.heard_s - one.at_s, 0 if one.is_corrected else leads_s.get(one.reading, lead_s))
-        for one in readings
-        if one.state == "pending" and not is_clamped(one.at_s)
-    ]
-    return any(wait_s > _LATE_S for wait_s in sorted(waits_s)[: health.pending])
-
-
-def _least_wait_s(since_stamp_s: float, lead_s: float) -> float:
-    """The clock may have had that lead at the stamp, or none. But no reading is from the future."""
-    waits_s = since_stamp_s, since_stamp_s + lead_s
-    return min((wait_s for wait_s in waits_s if wait_s > -_VISIT_S_MAX), default=0)
 
 
 def _pending(rows: list[MoteRow]) -> int:

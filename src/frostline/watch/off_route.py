@@ -31,9 +31,11 @@ def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
     if not rosters or not 0 < rosters.quorum <= len(met):
         return set()
     joined, heard, good = defaultdict[int, set[int]](set), set[int](), defaultdict[int, set[int]](set)
+    flights = {mote: report.flight for mote, report in archive.last_health().items()}
     for mote, link in archive.links():
         joined[mote].add(link.neighbour)
-        joined[link.neighbour].add(mote)
+        if flights.get(link.neighbour, -1) <= flights.get(mote, -1):  # or else its later word stands
+            joined[link.neighbour].add(mote)
         if mote in met:
             heard.add(link.neighbour)
         if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT:
