@@ -9,6 +9,8 @@ These were suspected in 0.4.0, mostly by reading.
 | `--mend` calls an empty file whole; a bad `head` page voids every verdict | Both repeated, and are mended with A51 and A32 |
 | A half-made survey, and a site's file that is not synced | It repeated: [T55](bug-t55-half-made-survey.md) |
 | The guard against a replayed opening is too short; a stopped clock earns no replies | Both repeated: [M40](bug-m40-openings.md) |
+| A merge of another team's killed flight with a fast clock costs lasting verdicts | It did not repeat. `tests/drone/test_merged_kills.py` merges every commit of 24 flights, with right, fast and slow clocks. Nor did 45 drawn histories with such merges show it |
+| Other harm to a page than blanking it: a lost or stray write, a flipped bit, a copy that is cut off | None gave a wrong value or verdict at any page (`tests/drone/test_each_page_and_kill.py`) |
 | The upgrade needs more than 512 KB | True, by reading: two images, their MAC and new settings. A worn block makes it write that file again beside the first. The manual now asks for 2 MB |
 | An upgrade over days lets the old release expire pending readings | True, by reading: 0.2.0 and 0.3.0 expire by time, and no later release can change what they do. The upgrade already hands the drone the expired readings that are still on the flash. The manual now says to finish within a window |
 

@@ -10,6 +10,7 @@ from frostline.drone.archive import open_for_flight
 from frostline.drone.archive.file import mend
 from frostline.drone.archive.merge import merge_archives
 from frostline.drone.archive.tables import PAGE_BYTES
+from frostline.errors import UserError
 from tests.drone.archives import close_early, told
 from tests.drone.teams import Teams, blank, page_of, values_in
 from tests.drone.test_earlier_archives import files_in
@@ -64,6 +65,44 @@ def test_a_lost_page_is_named_and_a_backup_makes_good_all_that_it_has(teams, tmp
         merge_archives(path, [teams.path("old")], teams.survey)
         assert_true_to(whole, restored := told(path))
         assert values_in(restored) == values_in(left) | values_in(old)
+        merge_archives(path, [teams.path("a")], teams.survey)
+        assert told(path) == whole, f"page {page}"
+
+
+def harmed(raw, old, page, how):
+    start, end = page * PAGE_BYTES, (page + 1) * PAGE_BYTES
+    new = {
+        "a write was lost": old[start:end].ljust(PAGE_BYTES, b"\0"),
+        "a write went astray": (raw * 2)[end : end + PAGE_BYTES],
+        "a bit has flipped": raw[start : end - 3] + bytes([raw[end - 3] ^ 4]) + raw[end - 2 : end],
+    }[how]
+    return raw[:start] + new + raw[end:]
+
+
+@pytest.mark.parametrize("how", ["a write was lost", "a write went astray", "a bit has flipped"])
+def test_and_so_it_is_with_other_harm_to_a_page(teams, tmp_path, how):
+    whole, raw, old = teams.told("a"), teams.path("a").read_bytes(), teams.path("old").read_bytes()
+    for page in range(len(raw) // PAGE_BYTES):
+        (path := tmp_path / str(page) / "archive.sqlite").parent.mkdir()
+        path.write_bytes(harmed(raw, old, page, how))
+        assert_true_to(whole, told(path))
+        merge_archives(path, [teams.path("a")], teams.survey)
+        assert told(path) == whole, f"page {page}"
+
+
+def test_and_with_a_copy_that_is_cut_off_in_any_page(teams, tmp_path):
+    whole, raw = teams.told("a"), teams.path("a").read_bytes()
+    for page in range(len(raw) // PAGE_BYTES):
+        (path := tmp_path / str(page) / "archive.sqlite").parent.mkdir()
+        path.write_bytes(raw[: page * PAGE_BYTES + PAGE_BYTES // 2])
+        if page < 2:  # so nothing says that it was an archive
+            with pytest.raises(UserError, match="move it away and restore a backup"):
+                told(path)
+            continue
+        if (left := told(path))["rosters"]:
+            assert_true_to(whole, left)
+        else:
+            assert left["damage"] and not complete_in(left) and not left["readings"]
         merge_archives(path, [teams.path("a")], teams.survey)
         assert told(path) == whole, f"page {page}"
 
