@@ -24,13 +24,11 @@ def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path
         assert len(in_time) >= 0.99 * len(due)
 
 
-@pytest.mark.parametrize("loss", [0.4, pytest.param(0.5, marks=known_bug("S1"))])
+@pytest.mark.parametrize("loss", [0.4, 0.5])
 def test_a_small_mesh_that_sleeps_seals_in_time_on_lossy_links(tmp_path: Path, loss: float) -> None:
     radio = {"model": "cc2420", "neighbours": 8, "loss": loss}
     play_mesh(tmp_path, motes=48, k=24, quorum=24, holders=16, hours=3.5, radio=radio)
-    assert set(broken := breaches(tmp_path)) <= {"7"}
-    with promised():
-        assert not broken
+    assert not breaches(tmp_path)
 
 
 @known_bug("S1")

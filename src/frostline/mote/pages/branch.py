@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Final
 
 from frostline.formats.hops import SHARERS_MAX
-from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX
+from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import (
     ABLE,
     CALLS,
@@ -101,6 +101,7 @@ class Branch:
         self._own_sums = [0] * SUMS
         self._lifted: list[bytes] = []  # cargo, in case the parent reboots, and then to restore batches
         self._guardian: tuple[int, Wave] | None = None  # the parent's parent, which is seeking it
+        self._may_be_in_a_ring = self._is_in_a_ring = False  # its parent has joined again from below it
         self._has_refused = False  # an abridged batch
         self._is_apart = False  # its large children are each sent their own
         self._lifted_count = self._overtaken_offers = 0
@@ -252,6 +253,7 @@ class Branch:
         self.parent, self._parents_life, self._offers, self._guardian = parent, wave.life, 0, None
         self.cargo = [] if self.terms or wave.is_closed else sorted(self.cargo + self._lifted)
         self._lifted, self._lifted_count = [], 0
+        self._may_be_in_a_ring, self._is_in_a_ring = wave.depth > self.wave.depth, False
         self._has_earned = True  # the first time may have counted too
         if self._transfer:
             self._transfer.stop()
@@ -334,6 +336,9 @@ class Branch:
         if is_refused:
             return
         self.marks.merge(report.parts)
+        if self._may_be_in_a_ring:  # where each `HERE` would go round until all had spent their frames
+            heard = [one for _, chunk, places in parse_parts(report.parts) for one in ids_in(chunk, places)]
+            self._is_in_a_ring |= self._mote.config.mote in heard
         for other in [] if known else self._children:
             if other.is_sought:  # so this is likely a child of its own
                 other.note_replaced()
@@ -424,7 +429,7 @@ class Branch:
                 looks_s.append(look_s)
         self.is_busy = self.flood.is_busy or bool(looks_s)
         self._on_step()  # first, so that the report tells how often the mote will sample
-        if self.parent != own and not (self.is_cut_off or self._transfer):
+        if self.parent != own and not (self.is_cut_off or self._transfer or self._is_in_a_ring):
             if (due_s := self._report_due_s()) > now_s:
                 looks_s.append(due_s)
             elif due_s >= 0:

@@ -64,6 +64,11 @@ def sample_with(mote: Context, branch: Branch, mark: int) -> int:
     return sample_of(branch.marks.listed(mark), config.deployed, config.quorum) if config.stripes == 1 else 0
 
 
+def has_reboots(branch: Branch) -> bool:
+    sums = branch.sums()
+    return _NEW_SHARE * (sums[NEW] - 1) > sums[MOTES] and branch.wave.turn > 1
+
+
 class Closing:
     """What the owner would make of its wave as it stands. `has_failed` is of the last page."""
 
@@ -72,7 +77,7 @@ class Closing:
         self._branch = branch
         self._tally = tally
         self._sums = branch.sums()
-        self._has_reboots = _NEW_SHARE * (self._sums[NEW] - 1) > self._sums[MOTES] and branch.wave.turn > 1
+        self._has_reboots = has_reboots(branch)
         self._is_at_risk = has_failed or self._has_reboots
         self._usual = self._layout(True)
         store = mote.state.store
@@ -249,7 +254,8 @@ class Closing:
         )
         load, wear = sums[LOAD] // sums[MOTES], sums[WEAR] // sums[MOTES]
         reach = tally.members - tally.absent()
-        if self.can_seal and self._branch.is_busy:  # or each turn would wait for fewer than the last
+        # Or each turn would wait for fewer than the last, and the next would miss those who are restarting.
+        if self.can_seal and (self._branch.is_busy or self._has_reboots):
             reach = max(reach, min(self._branch.wave.forecast.reach, tally.members))
         is_foggy = int(self._is_foggy())
         forecast = Forecast(

@@ -46,6 +46,7 @@ _UNTIMED_SPREAD: Final = 8  # periods, so that calls which need no aim seldom ov
 _GUARD_ERRORS: Final = 2.0  # standard deviations of a sample's time that a first try spans, either way
 _PREAMBLE_STRETCH: Final = 1.4  # a first try spans less by so much, if that spares it the wake-up frames
 # After so many tries more, a clock is taken to have strayed as it may through a reboot.
+_IDLE_ERROR: Final = ticks(0.005)  # of a link that had long been idle at a reboot, as no hint says
 _DOUBTS: Final = 3
 _DOUBTED_RATE: Final = 0.6e-6
 # A try that follows a miss goes to one of so many samples at random, but to few that are later than this.
@@ -171,6 +172,7 @@ class Caller:
         if tries or peer.failures:
             doubt = min(tries - 1 + _DOUBTS * peer.failures, _DOUBTS) / _DOUBTS
             error = max(error, doubt * _DOUBTED_RATE * (earliest - peer.clock.at))
+            error = max(error, doubt * _IDLE_ERROR * peer.clock.is_assumed)
             guard = error * _GUARD_ERRORS * (1 + tries / 3 + peer.failures / 2)
             guard = max(guard, REBOOT_ERROR) if is_last and peer.failures <= 1 else guard
         elif guard < _PREAMBLE_STRETCH * PREAMBLE_GUARD:

@@ -48,6 +48,7 @@ class ClockModel:
         self._offset_noise = wander.offset_noise
         self.at = at
         self.offset = offset
+        self.is_assumed = False  # no stamp has borne out what was known before a reboot
         self._rate = self._trend = 0.0
         # The covariances of offset, rate and trend
         self._oo = _STAMP_VARIANCE
@@ -63,7 +64,7 @@ class ClockModel:
         """Take up what was known before a reboot."""
         self._rate = rate_ppm * _PPM
         self._rr = (rate_error_ppm * _PPM) ** 2
-        self._oo = offset_error**2
+        self._oo, self.is_assumed = offset_error**2, True
 
     def offset_at(self, time: float) -> float:
         hours = (time - self.at) / _HOUR
@@ -135,7 +136,7 @@ class ClockModel:
         self._oo = self._variance_after(hours)
         self._or += hours * (self._rr + hours * self._rate_noise / 2)
         self._rr += hours * self._rate_noise
-        self.at = time
+        self.at, self.is_assumed = time, False
         if self._trend_noise:
             lever, trending, turned = _lever(hours), min(hours, _TREND_HOURS), hours * self._turning(hours)
             with_trend = self._ot + hours * self._rt + lever * self._tt
