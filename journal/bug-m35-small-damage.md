@@ -27,4 +27,7 @@ If a number is given twice even so, the pending readings of the segment that los
 Still open, and not tried: readings that cannot be read while their neighbours are spread pass for spread.
 
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. An unreadable block that 0.3.0 had used still stops the upgrade. At first it did not, and a review showed that a passing error then lost a pending reading for good.
-A bad block can still stop a new mote's very first start, which says so and loses nothing.
+
+**Later mends.** A bad block stopped a new mote's very first start. Its one block of registers now goes into the first of nine places that takes it.
+An independent test found a mote `behind` for over a window beside an unused bad block: the numbers that its next segment left out looked like a new loss. The link across them now says that they are none.
+To leave the gap at the boot would have wasted a segment at each restart, and to leave none would have cost the shares of a block that came back. Both are in `tests/device/test_first_bad_blocks.py`.

@@ -1,15 +1,13 @@
 """What is left of the store's bugs."""
 
-from contextlib import closing, suppress
+from contextlib import closing
 
-from frostline.device.first_image import first_image, prepare_flash
 from frostline.device.flash import open_flash
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.mote.retry import succeeds
 from frostline.mote.store.room import RECORD_HEAD_BYTES
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import blank, deployed
-from tests.device.board import CONFIG
 from tests.device.test_worn_flash import fail_at
 from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
 from tests.store.chips import Logger
@@ -44,16 +42,6 @@ def test_readings_seal_at_nine_bad_places_behind_one_that_stays_pending():
         logger.flash.overwrite(address_of(readings.stream, position), b"\0")
     with promised():
         assert all(map(readings.seal, positions[1::2]))
-
-
-@known_bug("M35")
-def test_a_worn_first_block_stops_no_first_start(tmp_path, monkeypatch):
-    (image := tmp_path / "first-flash.img").write_bytes(first_image(CONFIG))
-    with closing(open_flash(tmp_path / "flash")) as flash, suppress(OSError):
-        fail_at(monkeypatch, "pwrite", 0)
-        prepare_flash(flash, CONFIG, image)
-    with promised():
-        assert not image.exists()
 
 
 @known_bug("M35")

@@ -96,8 +96,7 @@ def run_daemon(
         listener = stack.enter_context(listen_at(socket_path))
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
-            if not folder.first_image.exists():
-                flash.skip_bad_blocks()
+            flash.skip_bad_blocks(is_new=folder.first_image.exists())
             prepare_flash(flash, settings.config, folder.first_image)
             flash.check()
             daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, binding)

@@ -7,10 +7,12 @@ flash that it has met before.
 """
 
 import logging
+from collections.abc import Container, Mapping
+from functools import partial
 from pathlib import Path
 
 from frostline.device.files import sync_folder
-from frostline.device.flash import DeviceFlash
+from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
 from frostline.device.flash_contents import has_store, newest_format, owner_of
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
@@ -20,7 +22,9 @@ from frostline.errors import UserError
 from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, MoteConfig, mac
 from frostline.formats.version import FORMAT, NewerFormat
+from frostline.mote.retry import succeeds
 from frostline.mote.state import State
+from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.store import deploy
 
 _FINGERPRINT_BYTES = 8
@@ -65,9 +69,9 @@ def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> N
     image = image_path.read_bytes()
     if len(image) != FLASH_BYTES or owner_of(image) != owner_record(config):
         raise UserError(f"{image_path} is damaged, or is another mote's; delete it")
-    bits = int.from_bytes(image.ljust(flash.size, ERASED))
-    if int.from_bytes(held) & bits == bits:  # blank, or a part of the image
-        _install(flash, image)
+    homes = _homes_of(image, config, flash)
+    if _is_blank_but_for(homes, held, flash.bad_blocks):
+        _install(flash, homes)
     elif owner is not None:
         _log.warning("this mote has been used, so its first image is deleted and its flash is kept")
     else:
@@ -86,8 +90,32 @@ def _owner_of(flash: DeviceFlash, image: bytes) -> OwnerRecord | None:
     return owner_of(image)
 
 
-def _install(flash: DeviceFlash, image: bytes) -> None:
-    for start in range(0, FLASH_BYTES, BLOCK_BYTES):
-        if block := image[start : start + BLOCK_BYTES].rstrip(ERASED):
-            flash.program(start, block)
-    flash.sync()
+def _homes_of(image: bytes, config: MoteConfig, flash: DeviceFlash) -> dict[int, bytes]:
+    """The image has one block. By number: that, and what may stand for it where its own place is bad."""
+    homes = {0: image[:BLOCK_BYTES]}
+    for place in range(1, BAD_BLOCKS_MAX + 1):
+        deploy(
+            moved := ImageFlash(ERASED * flash.size), flash.size, RECORDS.pack(owner_record(config)), place
+        )
+        block = place * flash.size // BLOCK_BYTES // SEGMENTS
+        homes[block] = moved.read(block * BLOCK_BYTES, BLOCK_BYTES)
+    return homes
+
+
+def _is_blank_but_for(homes: Mapping[int, bytes], held: bytes, bad_blocks: Container[int]) -> bool:
+    """Or but for a part of them, as a start that was cut short leaves."""
+    for block, at in enumerate(range(0, len(held), BLOCK_BYTES)):
+        bits = int.from_bytes(homes.get(block, ERASED * BLOCK_BYTES))
+        if block not in bad_blocks and int.from_bytes(held[at : at + BLOCK_BYTES]) & bits != bits:
+            return False
+    return True
+
+
+def _install(flash: DeviceFlash, homes: Mapping[int, bytes]) -> None:
+    def put(block: int) -> None:
+        flash.program(block * BLOCK_BYTES, homes[block].rstrip(ERASED))
+        flash.sync()
+
+    *others, last = sorted(homes, key=flash.bad_blocks.__contains__)
+    if not any(succeeds(partial(put, block)) for block in others):
+        put(last)

@@ -28,6 +28,8 @@ _MEMERASE = 0x40084D02
 _MTD_INFO = struct.Struct("BIIIIIQ")  # type, flags, size, erase size, write size, and two more
 _MTD_BIT_WRITEABLE = 0x800
 
+BAD_BLOCKS_MAX = 8  # more are a fault of the whole chip, which may pass
+
 _COMPLAIN_EVERY_S = 60.0
 _READS_MAX = 3  # of a block at the start, before the mote goes without it
 _SYNCS_MAX = 5  # fewer than the store's tries, each of which programs its bytes again
@@ -54,13 +56,18 @@ class _Device:
     def check(self) -> None:
         """Raise `OSError` if it must not be written."""
 
-    def skip_bad_blocks(self) -> None:
-        """Find the blocks that cannot be read. The store goes on without them, and leaves them alone."""
+    def skip_bad_blocks(self, is_new: bool = False) -> None:
+        """Find the blocks that cannot be read. The store goes on without them, and leaves them alone.
+
+        Unless the mote `is_new`, they may be all that it has.
+        """
         blocks = self.size // BLOCK_BYTES
         self.bad_blocks = frozenset(block for block in range(blocks) if not self._can_read(block))
         if not self.bad_blocks or has_store(image := self.contents()):
             return
         if not has_ring(image):
+            if is_new and len(self.bad_blocks) <= BAD_BLOCKS_MAX:
+                return
             raise OSError(errno.EIO, self.last_error)
         if min(self.bad_blocks) < unused_from(image):  # an upgrade would drop what may yet be read
             with self._doing("upgrade"):

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from frostline.device.files import sync_folder, write_private
-from frostline.device.flash import DeviceFlash
+from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
 from frostline.device.flash_contents import has_store, records_in
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
@@ -24,7 +24,6 @@ from frostline.upgrade.former_mote import FormerMote
 from frostline.upgrade.ring import LOSS, has_ring, read_ring
 
 _MAC_BYTES = 8
-_WORN_MAX = 8  # blocks. More are a fault of the whole chip, which may pass
 
 _log = logging.getLogger("frostline.mote")
 
@@ -123,7 +122,7 @@ def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int
                 flash.sync()
         except OSError:
             worn.add(block)
-            if len(worn) > _WORN_MAX:
+            if len(worn) > BAD_BLOCKS_MAX:
                 raise
     if any(_block_of(image, block) for block in worn):
         image = without(flash.bad_blocks | worn)

@@ -39,10 +39,10 @@ class NoRoom(Exception):
     """All that could make way is of the window."""
 
 
-def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"") -> None:
+def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"", place: int = 0) -> None:
     """Make blank flash that of a new mote. Only a real device's has an `owner`."""
     chip = Chip(flash, flash_bytes, lambda _: None)
-    chip.free = [0]
+    chip.free = [place]
     first = Registers(chip, Stream(chip, REGISTERS))
     first.put(registers.DEPLOYED, b"\x01")
     if owner:

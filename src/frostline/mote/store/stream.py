@@ -5,6 +5,9 @@ plus its offset. Each header links to the last entry of the block before. So a r
 which something may be missing, and the stream need remember none: a torn write, damage, a lost block and one
 that went back to an earlier content all show as what stands `before` the next entry.
 
+Numbers that are left out for unread segments in mid-boot are no such place, since what those may have is from
+before the boot. The link across them is *inverted* to say so.
+
 No checksum covers a flag. So one that follows damage, which may have reached it, counts as not set.
 """
 
@@ -50,6 +53,10 @@ def _before(chip: Chip, address: int, offset: int) -> bytes:
     """As much of that block as the entry before that offset can take."""
     size = min(offset, ENTRY_BYTES_MAX)
     return chip.read(address + offset - size, size)
+
+
+def _inverted(link: bytes) -> bytes:
+    return bytes([one ^ 0xFF for one in link])
 
 
 def _ends_as_a_failed_write(data: bytes) -> bool:
@@ -101,6 +108,7 @@ class Stream:
         self._head = ROOM_END  # the offset in it for the next entry
         self._last_end = ROOM_START  # of its last entry
         self._link = bytes(CHECK_BYTES)
+        self._has_appended = False  # in this boot
         self._unsure_bytes = 0  # at the head, of a write that failed and may have landed
 
     # At a boot
@@ -304,7 +312,8 @@ class Stream:
                 header = self._header_of(block)
                 is_broken = not header or (block == previous + 1 and link not in (b"", header.link))
                 self._chip.is_damaged |= is_broken
-                if is_broken or block != previous + 1:
+                is_next = block == previous + 1 or (header is not None and header.link == _inverted(link))
+                if is_broken or not is_next:
                     before = LOSS
                 elif link:  # so whatever cannot be read at the end of the block before was never an entry
                     before = after_last
@@ -443,6 +452,7 @@ class Stream:
             if is_kept:
                 self._head = self._last_end = self._head + 1 + len(packed)
                 self._link, self._unsure_bytes = packed[-CHECK_BYTES:], 0
+                self._has_appended = True
                 return position
         self._chip.failures += 1
         raise OSError("the flash does not keep what is written")
@@ -474,6 +484,8 @@ class Stream:
                 raise
         else:
             header.block = block = (self.unread_segments - -block // chip.blocks_each) * chip.blocks_each
+            if self.unread_segments and self._has_appended:
+                header.link = _inverted(self._link)
             self.segments.append(Segment(block // chip.blocks_each, chip.open_segment(header), header))
             self.unread_segments = 0
         self._block, self._head, self._last_end, self._link = block, ROOM_START, ROOM_START, header.checksum()
