@@ -20,6 +20,7 @@ from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.archive.merge import merge_archives
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
+from tests.support.bench import SIX
 from tests.support.statements import Field, killed_at_commit
 
 RECKONINGS = 3
@@ -27,8 +28,11 @@ _FLIGHT_S = 30
 
 
 class History:
+    options = SIX
+
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch, seed: int) -> None:
-        self.field, self.rng, self.met = Field(folder, patch), random.Random(seed), Counter[str]()
+        self.field, self.rng, self.met = Field(folder, patch, self.options), random.Random(seed), Counter[str]()
+        self.patch = patch
         self.told: list[object] = []
         self.teams = ["drone", "other"][: 1 + seed % 2]
         self.may_damage = seed % 8 >= 6
@@ -48,14 +52,18 @@ class History:
             shutil.rmtree(self.field.folder / "other", ignore_errors=True)
             shutil.copytree(self.field.folder / "drone", self.field.folder / "other")
             self.clocks = [0, *(self.leads_hours.pop() for _ in range(rng.randint(1, 2)))]
-            steps = rng.choices([self.flight, self.flight, self.sorties, self.restart], k=rng.randint(1, 5))
-            steps += rng.sample([self.lose_time, self.merge, self.damage], rng.randint(0, 3))
+            steps = self.steps()
             for step in rng.sample(steps, len(steps)):
                 self.wait()
                 step()
             self.wait()
             self.reckon()
         return self.met
+
+    def steps(self):
+        rng = self.rng
+        steps = rng.choices([self.flight, self.flight, self.sorties, self.restart], k=rng.randint(1, 5))
+        return steps + rng.sample([self.lose_time, self.merge, self.damage], rng.randint(0, 3))
 
     def wait(self) -> None:
         self.field.wait(self.rng.uniform(200, 900))
@@ -136,16 +144,20 @@ class History:
         self.met.update(right=len(self.right_s), wrong=len(self.wrong_s))
 
 
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", [*range(24), 75, 78])  # 17 and the last two found faults
 def test_only_right_clocks_keep_their_dates(tmp_path, monkeypatch, seed: int):
     assert History(tmp_path, monkeypatch, seed).play()["right"] > RECKONINGS
 
 
-if __name__ == "__main__":
+def play_seeds(kind: type[History]) -> None:
     for number in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
         with TemporaryDirectory() as scratch, pytest.MonkeyPatch.context() as patching:
-            history = History(Path(scratch), patching, number)
+            history = kind(Path(scratch), patching, number)
             try:
                 print(number, dict(history.play()), flush=True)
             except Exception as error:
                 print(f"{number} BROKEN {error!r}", *history.told, sep="\n  ", flush=True)
+
+
+if __name__ == "__main__":
+    play_seeds(History)

@@ -34,7 +34,23 @@ def coverages(
     stripes: list[dict[int, MoteLog]] = [{} for _ in range(survey.stripes)]
     for mote, log in logs.items():
         stripes[survey.stripe_of(mote)][mote] = log
-    return [Coverage(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers) for some in stripes]
+    return [_furthest(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers) for some in stripes]
+
+
+def _furthest(
+    logs: Mapping[int, MoteLog],
+    on_rosters_s: Mapping[int, float],
+    quorum: int,
+    now_s: float,
+    frontiers: Sequence[Frontier],
+) -> Coverage:
+    """In a mesh that is split, the chain with the most shares may be of the side that counts for less."""
+    of_all = Coverage(logs, on_rosters_s, quorum, now_s, frontiers)
+    joined_s = sorted(on_rosters_s[mote] for mote in logs)[quorum - 1 :]
+    if not joined_s or joined_s[0] >= min(joined_s[-1], of_all.horizon_s):
+        return of_all
+    of_a_quorum = Coverage(logs, on_rosters_s, quorum, now_s, frontiers, joined_s[0])
+    return min(of_all, of_a_quorum, key=lambda one: one.horizon_s)
 
 
 def certain_coverages(

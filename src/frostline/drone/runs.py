@@ -100,6 +100,7 @@ class Coverage:
     """The logs of one stripe's motes, all read after one take-off and before `now_s`.
 
     `on_rosters_s` is by mote: since when it has been on every roster that could seal, or infinity.
+    The chain is of the motes that were so by `chain_by_s`.
     """
 
     def __init__(
@@ -109,11 +110,13 @@ class Coverage:
         quorum: int,
         now_s: float,
         frontiers: Sequence[Frontier] = (),
+        chain_by_s: float = inf,
     ) -> None:
         self._logs = logs
         self._on_rosters_s = on_rosters_s
         self._witnesses = [log for log in logs.values() if log.is_witness]
-        self.chain = _chain_of(self._witnesses, min(_WITNESSES_OF_ORDER, quorum), frontiers)
+        chaining = [log for mote, log in logs.items() if log.is_witness and on_rosters_s[mote] <= chain_by_s]
+        self.chain = _chain_of(chaining, min(_WITNESSES_OF_ORDER, quorum), frontiers)
         self._places = {page: place for place, page in enumerate(self.chain)}
         self._dates_s = self._dates_of_stretches(now_s)
         self._quorum = quorum
