@@ -31,7 +31,11 @@ class History:
     options = SIX
 
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch, seed: int) -> None:
-        self.field, self.rng, self.met = Field(folder, patch, self.options), random.Random(seed), Counter[str]()
+        self.field, self.rng, self.met = (
+            Field(folder, patch, self.options),
+            random.Random(seed),
+            Counter[str](),
+        )
         self.patch = patch
         self.told: list[object] = []
         self.teams = ["drone", "other"][: 1 + seed % 2]

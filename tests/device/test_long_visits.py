@@ -1,4 +1,4 @@
-"""A report is dated by the opening of its visit, whatever befalls the mote before that ends."""
+"""A report is dated by the opening of its visit, however long that takes or its mote stands still."""
 
 import pytest
 
@@ -44,3 +44,26 @@ def test_a_source_is_not_silent_around_a_slow_visit(tmp_path, monkeypatch):
         field.log(1, 0)
         fly_slowly(field, monkeypatch, lambda: field.offer(0))
     assert len(field.accounts()[0].silences_in_service) == 1
+
+
+@pytest.mark.parametrize("restarts", [0, 1, 2])
+@pytest.mark.parametrize("has_logged", [False, True])
+def test_nor_between_consecutive_readings_of_a_boot_that_stalls(tmp_path, monkeypatch, has_logged, restarts):
+    field, whole = Field(tmp_path, monkeypatch), []
+    field.log(3, *[0] * has_logged)
+    field.fly("--trust-clock")
+    for _ in range(restarts):
+        whole.append((field.now_s + 120, field.now_s + 3_000))
+        field.log(2, 0)
+        field.restart(0, down_hours=1)
+    state, from_s = field.hosts[0].mote.state, field.now_s
+    state.store.ages.hold_to(lambda: field.now_s, state.now_s)  # as a daemon does
+    field.log(2, 0)
+    field.frozen = {0}
+    field.log(1)
+    field.frozen = set()
+    field.log(2, 0)
+    field.fly("--trust-clock")
+    account = field.accounts()[0]
+    assert all(account.is_whole(*span) for span in (*whole, (from_s + 120, field.now_s - 2_000)))
+    assert not restarts or not account.is_whole(from_s - 600, from_s - 500)

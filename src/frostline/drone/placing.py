@@ -47,16 +47,21 @@ class Interval(NamedTuple):
         flight = self.before.flight if self.before else -1
         later = sorted((one for one in boots if one.flight > flight), key=lambda one: one.first_s)
         running, has_stepped = self._running(boots), self.new("clock_gaps") > 0
-        # Nobody saw the clock of a later boot before it stepped.
-        trusted = (
-            [] if has_stepped else list(_in_order(later, max(self.from_s, running.last_s if running else 0)))
-        )
-        if not running and self.before and trusted[:1] == later[:1] != []:
+        trusted = list(_in_order(later, max(self.from_s, running.last_s if running else 0)))
+        # Nobody saw the clock of the last boot before it stepped, so its first stamps may be too early.
+        booted_s = self.report.booted_s if self.report else inf
+        stepped = later[-1] if later and has_stepped and booted_s > self.from_s else None
+        if not running and self.before and trusted[:1] == later[:1] != [] and later[0] is not stepped:
             running, later, trusted = later[0], later[1:], trusted[1:]  # it had yet to take a reading
         leads_s = leads_within(self.jumps, self.from_s, self.until_s)
         jumps = [(self.from_s, self.until_s, lead_s) for lead_s in leads_s]
         jumps += (one for one in self.jumps if one[2] > 0 and one[1] <= self.from_s + RIGHT_TO_S)
-        spans = surely((span for one in trusted for span in one.until_set_back(flight)), jumps)
+        spans = [
+            (max(from_s, booted_s) if one is stepped else from_s, until_s)
+            for one in trusted
+            for from_s, until_s in surely(one.until_set_back(flight), jumps)
+            if one is not stepped or booted_s < until_s
+        ]
         if running:
             own = running.until_set_back(flight)
             breaks = (*running.proof.holes, *running.proof.refusals)
@@ -64,8 +69,7 @@ class Interval(NamedTuple):
                 own = running.proof.whole
             has_ended = bool(later) and not has_stepped
             spans += surely(own, (one for one in jumps if one[2] > 0 or not has_ended))
-        if self.report and not self.is_one_boot and not has_stepped:  # no boot's span reaches into another
-            booted_s = self.report.booted_s
+        if self.report and not self.is_one_boot:  # no boot's span reaches into another
             spans = [one for one in spans if not one[0] + RIGHT_TO_S < booted_s < one[1] - RIGHT_TO_S]
         return sorted(spans)
 

@@ -148,8 +148,8 @@ def _account_of(
     for interval in intervals_of(dated, jumps):
         if (until_s := _latest_vouched_from_s(interval, ground)) > interval.from_s:
             unwatched.append((interval.from_s, min(until_s, ground.landed_s + HOUR_S)))
-            if left := without([(interval.from_s, until_s)], interval.surely_whole(boots)):
-                silences += left
+            silences += (left := without([(interval.from_s, until_s)], interval.surely_whole(boots)))
+            if left or not interval.is_one_boot:
                 beside_silences.append((interval.from_s, until_s))
     silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
     first_s = _first_s(summary, dated)

@@ -113,9 +113,12 @@ class MoteView:
             with suppress(OSError):
                 self._state.store.save_marks()
         count = self._telemetry.count
+        up_s = int(self._clock.monotonic_s - self._state.booted_s)
+        if count(events.ClockGap):  # only a second clock can tell a stall from a step
+            up_s = max(up_s, self._state.store.ages.held_for_s())
         vitals = Vitals(
             blocks_written=self._state.store.blocks_written,
-            up_s=int(self._clock.monotonic_s - self._state.booted_s),
+            up_s=up_s,
             rounds_started=count(events.RoundStarted),
             rounds_joined=count(events.RoundJoined),
             rounds_left=count(events.RoundLeft),

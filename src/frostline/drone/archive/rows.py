@@ -93,7 +93,7 @@ class HealthRow(NamedTuple):
 
     @property
     def booted_s(self) -> float:
-        """At the latest, since its uptime leaves out any gap of its clock."""
+        """At the latest, since its uptime may leave out a gap of its clock."""
         return self.heard_s - self.vitals.up_s
 
     def erase_cycles(self, flash_bytes: int) -> float:

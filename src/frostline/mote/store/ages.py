@@ -54,6 +54,7 @@ class Ages:
         self._timed = pages, readings, copies
         self._now_s = 0
         self._second_clock: Callable[[], float] | None = None
+        self._held_s = 0.0  # by that clock
         self._lead_max_s = 0  # of monotonic time on that
         self._visited_s = 0  # the earliest true time of the last visit
         self._visits: list[_Visit] = []
@@ -96,6 +97,11 @@ class Ages:
         """It counts the survey's seconds, and no fault of the mote's clock moves it."""
         self._second_clock = second_clock
         self._lead_max_s = now_s - int(second_clock())
+        self._held_s = second_clock()
+
+    def held_for_s(self) -> int:
+        """Since `hold_to`, with any time for which the mote stood still."""
+        return 0 if self._second_clock is None else int(self._second_clock() - self._held_s)
 
     def advance(self, now_s: int) -> None:
         self._now_s = now_s
