@@ -12,5 +12,12 @@
 
 **An option that lost.** To count the lines of `fates.txt` would give totals, but a fate that is told again may be there twice.
 
-**What is left.** A second kill, in the very call that erases seals beyond those 256, still loses their fates.
+**A second kill,** in the very call that erased seals beyond those 256, still lost their fates. A mote now tells 256 more at every call, and a daemon saves them all before it takes any call.
+The tests are `test_a_second_kill_as_it_erases_untold_seals_loses_no_fate` and `test_a_start_saves_every_seal_…`.
+
+**What cannot be mended.** On a disk that takes no writes, fates have 15 runs on the flash. Each boot needs one, and so does each hole while a backlog seals out of order, which a test now shows too.
+Each run holds a number that was drawn at random, so any fixed room is passed in the end, and more of it would only move the limit. I weighed letting one run span its holes, or all of a stretch of time.
+But it would then say `sealed` of a pending reading that damage or a rollback has taken, and its sensor would not offer that again. `unknown` is the answer that is never false: the row is offered again, and counts once.
+
+**What is left.**
 [A lone bare board with a fast clock](expiry-and-a-fast-crystal.md) and fifteen restarts on a disk that takes no writes keep their tests, which are expected to fail.

@@ -414,5 +414,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T52: `--follow` forgot the order of dates](bug-t52-follow-forgets-the-order.md)
 - [T53: a curve was drawn across missing profiles](bug-t53-curve-across-holes.md)
 - [T55: a failure left a half-made survey](bug-t55-half-made-survey.md)
+- [T56: a site was sized for fewer digits than its records keep](bug-t56-site-sized-too-small.md)
 - [Leads on the archive, the upgrade and the opening of visits](leads-archive.md)
 - [T54: one bad block stopped a logger's file for good](bug-t54-untold-fate-stops-a-file.md)
+- [Leads on the clients and the files](leads-files.md)

@@ -133,6 +133,8 @@ class SurveyData:
                 f"{name_times_in_doubt(in_doubt)}; see `time_in_doubt`", SurveyWarning, stacklevel=3
             )
         self._site = self._site_data(site) if site else None
+        stations = site.stations.values() if site else ()
+        self._corrected = {mote for one in stations if one.corrections for mote in one.motes}
 
     def _site_data(self, site: Site) -> SiteData:
         sources = set(self.motes.index[self.motes["readings"] > 0])
@@ -387,6 +389,9 @@ class SurveyData:
             warnings.warn(f"only in `readings`: {words}", SurveyWarning, stacklevel=6)
         for line in name_flags(flag for one in by_mote.values() for flag in one.flags):
             warnings.warn(f"{line}; see `flags`", SurveyWarning, stacklevel=6)
+        if any(len(by_mote[mote].times_s) for mote in self._corrected & by_mote.keys()):
+            words = "these values are as given; the site file corrects or withdraws them only in `site`"
+            warnings.warn(words, SurveyWarning, stacklevel=6)
         return by_mote
 
     @cached_property

@@ -14,6 +14,7 @@ from frostline.mote.store.registers import FATES
 from tests.device.board import CONFIG, Board
 from tests.support.known import known_bug, promised
 from tests.support.small_mesh import fail
+from tests.support.stored import pending_on
 
 
 def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
@@ -157,6 +158,28 @@ def test_and_restarts_while_it_takes_none(board, monkeypatch, boots):
     assert set(map(board.fate, readings)) <= {"sealed", "unknown"}
     with promised():
         assert set(map(board.fate, readings)) == {"sealed"}
+
+
+@known_bug("M15")
+def test_and_one_restart_among_seals_that_are_out_of_order(board, monkeypatch):
+    monkeypatch.setattr(fates.Fates, "_append", fail)
+    readings = [board.offer() for _ in range(4 * RUNS_MAX)]
+    board.mote.source.seal(pending_on(board.mote)[::2])
+    board.wait(HOUR_S)
+    del board.mote.state.store.chip.free[3:]
+    board.fill()
+    board.restart()
+    assert set(map(board.fate, readings[::2])) <= {"sealed", "unknown"}
+    with promised():
+        assert set(map(board.fate, readings[::2])) == {"sealed"}
+
+
+def test_a_start_saves_every_seal_that_a_kill_left_untold_before_it_takes_a_call(board, monkeypatch):
+    readings = [board.offer() for _ in range(1_500)]
+    board.mote.source.seal(pending_on(board.mote))
+    monkeypatch.setattr(Board, "wait", lambda one, _: one.daemon._host._pass_on(one.daemon))
+    board.restart()
+    assert fates.Fates(board.folder.fates).states == dict.fromkeys(readings, "sealed")
 
 
 def test_a_run_gives_its_fate_to_no_other_reading(tmp_path):

@@ -7,6 +7,7 @@ import pytest
 from frostline.device.own_index import OwnIndex
 from frostline.mote.store.stream import Stream
 from tests.device.board import Board
+from tests.device.test_fates import erased_for_room
 from tests.device.test_worn_flash import fail_at
 from tests.support.stored import pending_on
 
@@ -31,6 +32,14 @@ def test_each_question_costs_a_few_looks(board, monkeypatch, asked) -> None:
         assert board.fate(one) == ("pending" if one in readings else "unknown")
         board.offer()
     assert len(readings) <= len(looks) < 10 * len(readings)
+
+
+def test_old_seals_are_not_read_for_a_pending_readings_fate(board, monkeypatch) -> None:
+    erased_for_room(board)
+    board.seal()
+    reading, looks, read = board.offer(), [], Stream._read
+    monkeypatch.setattr(Stream, "_read", lambda *its, **more: looks.append(1) or read(*its, **more))
+    assert board.fate(reading) == "pending" and len(looks) < 100
 
 
 def test_a_bad_sector_costs_only_the_answers_for_its_own_readings(board, monkeypatch) -> None:

@@ -86,3 +86,11 @@ def test_an_error_code_of_the_site_file_is_no_cut(tmp_path, monkeypatch) -> None
     camp.site.write_text(ONE.replace('every = "1h"', 'every = "1h"\nerror_codes = [0]'))
     camp.submit(0, table("2", {hour: "0" if hour == 5 else "2.0" for hour in range(10)}))
     assert len(camp.taken) == 10
+
+
+@pytest.mark.parametrize("last", ["-12.73", "-12.7"])
+def test_a_long_table_needs_no_last_line_break_if_its_number_has_all_decimals(tmp_path, last) -> None:
+    found = read(tmp_path, f"date,depth,temperature\n2025-08-01,0,1.50\n2025-08-01,1,{last}")
+    assert (found.rows[0][2], bool(found.cut)) == (
+        ([1.5, -12.73], False) if last == "-12.73" else ([1.5], True)
+    )

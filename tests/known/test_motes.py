@@ -2,23 +2,8 @@
 
 from frostline.formats.survey import HOUR_S
 from tests.support.known import known_bug, promised
-from tests.support.mote_host import PAYLOAD, MoteHost
+from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import fail
-from tests.support.stored import pending_on
-
-
-@known_bug("M15")
-def test_a_second_kill_as_it_erases_untold_seals_loses_no_fate(host: MoteHost) -> None:
-    readings = {host.offer() for _ in range(600)}
-    host.mote.source.seal(pending_on(host.mote))
-    host = host.reboot()
-    del host.mote.state.store.chip.free[1:]
-    while not host.mote.notices:  # which the host does not live to take
-        host.mote.submit_reading(PAYLOAD, host.clock_s)
-    told, host = host.notices, host.reboot()
-    host.wait(HOUR_S)
-    with promised():
-        assert {one for one, _ in told + host.notices} == readings
 
 
 @known_bug("M15")

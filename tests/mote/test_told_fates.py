@@ -10,7 +10,7 @@ from frostline.formats.reading import salt_of
 from frostline.mote.events import DamageFound
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash
-from tests.support.mote_host import MARGIN_S, SEGMENT_READINGS
+from tests.support.mote_host import MARGIN_S, PAYLOAD, SEGMENT_READINGS
 from tests.support.small_mesh import fail
 from tests.support.stored import address_of, held, overwrite, pending_on
 
@@ -56,3 +56,15 @@ def test_a_write_that_failed_and_was_struck_out_uses_up_no_number(host, monkeypa
     second = host.offer()
     assert number_in(salt_of(second)) == number_in(salt_of(first)) + 1
     assert held(host.reboot()).keys() == {first, second}
+
+
+def test_a_second_kill_as_it_erases_untold_seals_loses_no_fate(host) -> None:
+    readings = {host.offer() for _ in range(600)}
+    host.mote.source.seal(pending_on(host.mote))
+    host = host.reboot()
+    del host.mote.state.store.chip.free[1:]
+    while not host.mote.notices:  # which the host does not live to take
+        host.mote.submit_reading(PAYLOAD, host.clock_s)
+    told, host = host.notices, host.reboot()
+    host.wait(HOUR_S)
+    assert {one for one, _ in told + host.notices} == readings

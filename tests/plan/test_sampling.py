@@ -42,18 +42,20 @@ def made(folder: Path, *options: object) -> Survey:
 
 
 @pytest.mark.parametrize(
-    ("records", "k", "record_bytes", "megabytes"),
+    ("records", "k", "record_bytes", "megabytes", "quorum"),
     [
-        ((), 72, 64, 8),
-        (("--depths", "0,1,2,3,4"), 72, 25, 4),
-        (("--record-bytes", 4), 72, 4, 2),
-        (("--thermistors", 30), 144, 60, 8),
+        ((), 72, 64, 8, 6),
+        (("--depths", "0,1,2,3,4"), 72, 25, 4, 6),
+        (("--record-bytes", 4), 72, 4, 2, 6),
+        (("--thermistors", 30), 216, 55, 8, 8),
     ],
 )
-def test_a_dozen_boreholes_every_ten_minutes_visited_monthly(tmp_path, records, k, record_bytes, megabytes):
+def test_a_dozen_boreholes_every_ten_minutes_visited_monthly(
+    tmp_path, records, k, record_bytes, megabytes, quorum
+):
     told = frostline("survey", "new", tmp_path, *DOZEN, *records).stdout
     survey = read_survey(tmp_path / "survey.toml")
-    assert (survey.deployed, survey.quorum, survey.holders, survey.window_hours) == (12, 6, 4, 893)
+    assert (survey.deployed, survey.quorum, survey.holders, survey.window_hours) == (12, quorum, 4, 893)
     assert (survey.readings_per_hour, survey.record_bytes) == (k, record_bytes)
     assert survey.flash_bytes == megabytes * MB and f"needs {megabytes} MB of flash" in told
 
@@ -116,7 +118,7 @@ def test_words_that_cannot_be_followed_are_refused(tmp_path: Path, options, mess
 def test_a_sites_file_says_it_all_and_is_kept_with_the_survey(tmp_path: Path) -> None:
     (site := tmp_path / "ours.toml").write_text(SITE)
     survey = made(tmp_path / "survey", "--site", site, "--visited", "2 weeks")
-    assert (survey.deployed, survey.readings_per_hour, survey.record_bytes) == (6, 6, 19)
+    assert (survey.deployed, survey.readings_per_hour, survey.record_bytes) == (6, 6, 22)
     assert (tmp_path / "survey/site.toml").read_text() == SITE
 
 

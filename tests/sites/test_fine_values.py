@@ -1,8 +1,11 @@
 """Rounding makes no conflict, and no zero."""
 
+from random import Random
+
 import pytest
 
-from tests.sites.camp import ONE, Camp, table
+from frostline.sites.site_file import read_site
+from tests.sites.camp import ONE, Camp, at, table
 
 
 @pytest.mark.parametrize(("again", "value"), [("-2.345678", -2.3457), ("-2.3456", None)])
@@ -25,3 +28,20 @@ def test_a_correction_keeps_the_digits_of_a_value_of_any_size(tmp_path, monkeypa
     camp.submit(0, table("creep", {1: f"2.5e{power}", 2: 0}))
     camp.fly()
     assert camp.series("A") == {1: [float(f"2.55e{power}")], 2: [0]}
+
+
+@pytest.mark.parametrize("count", [1, 7, 11, 14, 18, 40])
+def test_a_site_is_sized_for_all_the_digits_that_its_records_keep(tmp_path, count) -> None:
+    fields = ", ".join(f'{{ name = "f{one}", unit = "m" }}' for one in range(count))
+    (path := tmp_path / "site.toml").write_text(
+        ONE.replace("[0, 0.5, 2]", str(list(range(count))))
+        + f'[[sensor]]\nname = "A"\nevery = "1h"\nfield = [{fields}]\ndeployment = [{{ mote = 1 }}]\n'
+    )
+    site, rng = read_site(path), Random(count)
+    payloads = [
+        payload.rstrip(b"\0")
+        for station in site.stations.values()
+        for payload in station.pack({one: rng.uniform(-20, 5) for one in station.fields}, at(1))
+    ]
+    readings, mean_bytes, *_ = site.traffic()
+    assert len(payloads) <= readings and sum(map(len, payloads)) <= readings * mean_bytes

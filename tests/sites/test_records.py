@@ -84,7 +84,8 @@ def test_no_choice_of_parts_from_two_rival_records_makes_a_third():
 
 
 @pytest.mark.parametrize("depths", [1, 4, 18, 19, 60, 200])
-def test_the_lengths_that_plans_use_are_those_of_the_worst_ground(depths):
-    body = records.pack_profile([(-1) ** depth * 50.0001 for depth in range(depths)])
+@pytest.mark.parametrize(("value", "is_plain"), [(50.0001, True), (50.000001, False)])
+def test_the_lengths_that_plans_use_are_those_of_the_worst_ground(depths, value, is_plain):
+    body = records.pack_profile([(-1) ** depth * value for depth in range(depths)])
     lengths = [len(one.rstrip(b"\0")) for one in records.split(LAYOUT, START, body)]
-    assert lengths == records.profile_lengths(depths)
+    assert lengths == records.profile_lengths(depths, is_plain)

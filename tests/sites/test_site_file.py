@@ -61,12 +61,12 @@ def test_another_editor_changes_no_layout(tmp_path):
 def test_traffic_is_that_of_the_busiest_time(tmp_path):
     deep = f'until = 2026-01-01\n{NEXT}from = 2026-01-01\nevery = "10min"\ndepths_m = {list(range(60))}\n'
     (tmp_path / "site.toml").write_text(ONE + deep + ONE.replace("Ridge", "Valley"))
-    assert read_site(tmp_path / "site.toml").traffic() == Traffic(6 * 4 + 1, 58, 24, 8)
+    assert read_site(tmp_path / "site.toml").traffic() == Traffic(6 * 5 + 1, 61, 30, 8)
     assert (
         "  mote 7 from 2026-01-01T00:00:00Z, every 10min: 60 depths, 0 to 59 m\n"
         in frostline("site", tmp_path).stdout
     )
-    assert told_in_json("site", tmp_path)["readings_per_hour"] == 25
+    assert told_in_json("site", tmp_path)["readings_per_hour"] == 31
 
 
 def test_a_scenario_that_is_called_site_toml_is_no_site_file(camp):

@@ -105,6 +105,19 @@ def test_it_raises_the_alarm_for_a_gap_and_a_late_flight(overdue: Path, tmp_path
 
 
 @needs_prometheus
+def test_refusals_raise_the_alarm_for_a_day_even_if_the_first_flight_finds_them(tmp_path: Path) -> None:
+    (tmp_path / "rules.yml").write_text(re.findall(r"```yaml\n(.*?)```", GUIDE, re.DOTALL)[1])
+    series = {"series": "frostline_refused_readings", "values": "_x60 3x2000 4x100"}
+    looks = [
+        {"eval_time": f"{minute}m", "alertname": "Refusals", "exp_alerts": [{}] * fires}
+        for minute, fires in {30: False, 70: True, 1_600: False, 2_100: True}.items()
+    ]
+    trial = {"interval": "1m", "input_series": [series], "alert_rule_test": looks}
+    (tmp_path / "trial.yml").write_text(json.dumps({"rule_files": ["rules.yml"], "tests": [trial]}))
+    subprocess.run(["promtool", "test", "rules", "trial.yml"], cwd=tmp_path, check=True)
+
+
+@needs_prometheus
 def test_promtool_finds_no_fault_with_the_metrics(run: Path, overdue: Path) -> None:
     for source in run, overdue:
         text = Watched(source, PROBE).client.get("/metrics").data

@@ -162,6 +162,10 @@ class Daemon:
         saved = self._mote.state.store.registers
         self._own = OwnIndex(self._mote.source, self._mote.state.store)
         self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
+        with suppress(OSError):
+            while self._mote.source.retell():  # before any call can erase those readings
+                self.notify(self._mote.notices)
+                self._mote.notices.clear()
         self._saved_s = self._mote.state.now_s
         ages = self._mote.state.store.ages
         ages.hold_to(lambda: uptime_s() * settings.clock.speed, self._mote.state.now_s)

@@ -1,7 +1,8 @@
 """Where a daemon's own readings lie on its flash, so that sensors may ask after any number, in any order.
 
-The index has every reading outside its bad blocks, and may have more. It says only where to look: whether one
-is pending or sealed is always read from the flash. While the whole flash fails, the mote itself searches.
+An index has every reading of its kind outside its bad blocks, and may have more. It says only where to look:
+whether one is pending or sealed is always read from the flash. While the whole flash fails, the mote itself
+searches.
 """
 
 from contextlib import suppress
@@ -10,9 +11,11 @@ from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id
 from frostline.mote.ports import BadBlock
 from frostline.mote.source import Source
-from frostline.mote.store.readings import reading_in
+from frostline.mote.store.readings import Readings, reading_in
 from frostline.mote.store.store import Store
-from frostline.mote.store.stream import Entry
+from frostline.mote.store.stream import Entry, Segment
+
+_STALE_MAX = 10_000  # ids by which an index may more than double, before it is made anew
 
 
 class OwnIndex:
@@ -20,30 +23,30 @@ class OwnIndex:
 
     def __init__(self, source: Source, store: Store) -> None:
         self._source, self._store = source, store
-        self._positions: dict[str, set[int]] = {}  # a reading that is being moved has several
-        self._numbers: list[int] = []  # of the segments that it covers
-        self._bad: set[int] = set()  # blocks that could not be read whole
-        self._end = 0
-        self._next_number = source.next_number
+        self._pending = _Index(source, store.readings, is_of_pending=True)
+        self._all = _Index(source, store.readings, is_of_pending=False)  # only for ids with no known fate
 
     def is_pending(self, reading: str) -> bool:
         try:
-            if any(map(self._is_due, self._entries_of(reading))):
+            if any(map(self._is_due, self._pending.entries_of(reading))):
                 return True
-            for block in list(self._bad):  # it may have come back
-                self._read_block(block * BLOCK_BYTES)
-            if any(map(self._is_due, self._entries_of(reading))):
+            self._pending.retry_bad()
+            if any(map(self._is_due, self._pending.entries_of(reading))):
                 return True
         except OSError:
             return self._source.is_pending(reading)
-        readings, bad = self._store.readings, {one // self._store.chip.blocks_each for one in self._bad}
+        readings, bad = (
+            self._store.readings,
+            {one // self._store.chip.blocks_each for one in self._pending.bad},
+        )
         if any(one.number in bad and readings.pending_in(one) for one in readings.stream.segments):
             raise OSError("it may be in a block that cannot be read")
         return False
 
     def is_sealed(self, reading: str) -> bool:
         with suppress(OSError):
-            return any(one.is_flagged and one.is_sure for one in self._entries_of(reading))
+            self._all.retry_bad()
+            return any(one.is_flagged and one.is_sure for one in self._all.entries_of(reading))
         return self._source.is_sealed(reading)
 
     def _is_due(self, one: Entry) -> bool:
@@ -54,51 +57,72 @@ class OwnIndex:
             raise OSError("it was there a moment ago")
         return True
 
-    def _entries_of(self, reading: str) -> list[Entry]:
+
+class _Index:
+    """It is made at the first question. Any call may raise `OSError`."""
+
+    def __init__(self, source: Source, readings: Readings, is_of_pending: bool) -> None:
+        self.bad: set[int] = set()  # blocks that could not be read whole
+        self._source, self._readings, self._stream = source, readings, readings.stream
+        self._is_of_pending = is_of_pending
+        self._positions: dict[str, tuple[int, ...]] = {}  # a reading that was moved has several
+        self._read: dict[int, tuple[Segment, int]] = {}  # by number: each segment, and up to where
+        self._ids_max = -1
+        self._next_number = source.next_number
+
+    def entries_of(self, reading: str) -> list[Entry]:
         self._catch_up()
         entries = []
         for position in self._positions.get(reading, ()):
-            one = self._store.readings.stream.entry_at(position)
-            if not one or _id_of(one) != reading:
-                self._numbers = []
-                raise OSError("it is no longer there")
-            entries.append(one)
+            if (one := self._stream.entry_at(position)) and _id_of(one) == reading:
+                entries.append(one)
+            else:
+                self.bad.add(position // BLOCK_BYTES)
         return entries
 
-    def _catch_up(self) -> None:
-        """It only reads on if nothing was dropped, and all that follows was accepted since."""
-        stream, accepted = self._store.readings.stream, self._source.next_number - self._next_number
-        numbers, covered, self._numbers = [one.number for one in stream.segments], self._numbers, []
-        if not (covered and covered == numbers[: len(covered)] and self._read_from(self._end) == accepted):
-            self._positions, self._bad = {}, set()
-            self._read_from(0)
-        self._numbers, self._end, self._next_number = numbers, stream.end, self._source.next_number
+    def retry_bad(self) -> None:
+        for block in list(self.bad):
+            self._read_block(block * BLOCK_BYTES)
 
-    def _read_from(self, start: int) -> int:
+    def _catch_up(self) -> None:
+        """It begins anew if it is stale, or if to read on does not find all that were accepted since."""
+        accepted = self._source.next_number - self._next_number
+        if len(self._positions) > self._ids_max or self._read_on() < accepted:
+            self._positions, self._read, self.bad, self._ids_max = {}, {}, set(), -1
+            self._read_on()
+            self._ids_max = 2 * len(self._positions) + _STALE_MAX
+        self._next_number = self._source.next_number
+
+    def _read_on(self) -> int:
         """Return how many entries it found."""
-        stream = self._store.readings.stream
-        return sum(
-            self._read_block(max(at, start))
-            for first in map(stream.start_of, stream.segments)
-            for at in range(
-                max(first, start - start % BLOCK_BYTES), first + stream.segment_bytes, BLOCK_BYTES
-            )
-            if max(at, start) < stream.end
-        )
+        stream, readings, found = self._stream, self._readings, 0
+        for segment in stream.segments:
+            if self._is_of_pending and not readings.pending_in(segment):
+                continue
+            first = stream.start_of(segment)
+            known, start = self._read.get(segment.number, (segment, first))
+            start = max(start if known is segment else first, readings.settled * self._is_of_pending)
+            end = min(first + stream.segment_bytes, stream.end)
+            for at in range(start - start % BLOCK_BYTES, end if start < end else 0, BLOCK_BYTES):
+                found += self._read_block(max(at, start))
+            self._read[segment.number] = segment, end
+        return found
 
     def _read_block(self, start: int) -> int:
         """Likewise, up to its end."""
-        stream, block = self._store.readings.stream, start // BLOCK_BYTES
+        block = start // BLOCK_BYTES
         try:
-            entries = list(stream.entries(start, (block + 1) * BLOCK_BYTES, is_strict=True))
+            entries = list(self._stream.entries(start, (block + 1) * BLOCK_BYTES, is_strict=True))
             if start == block * BLOCK_BYTES:
-                self._bad.discard(block)
+                self.bad.discard(block)
         except BadBlock:
-            self._bad.add(block)
-            entries = list(stream.entries(start, (block + 1) * BLOCK_BYTES))
+            self.bad.add(block)
+            entries = list(self._stream.entries(start, (block + 1) * BLOCK_BYTES))
         found = [one for one in entries if one.record]
         for one in found:
-            self._positions.setdefault(_id_of(one), set()).add(one.position)
+            if not (self._is_of_pending and one.is_flagged):
+                name = _id_of(one)
+                self._positions[name] = tuple({*self._positions.get(name, ()), one.position})
         return len(found)
 
 

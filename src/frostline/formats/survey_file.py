@@ -46,7 +46,8 @@ def pack_survey(survey: Survey) -> bytes:
 
 def read_survey(path: Path) -> Survey:
     try:
-        values = msgspec.toml.decode(path.read_bytes())
+        with path.open("rb") as file:
+            values = msgspec.toml.decode(file.read(1 << 20))  # far more than any has
         refuse_newer(str(path), values.get("format"))
         return _parse(values)
     except OSError as error:

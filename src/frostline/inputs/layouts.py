@@ -8,6 +8,7 @@ Which row is which mote is told by the first of these that it has:
 The id that a GIS gives a feature is no more than the `id` of a point that has nothing else.
 """
 
+import logging
 import math
 import re
 from collections.abc import Mapping, Sequence
@@ -357,6 +358,12 @@ def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | No
         places_m = _metres_in(rows)
         if own := origin_relating(places_m, places):
             return places_m, own
+        if _is_as_written(rows[0]):
+            logging.getLogger("frostline").warning(
+                "frostline: %s: its x and y no longer agree with its degrees, and only the degrees count."
+                " If you meant the metres, mend the degrees too, or take their columns out",
+                path,
+            )
     return [(round(x, 2), round(y, 2)) for x, y in (origin.metres(*place) for place in places)], origin
 
 

@@ -242,8 +242,8 @@ class Mote:
 
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
-        if self._readings.expired:
-            self.source.drop_expired()
+        if self._readings.expired or self.source.has_untold:
+            self.source.begin_call()
         self._layer.read_clock(clock_s)
         gap_s = self.clock.gap_s
         before_s = self.clock.monotonic_s

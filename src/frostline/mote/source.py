@@ -45,6 +45,7 @@ class Source:
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
         self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
+        self.has_untold = False  # seals, of those that the boot found
         self.stamps = Stamper(state.clock, config.window_s)
         self._config = config
         self._state = state
@@ -71,7 +72,7 @@ class Source:
         self._decided_s = -inf  # of the last round that had its readings
         self._recall_sent()
         self._readings.before_drop = self._retell_segment
-        self._retell()
+        self.retell()
         self.tell_expired()
 
     def _age_s(self, one: Entry) -> int:
@@ -158,16 +159,22 @@ class Source:
                 self._telemetry.report(ReadingsExpired(len(expired), len(expired)))
                 self._has_told_expired = True
 
-    def drop_expired(self) -> None:
-        """At the start of any call. The host has taken their notices, if it has taken all."""
+    def begin_call(self) -> None:
+        """Expired readings are dropped once the host has taken all notices, and so theirs."""
         if self._has_told_expired and not self.notices:
             self._has_told_expired = False
             succeeds(self._store.drop_expired, tries=1)
+        if self.has_untold and not self.notices:  # so as to keep ahead of their erasure
+            with suppress(OSError):
+                self.retell()
 
-    def _retell(self) -> None:
+    def retell(self) -> bool:
+        """Tell some more of the seals that a boot found, and return whether any are left."""
         untold = list(islice(self._sealed_before_boot(self._retold_until, -1), _RETOLD_AT_ONCE + 1))
         self._retold_until = untold.pop().position if len(untold) > _RETOLD_AT_ONCE else self._boot_end
         self.notices += [ReadingEvent(_id_in(one.record), "sealed") for one in untold]
+        self.has_untold = self._retold_until < self._boot_end
+        return self.has_untold
 
     def _retell_segment(self, segment: Segment) -> None:
         """It is about to be erased, and cannot wait for its turn."""
@@ -186,7 +193,7 @@ class Source:
         """Now and then, while the flash works. It may raise `OSError`."""
         self._readings.stream.settle()
         self._refusals.save()
-        self._retell()
+        self.retell()
         self.seal()
         has_told_all = not self.notices and self._retold_until >= self._boot_end
         if has_told_all and not (self._is_settled or self._store.has_expired):

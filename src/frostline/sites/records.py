@@ -31,8 +31,9 @@ _LAST = 8  # the number of the record's last part. If that is 0, the values foll
 _NUMBER = 9
 _OF_THE_WHOLE = slice(10, 14)
 _PART_BYTES = PAYLOAD_BYTES - _OF_THE_WHOLE.stop
-_BYTES_A_DEPTH = 3  # at most, for ground temperatures with four decimals
-_BYTES_A_FIELD = 5  # at most, for nine digits
+_BYTES_A_DEPTH = 4  # at most, for ground temperatures with all the decimals that a record keeps
+_PLAIN_BYTES_A_DEPTH = 3  # likewise with four, as at the survey's own depths
+_BYTES_A_FIELD = 8  # at most
 _POWERS = np.array([float(10**decimals) for decimals in range(_SCALES)])
 _RECORDS_AT_ONCE = 4_096
 
@@ -166,9 +167,9 @@ def unpack_fields(bodies: Sequence[bytes], fields: int) -> NDArray[np.float64]:
     return np.where(numbers, _signed(digits) / _POWERS[decimals], np.nan)
 
 
-def profile_lengths(depths: int) -> list[int]:
+def profile_lengths(depths: int, is_plain: bool = False) -> list[int]:
     """At most, of each reading of a record, without its trailing zeros."""
-    return _lengths(1 + _BYTES_A_DEPTH * depths)
+    return _lengths(1 + (_PLAIN_BYTES_A_DEPTH if is_plain else _BYTES_A_DEPTH) * depths)
 
 
 def field_lengths(fields: int) -> list[int]:

@@ -36,7 +36,8 @@ Interval = Annotated[
 Time = Annotated[Any, Meta(description="a date")]  # TOML has three kinds, which site_file.py tells apart
 Range = Annotated[tuple[_Number, _Number], Meta(description="the least and the most, such as [-40, 30]")]
 Codes = Annotated[
-    list[_Number], Meta(max_length=50, description="a list of up to 50 numbers, such as [7999]")
+    list[Annotated[float, Meta(ge=-1e308, le=1e308)]],
+    Meta(max_length=50, description="a list of up to 50 numbers, such as [7999]"),
 ]
 Depths = Annotated[
     list[_Depth],

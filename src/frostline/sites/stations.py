@@ -204,6 +204,17 @@ class Site:
         lacking += ["elevation_m"] * any(one.elevation_m is None for one in boreholes)
         return [f"`{key}`" for key in lacking]
 
+    def corrections_of(self, mote: int, time_s: float, taken_s: float) -> list[Correction]:
+        """Those that apply to what this mote took then, as of that time."""
+        return [
+            one
+            for station, deployment in self.by_mote.get(mote, [])
+            for one in station.corrections
+            if deployment.covers(time_s)
+            and one.from_s <= time_s < one.until_s
+            and taken_s < one.taken_until_s
+        ]
+
     def traffic(self) -> Traffic:
         changes = []
         for station in self.stations.values():

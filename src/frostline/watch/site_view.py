@@ -20,7 +20,7 @@ from frostline.sites.history import History, Holdings, history_of, unread_in
 from frostline.sites.series import has_a_slot
 from frostline.sites.stations import Site, Station, name_channel
 from frostline.watch import figures
-from frostline.watch.profiles import Series
+from frostline.watch.profiles import Series, ShownReading
 
 _LISTED_MAX = 50  # stations, in the table. The warnings are of all
 _TIMES_MAX = 1_500  # of a chart, which has fewer pixels
@@ -62,6 +62,22 @@ class SiteView:
 
     def place_of(self, mote: int) -> tuple[float, float] | None:
         return next((one.place for one, _ in self._site.by_mote.get(mote, []) if one.place), None)
+
+    def without_discarded(self, reading: ShownReading, metadata: SurveyMetadata) -> ShownReading:
+        """Of a profile at the survey's own depths."""
+        taken = metadata.time_of(reading.at * HOUR_S)
+        if not (reading.profile and reading.time and metadata.probe):
+            return reading
+        times_s = reading.time.timestamp(), (taken or reading.time).timestamp()
+        gone = {
+            depth
+            for one in self._site.corrections_of(reading.mote, *times_s)
+            if one.discard
+            for depth in one.changes
+        }
+        pairs = zip(metadata.probe.depths_m, reading.profile.temperatures_c, strict=True)
+        kept = tuple(None if depth in gone else value for depth, value in pairs)
+        return reading._replace(profile=reading.profile._replace(temperatures_c=kept))
 
     def name_payload(self, payload: bytes) -> str:
         """Empty unless it is of a station."""

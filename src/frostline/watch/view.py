@@ -131,7 +131,10 @@ class View:
         by_mote = defaultdict(list)
         for one in shown_readings(archived, (), self.metadata, fetched_s):
             by_mote[one.mote].append(one)
-        return {mote: latest_of(readings) for mote, readings in by_mote.items()}
+        latest = {mote: latest_of(readings) for mote, readings in by_mote.items()}
+        if self.site is None or isinstance(self.site, str):
+            return latest
+        return {mote: self.site.without_discarded(one, self.metadata) for mote, one in latest.items()}
 
     def age_s(self, reading: ShownReading) -> float | None:
         """Since it was measured. Without a date to go by, it is counted from its mote's stamp."""

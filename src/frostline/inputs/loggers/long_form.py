@@ -44,7 +44,7 @@ def widened(
             f"these columns are left out: {', '.join(f'`{one:.60}`' for one in others.values()):.600}"
         )
     table = table._replace(rows=_of_one_series(table, depth[0], others, path))
-    table = table._replace(rows=_uncut(table, depth[0], value[0], LastNumbers(True, codes), habits))
+    table = _uncut(table, depth[0], value[0], LastNumbers(True, codes), habits)
     rows, unended = _by_time(table, depth[0], value[0])
     depths = sorted({one for _, _, by_depth in rows for one in by_depth})
     if len(depths) > _DEPTHS_MAX:
@@ -94,14 +94,18 @@ def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path)
         yield Record(line, cells)
 
 
-def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: Habits) -> Iterator[Record]:
+def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: Habits) -> Table:
     """Every depth's numbers may end lines. They are judged as one column, a depth after another."""
     rows = list(table.rows)
     ending = (one for one in rows if len(one.cells) == value + 1 > depth and one.line != table.unended)
     for line, cells in sorted(ending, key=lambda one: one.cells[depth]):
         numbers.note(line, cells[value:], [value_in(cells[value])], 0)
     table.broken.update(cut := numbers.faults(habits, table.headings[value]))
-    return (one for one in rows if one.line not in cut)
+    is_whole = any(
+        len(cells) == value + 1 > depth and numbers.is_whole(cells[value]) for _, cells in rows[-1:]
+    )
+    uncut = (one for one in rows if one.line not in cut)
+    return table._replace(rows=uncut, unended=0 if is_whole else table.unended)
 
 
 _Profile = tuple[int, tuple[str, ...], dict[float, str]]  # its first line, its time, and a cell by depth

@@ -59,7 +59,8 @@ class Table(NamedTuple):
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:
     """Bytes that are not UTF-8 can only be in a title or a degree sign, or else spoil a number aloud."""
-    return read_lines(path, "", _LINES_MAX, "replace", opened)
+    lines = read_lines(path, "", _LINES_MAX, "replace", opened)
+    return [line.removeprefix("\N{BYTE ORDER MARK}") for line in lines]  # as in joined downloads
 
 
 def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] | None:
@@ -267,9 +268,9 @@ def _alike(
 
 
 def _zone_beside(path: Path) -> list[str]:
-    """GTN-P's download has the zone in a second file."""
-    borehole, dataset, _ = path.name.partition("-Dataset_")
-    if not dataset or not (beside := path.with_name(f"{borehole}.metadata.txt")).is_file():
+    """GTN-P's download has the zone in a second file, and so has an export for it."""
+    borehole = path.stem.partition("-Dataset_")[0]
+    if not (beside := path.with_name(f"{borehole}.metadata.txt")).is_file():
         return []
     return [line for line in read_text(beside, errors="replace").split("\n") if line.startswith("Timezone:")]
 
