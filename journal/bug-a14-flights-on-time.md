@@ -36,3 +36,6 @@ A survey with little flash to spare copies more in compaction, and so wears it f
 **Test.** `tests/drone/test_flights_on_time.py`. `test_nor_if_the_flight_before_has_just_spoilt_a_round` shows the third case, and `test_and_wherever_the_first_sound_mote_is` what is left of the first.
 
 **Since 0.3.0.** No mote abstains and no round is left open, so the tests of those went with them. The spoilt round is the second case of `test_a_round_whose_root_dies_during_a_flight_leaves_no_gap`, in the same file. Both its cases are expected to fail. `test_and_wherever_the_first_sound_mote_is` now passes.
+
+**A split mesh.** An independent scenario had 85 `current` motes on one side of a partition, of which `fly` counted 3, and three hours stayed `unconfirmed`. Each side had pages of its own. The flight's chain followed the other side, which had only just rejoined the roster, and so missed the frontier at which the first side's indexes began.
+Any chain is sound. So where motes joined the roster at different times, the chain of the quorum that joined first is tried too, and the better stands. All 73 hours are then `complete`, on both radios. It costs a second chain in such flights. The test is `tests/drone/test_split_chains.py`.

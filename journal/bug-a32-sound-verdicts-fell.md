@@ -1,6 +1,6 @@
 # A32: sound verdicts fell, and hours stayed `undecodable` with everything home
 
-**Found by** independent tests of the drone and of the operator's tools, and by the project's own list (K23). It is mended in part.
+**Found by** independent tests of the drone and of the operator's tools, and by the project's own list (K23).
 
 | it showed as | cause | mend |
 | --- | --- | --- |
@@ -12,8 +12,10 @@
 
 **Wrong guesses.** To move a slow page back by its age as well still withdrew one old hour. To ignore every short page that is named for a covered time would undo [A8](bug-a8-known-missing-batch.md).
 
-**Still open.** If some source has not been heard since that hour, the archive cannot tell whether the backlog has a reading of it. The dated verdict would still be true.
-But to keep it would hide a sealed reading that is really gone, as when its source died after the seal. So it falls, until a flight over a quorum decodes the batch. `tests/known/test_lasting_verdicts.py` shows that.
+**A second mend.** If some source had not been heard since that hour, the verdict still fell, lest it hide a sealed reading that was gone. But the dated verdict is true either way, and promise 4 replaces it only for a reading that is *known* to be missing.
+So it now falls in two cases only: a source's numbers show a hole within that very hour, or every hour of the batch has a verdict that lasts, so that no gap would tell of its loss. Otherwise the batch's newest hours are `undecodable`, and the source is named as silent.
+The batch's age was weighed as evidence and dropped. It places the oldest reading only within two hours, of which one lacks nothing.
+`frostline check` had excused any hour in such a batch's span. It now wants a sealed reading of that hour to be missing.
 
 **Tests.** `tests/drone/test_lasting_verdicts.py`, and `test_damage_to_what_no_verdict_reads_costs_none` in `test_two_teams.py`.
 

@@ -15,3 +15,5 @@ A landing that 0.4.0 left half done shows by retirements that no landing has cle
 **Tests.** `tests/device/test_killed_flights.py` holds a copy of the archive to its statements after every commit, and kills a first sortie at each.
 
 **Cost.** None was found. A flight makes fewer commits.
+
+**A fault of the mend.** An independent test gave up a roll call whose first sortie was killed, and later flew its routine route in sorties. That took over the roll call, and wrote off the motes off the route. A first sortie that is flown again now writes nobody off, unless it or a later one asks for the roll call again (`tests/device/test_wrong_clocks_of_teams.py`).

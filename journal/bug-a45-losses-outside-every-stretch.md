@@ -21,3 +21,5 @@ The one answer that is never false is to call every mote silent since its last v
 **Tests.** `tests/device/test_named_stretches.py` and `tests/device/test_drawn_flights.py`.
 
 **Cost.** A mote that restarts and also stalls between two visits cannot be told from one whose clock was put right, so it is silent from the restart to the visit. `missing.csv` has one more row for each mote that was switched on after hour 0, and `silent_sources` counts those.
+
+**Refusals during a long visit** were still counted twice, as an independent test found. The counter was read at the visit's end and dated by its opening. It is now read at the opening too, if the mote has refused anything, which costs one request (`tests/device/test_long_visits.py`).

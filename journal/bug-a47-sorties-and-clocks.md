@@ -14,3 +14,7 @@ And to carry the votes on from sortie to sortie. The computer may have been off 
 **Tests.** Three of `tests/device/test_wrong_clocks.py` have `sortie` in their names.
 
 **Cost.** A mote that is out is still set only once half of all have agreed, or with `--trust-clock`.
+
+**Routine flights.** A later independent test flew past four of nine motes, without `--trust-clock`. The first flight had told those no time, and had found no page, so nothing dated their runs and the hours up to the second flight were a gap for good.
+A mote that has booted only once had begun its run when the drone first met it, so that now dates it (`test_routine_flights_leave_no_gap…` in `tests/device/test_forgotten_visits.py`).
+To trust the clock once most of a *quorum* agree was built and undone. It set clocks in flights that the other motes then outvoted, which the contract forbids. So such a route still sets no clock on its way without `--trust-clock`, and warns of that.

@@ -418,3 +418,11 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [Leads on the archive, the upgrade and the opening of visits](leads-archive.md)
 - [T54: one bad block stopped a logger's file for good](bug-t54-untold-fate-stops-a-file.md)
 - [Leads on the clients and the files](leads-files.md)
+- [K3: a clock that jumped unseen put a silence in the wrong place](bug-k3-unchecked-times.md)
+- [M4: one board's report accounted for another's readings](bug-m4-accounts-of-two-boards.md)
+- [A61: a short flight after a restore withdrew verdicts](bug-a61-short-flight-after-a-restore.md)
+- [A63: a visit that a flash did not take passed for another flash](bug-a63-unsaved-visit.md)
+- [A40, again: drawn histories, and merges of wrong clocks](bug-a40-drawn-clocks.md)
+- [A66: a stall made a source silent between consecutive readings](bug-a66-stall-makes-a-silence.md)
+- [A67: a lost page of a fast owner marked hours that came after it](bug-a67-page-named-for-the-future.md)
+- [Leads on flights and verdicts](leads-flights.md)

@@ -60,6 +60,7 @@ class ArchiveIntegrity(Checker):
         self._scratch = tempfile.TemporaryDirectory(prefix="frostline-check-")
         self._path = Path(self._scratch.name) / "archive.sqlite"
         self._is_given = given is not None
+        self._current: set[int] = set()  # at the last flight
         self._last = self._judge(given, str(given)) if given else _Export(-math.inf, {}, [], {}, [], set())
 
     def prepare(self, flight: FlightRow, jobs: int) -> None:
@@ -86,7 +87,7 @@ class ArchiveIntegrity(Checker):
         if says_all_is_well:
             found = [f"hour {hour}" for hour in sorted(export.gaps)]
             self.finding.breach(f"{label}: the flight would exit 0 with a gap", found)
-        self._last = export
+        self._last, self._current = export, _current_in(evidence)
 
     def conclude(self) -> None:
         self._scratch.cleanup()
@@ -123,7 +124,7 @@ class ArchiveIntegrity(Checker):
 
     def _check_complete(self, evidence: FlightEvidence, export: _Export, label: str) -> None:
         survey = self.record.survey
-        if not survey.is_quorum([mote for mote, current in evidence.flight.current.items() if current]):
+        if not survey.is_quorum(current := _current_in(evidence)):
             return
         # As of this flight, since it is the latest that could confirm them.
         behind = {
@@ -136,6 +137,8 @@ class ArchiveIntegrity(Checker):
         last = self._last
         if export.at - last.at <= survey.window_hours:
             fresh = {hour for hour, as_of in last.complete_as_of.items() if as_of >= last.at - _ROUNDING}
+            if not survey.is_quorum(current & self._current):  # it may reach only its own window
+                behind &= export.gaps
             lapsed = [f"hour {hour}" for hour in sorted(behind & fresh)]
             self.finding.breach(f"{label}: no longer complete, after a timely flight with a quorum", lapsed)
 
@@ -185,3 +188,7 @@ def _recovered(row: dict[str, str]) -> Recovered:
         row["batch"],
         is_corrected,
     )
+
+
+def _current_in(evidence: FlightEvidence) -> set[int]:
+    return {mote for mote, is_current in evidence.flight.current.items() if is_current}

@@ -1,0 +1,26 @@
+# M4: one board's report accounted for another's readings
+
+**Found by** the project's own list of known issues.
+
+**How it showed.** With two boards under one id, readings that only one had were in no row of `missing.csv`. That was so even after the drone had dismissed a board, and after a false `--moved-to`.
+
+**Cause.** An account was by id, and what the drone knew of boards never reached it.
+
+**Mend.** The record keeps the stretches in which an id may have had two boards (`drone/rival_boards.py`).
+
+| what the drone saw | the row | until |
+| --- | --- | --- |
+| a board with another radio | `silent` from the last visit that both may have shared | it is dismissed |
+| a board that was running during a visit which it does not remember | `silent` from its own last visit | a new flash is met |
+| a mote that knows of a twin | `silent` from the last visit, and `unchecked` before | a new flash is met |
+| `--moved-to` | `unchecked` from the last visit | the old radio is met and dismissed |
+
+Nor does a report of the wrong board put the deadline off any more.
+
+**Wrong guess.** Uptime alone was to show the second row. After a flight with a fast clock, a wiped mote then passed for two. Such a row is `unchecked` once that clock is found out.
+
+**Still open.** A copy with the same radio address, or none, whose original the drone never meets again. [All that it says](one-id-one-board.md#what-no-device-can-tell) a restarted mote says too. `tests/known/test_two_boards.py` shows it. Moves and dismissals that 0.4.0 recorded have no such row.
+
+**Test.** `tests/device/test_rival_boards.py`.
+
+**Cost.** A true move leaves an `unchecked` row with no end. A mote that has missed a visit is asked one more question.

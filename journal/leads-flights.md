@@ -1,0 +1,27 @@
+# Leads on flights and verdicts
+
+All were tried in process, with real commands and made-up time.
+
+| lead | what came of it |
+| --- | --- |
+| A kill in the landing loses `behind_s` and `unwatched_s` | A landing is one commit since A44. After a first flight that was killed past its last report, the next exits 0 |
+| `bring_back_to` leaves fields out | `called_s` and `steps` are now taken back, and `upheld_s` and `harmless_s` count only if their clock was not fast. `in_the_air_s` and `missed_visits_s` are names, and must stay as the clocks showed them. A wrong entry in `jumps` only widens a silence |
+| A confirmed clock from before good flights undates them for good | It did if it met one mote: [A40](bug-a40-drawn-clocks.md) |
+| A killed later sortie's motes count for no verdict | So it is, since their indexes were not saved. They stay on the roster, and `fly` says to fly again |
+| A first sortie that is resumed late begins a new flight in silence | It warns |
+| A resumed sortie forgets a page that is partly rebuilt | Four sorties of one mote each brought every sealed reading home, with three sources dead |
+| A page named for the future marks hours yet to come | [A67](bug-a67-page-named-for-the-future.md) |
+| A clock that jumps ahead, and back after a restart, erases a silence | [K3](bug-k3-unchecked-times.md) |
+| After a missed flight, verdicts fall at each killed flight or merge | Not since [A61](bug-a61-short-flight-after-a-restore.md), with a kill, a backup or another team's copy |
+| After replacements `fly` stays at exit 1 | It does while the gap is in its window, which the black-box suite requires. The manual now says so |
+| A dead mote is said to have restarted | It was, for a silence between its last visit and its first reading. That now goes with "no report" (`test_forgotten_visits.py`) |
+| A merge of a team's killed flight with a fast clock costs verdicts | Not with or without `--trust-clock` |
+| A source is silent around a slow visit | Not around visits of ten minutes (`test_long_visits.py`), but [after a stall](bug-a66-stall-makes-a-silence.md) |
+
+## Where the manual promised less than the contract
+- **A clock from before the survey's start** was refused. It now collects all, and dates nothing. Only `--trust-clock` is refused with it.
+- **A recovery takes verdicts back,** and so does a record of rosters that proves wrong. That stays. Such verdicts rest on the assumption of one archive, and may be false without it. An archive cannot tell whether it is a plain backup or has flown on beside the lost one, so only covers that hold under any roster last.
+
+## K9: a false alarm of `frostline check`
+In `torture --aimed --seeds 6046`, two flights met the two sides of a partition. The second's motes held nothing from before its window, so six older hours rightly kept the first flight's date. The check wanted the second's.
+It now wants that only if a quorum was `current` at both. Otherwise those hours must still be `complete`, as of no earlier flight than before.
