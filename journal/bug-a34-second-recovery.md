@@ -16,4 +16,4 @@ The time in place of some random bits would order the keys only while every cloc
 
 **Cost.** Such a recovery waits once more for motes, for up to `--wait`.
 
-**Tests.** `tests/device/test_recovering_twice.py`, and `tests/known/test_recovering_in_sorties.py`.
+**Tests.** `tests/device/test_recovering_twice.py`, `tests/device/test_drawn_recoveries.py`, of which 100 seeds passed, and `tests/known/test_recovering_in_sorties.py`.
