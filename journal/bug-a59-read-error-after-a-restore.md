@@ -14,6 +14,8 @@ The marks on the listed entries could not serve, since an erased segment leaves 
 
 A third test found that a listing which began in mid-block checked no link, and so missed a blank rest of that block. It now reads from the block's start.
 
+A fourth found that a dismissed board passed for emptied after such a visit, so it left, or no flight waited for it. It now declines that word by the same rule, and the drone heeds the reply. A board with lasting damage so stays until it is switched off, and each flight waits for it.
+
 **Tests.** `test_a_read_error_after_a_restore…`, in `tests/drone/test_two_teams.py`. `test_a_passing_misread…` and the drawn histories after it, in `tests/drone/test_own_readings.py`.
 
 **Cost.** A mote lists the short ids of all its readings at its first visit after a boot, and from one that met damage among them until that is erased.

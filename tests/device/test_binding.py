@@ -203,7 +203,7 @@ def test_a_mote_logs_with_no_radio_and_no_radio_strands_what_it_took(
         assert [made._fate(one)["state"] for one in taken] == ["pending"] * 2
         assert made._mote.state.is_disowned == ("refused" in submit(made)) == (found == SECOND)
         assert not made._binding.may_leave
-        made._answer_for_board(EMPTIED)
+        made._binding.answer_drone(EMPTIED)
         assert made._binding.may_leave == (found == SECOND)
         raise Booted
 

@@ -36,7 +36,7 @@ class Copy:
 
         def run(made):
             for word in told:
-                word(made) if callable(word) else made._answer_for_board(word)
+                word(made) if callable(word) else made._binding.answer_drone(word)
             takes = "reading" in made._answer_sensor({"do": "submit", "payload": "01"})
             assert takes != made._mote.state.is_disowned
             raise Killed(takes)

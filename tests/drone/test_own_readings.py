@@ -1,12 +1,14 @@
 """What a flight takes of a mote's own readings."""
 
 import random
+import shutil
 from itertools import count
 
 import pytest
 
 from frostline.formats.reading import salt_of, sign_reading, stamp_s_of
 from frostline.formats.survey import BLOCK_BYTES
+from tests.device.test_other_boards import FIRST, SECOND, started
 from tests.drone.teams import Teams
 from tests.support.desk import Desk
 from tests.support.stored import blocks_of
@@ -122,6 +124,28 @@ def test_nor_does_one_of_all_that_follows_the_notice_in_its_block(tmp_path, monk
     assert taken - home(teams, "a")
     teams.fly("a", over=[3])
     assert taken == home(teams, "a")
+
+
+@pytest.mark.parametrize("how", ["error", "bits"])
+def test_nor_does_a_dismissed_board_pass_for_emptied_after_one(tmp_path, monkeypatch, how):
+    teams = Teams(tmp_path, monkeypatch)
+    desk = teams.desk
+    shutil.copytree(tmp_path / "motes/0", tmp_path / "copy/0")
+    desk.hosts[0].mote.attach_board(started(tmp_path / "motes/0", FIRST).answer_drone)
+    teams.fly("a")
+    desk.kill(0)
+    desk.start(0, out="copy")
+    desk.apart, binding = {0}, started(tmp_path / "copy/0", SECOND)
+    desk.hosts[0].mote.attach_board(binding.answer_drone)
+    taken = set().union(*(teams.log(0, [0]) for _ in range(20)))
+    with monkeypatch.context() as patch:
+        misread(patch, desk.hosts[0], how, 512, 512)
+        teams.fly("a")
+    assert binding.is_dismissed and not binding.may_leave
+    assert teams.told("a")["rosters"].boards_of(0).is_awaited
+    teams.fly("a")
+    assert taken == home(teams, "a") and binding.may_leave
+    assert not teams.told("a")["rosters"].boards_of(0).is_awaited
 
 
 @pytest.mark.parametrize("seed", range(8))

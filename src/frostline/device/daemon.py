@@ -36,7 +36,6 @@ from frostline.formats.health import pack_battery
 from frostline.formats.records import LOST_ROSTER
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES
 from frostline.formats.version import NewerFormat
-from frostline.formats.visit import EMPTIED
 from frostline.mote.events import (
     ClockGap,
     DamageFound,
@@ -178,7 +177,7 @@ class Daemon:
             self._mote.doubt_clock()
             self._setting.note()
         binding.attach(self._mote.state)
-        self._mote.attach_board(self._answer_for_board)
+        self._mote.attach_board(self._binding.answer_drone)
         self._keys = KeyWatch(self._mote.radio.neighbours.table, sleeps)
         self._pace = Pace(settings.clock.speed, has_own_crystal=sleeps)
         self._standstill = None if sleeps else Standstill(settings.clock)
@@ -272,10 +271,6 @@ class Daemon:
             opened = mote.radio.opened
             mote.receive_frame(sender, frame, self._clock.now_s())
             self._keys.note_frame(sender, frame, mote.radio.opened > opened)
-
-    def _answer_for_board(self, known: bytes) -> bytes:
-        """A flash that is failing may have kept something from the drone."""
-        return self._binding.answer_drone(b"" if known == EMPTIED and self._flash.last_error else known)
 
     # The sensor's requests
 

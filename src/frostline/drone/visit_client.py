@@ -322,8 +322,9 @@ class VisitClient:
     def release_board(self) -> Dialogue[None]:
         """Once all that it holds is on disk, and dated."""
         if self.is_another_board and self.was_told_time:
-            yield from self._ask(visit.BoardRequest(visit.EMPTIED), Data)
-            self._context.rosters.note_board_emptied(self.mote)
+            told = yield from self._ask(visit.BoardRequest(visit.EMPTIED), Data)
+            if told.raw:
+                self._context.rosters.note_board_emptied(self.mote)
 
     def _has_missed_a_visit(self, visited_s: int) -> bool:
         return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)

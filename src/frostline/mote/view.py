@@ -188,15 +188,21 @@ class MoteView:
         with suppress(OSError):  # the next visit tells it again
             self._state.take_ids(ids)
 
+    def may_have_withheld(self) -> bool:
+        return self._has_failed() or self._has_passed_damage
+
+    def _has_failed(self) -> bool:
+        chip = self._state.store.chip
+        return chip.failures != self._failures_before or bool(chip.unread)
+
     def take_archived(self, position: int) -> None:
         """Not after a failure, which may have kept some of them from the drone.
 
         What looked like damage may have been misread, so the next visit is then to list them all again.
         """
         store = self._state.store
-        has_failed = store.chip.failures != self._failures_before or bool(store.chip.unread)
-        self._doubts_notice = has_failed or self._has_passed_damage
-        if not has_failed:
+        self._doubts_notice = self.may_have_withheld()
+        if not self._has_failed():
             store.readings.fetched = min(position, store.readings.stream.end)
             with suppress(OSError):
                 store.save_marks()

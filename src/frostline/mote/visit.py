@@ -95,6 +95,9 @@ class StoreView(Protocol):
     def start_since(self, stream: int, tick: int) -> int:
         """As a `LogRequest` says."""
 
+    def may_have_withheld(self) -> bool:
+        """Whether its flash may have kept something from this visit."""
+
     def take_archived(self, position: int) -> None: ...
     def freshness(self) -> FreshnessReport: ...
 
@@ -192,7 +195,8 @@ class VisitServer:
         if isinstance(request, visit.RefusalsRequest):
             return [pack_spells(view.refusals())]
         if isinstance(request, visit.BoardRequest):
-            return [self.answer_for_board(request.eui64)]
+            stays = request.eui64 == visit.EMPTIED and view.may_have_withheld()
+            return [] if stays else [self.answer_for_board(request.eui64)]
         if isinstance(request, visit.HealthRequest):
             return [view.health()]
         if isinstance(request, visit.LinksRequest):

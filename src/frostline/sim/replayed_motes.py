@@ -130,6 +130,9 @@ class AnswerView:
     def start_since(self, stream: int, tick: int) -> int:
         return last_page_by(self.entries(stream, 0), tick) if stream == page_log.PAGES else 0
 
+    def may_have_withheld(self) -> bool:
+        return False
+
     def take_archived(self, position: int) -> None:
         pass
 
