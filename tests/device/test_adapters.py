@@ -49,6 +49,13 @@ def test_a_frame_reaches_whom_it_is_for_and_not_its_sender() -> None:
     assert heard == [[], [mesh, (DRONE, b"request")], [mesh, (2, b"reply")]]
 
 
+def test_it_reaches_a_twin_under_its_senders_address() -> None:
+    spec = free_radio()
+    with closing(open_radio(spec, 1)) as one, closing(open_radio(spec, 1)) as twin:
+        one.send(b"hello")
+        assert (one.receive(), twin.receive()) == (None, (1, b"hello"))
+
+
 @pytest.mark.parametrize("spec", ["", "wpan0", "wpan:", "udp:", "udp:70000", "udp:bench:9", "tcp:9"])
 def test_a_misspelt_radio_is_refused(spec: str) -> None:
     with pytest.raises(UserError, match="make it wpan:INTERFACE"):

@@ -75,16 +75,17 @@ def test_whoever_came_and_went_one_page_of_each_reading_does_for_a_quorum_that_s
 
 
 @pytest.mark.parametrize("is_busy", [False, True])
-@pytest.mark.parametrize("stays", [[1] * 6, [1, 3, 5, 17], [1, 3, 4, 4, 4]])
-def test_however_often_newcomers_left_too_soon_they_get_it_within_three_hours_of_staying(stays, is_busy):
-    """Each stay is of other newcomers. In a mesh that `is_busy`, every round has a page."""
+@pytest.mark.parametrize("times", range(1, 7))
+def test_however_often_a_newcomer_left_too_soon_it_is_served_within_three_hours_of_staying(times, is_busy):
+    """In a mesh that `is_busy`, every round has a page."""
     host = MoteHost(config=TWENTY)
     host.offer()
     assert rounds_among(host, *range(10))
-    for newcomer, rounds in enumerate(stays, 10):
-        rounds_among(host, *range(10), newcomer, rounds=rounds, is_busy=is_busy)
-        rounds_among(host, *range(10), rounds=2, is_busy=is_busy)
-    assert rounds_among(host, *range(10), 19, is_busy=is_busy)
+    for _ in range(times):
+        while not host.mote.source.choose(False, 1)[0]:
+            rounds_among(host, *range(11), rounds=1, is_busy=is_busy)
+        assert rounds_among(host, *range(10), rounds=2, is_busy=is_busy)
+    assert rounds_among(host, *range(11), is_busy=is_busy)
 
 
 def test_a_mote_that_is_present_and_never_stores_costs_few_copies():
