@@ -134,7 +134,9 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
     assert not out_of_step(simulator)
     simulator.run()
     assert not breaches(tmp_path)
-    assert elections_won(tmp_path, after=3.3) == len(forgotten)
+    assert not elections_won(
+        tmp_path, after=3.3
+    )  # if the first heir has forgotten, the second takes the turn
     is_short = (
         fault["kind"] == "crash" and fault["until"] < 3.4
     )  # or its hint is too old to tell the next turn

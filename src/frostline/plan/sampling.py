@@ -10,6 +10,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 from frostline.errors import UserError
+from frostline.formats.config import MoteConfig
 from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX, HOUR_S
 from frostline.formats.survey import DEFAULT_WINDOW_HOURS, Survey, quorum_of
 from frostline.mote.seal_bound import most_silent
@@ -20,7 +21,10 @@ from frostline.mote.settings import (
     most_readings_per_hour,
     shaped_to_grow,
 )
-from frostline.mote.sizes import room_of, shape_of
+from frostline.mote.sizes import room_of, shape_of, usual_bytes
+from frostline.mote.store.entry import ENTRY_BYTES_MAX
+from frostline.mote.store.readings import READING_FOOTPRINT
+from frostline.mote.thin_bound import PART_BYTES_MAX
 from frostline.plan.sizing import hourly_excess_bytes, settled, sturdiest
 
 _LATE_SHARE = 0.2  # of the time between visits, by which weather may put one off
@@ -103,8 +107,8 @@ def _shortfalls(survey: Survey, sampling: Sampling) -> Iterator[str]:
     config = survey.config_of(0)
     room = room_of(config)
     hours = room.kept_s / HOUR_S
-    if hours * sampling.busiest_mote_per_hour > room.pending_max:
-        lasts = int(room.pending_max / sampling.busiest_mote_per_hour)
+    if hours * sampling.busiest_mote_per_hour > (most := _logged_while_cut_off(config)):
+        lasts = int(most / sampling.busiest_mote_per_hour)
         yield f"a mote that is cut off refuses readings after {_name_hours(lasts)}"
     beyond_an_hour = sampling.at_once / survey.readings_per_hour - 1
     if beyond_an_hour * room.hour_bytes > room.spare_bytes:
@@ -113,6 +117,16 @@ def _shortfalls(survey: Survey, sampling: Sampling) -> Iterator[str]:
     stages = (int(dead * (1 + at) / _STAGES) for at in range(_STAGES))
     if hours * fmean(hourly_excess_bytes(config, absent) for absent in stages) > room.spare_bytes:
         yield "seals may wait for a roll call before a fifth of the motes have died"
+
+
+def _logged_while_cut_off(config: MoteConfig) -> int:
+    """Readings. With a few neighbours, a mote also stores thick shares of them."""
+    room, shape, motes = room_of(config), shape_of(config), config.stripe_motes
+    parts = range(2, min(2 * shape.generation_size + 1, motes))
+    thickest = max((usual_bytes(config, motes - part) for part in parts), default=0)
+    share_bytes = thickest * room.filled_bytes / room.batch_bytes / shape.readings
+    each = READING_FOOTPRINT + share_bytes * ENTRY_BYTES_MAX / PART_BYTES_MAX
+    return min(room.pending_max, int((room.pending_max * READING_FOOTPRINT + room.window_bytes) / each))
 
 
 def describe_shortfalls(survey: Survey, sampling: Sampling) -> list[str]:

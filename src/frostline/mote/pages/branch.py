@@ -39,7 +39,7 @@ from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.lifted import kept_max, restored
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.page import Page
-from frostline.mote.pages.stakes import Stakes, affordable, number_of
+from frostline.mote.pages.stakes import Stakes, affordable, fresh_in, number_of
 from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
@@ -557,7 +557,9 @@ class Branch:
         has_trains = self._mote.radio.budget.bulk_left() > _KEPT_FRAMES // 4 or not self.terms
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX if has_trains else _SHORT_PARTS_BYTES)
         cargo = (
-            affordable(self.cargo, self._own_affords(), self._lifted_count)[: self._spare_frames()]
+            affordable(self.cargo, self._own_affords(), self._lifted_count, fresh_in(self._lifted))[
+                : self._spare_frames()
+            ]
             if self.cargo
             else []
         )

@@ -48,11 +48,18 @@ def age_minutes(cargo: bytes) -> int:
     return rank if rank < _OLDEST_FIRST else _OLDEST_FIRST - 1 - rank % _OLDEST_FIRST
 
 
-def affordable(cargo: list[bytes], affords: int, lifted: int = 0) -> list[bytes]:
-    """Old readings may take only half of what else relays can afford, since fresh ones may need them next."""
-    fresh = len([one for one in cargo if one[0] < _IS_OLD >> 8])
-    left = max(affords - lifted, 0)
-    return cargo[: min(left, (left + fresh) // 2)]
+def fresh_in(cargo: list[bytes]) -> int:
+    return len([one for one in cargo if one[0] < _IS_OLD >> 8])
+
+
+def affordable(cargo: list[bytes], affords: int, lifted: int = 0, lifted_fresh: int = 0) -> list[bytes]:
+    """Old readings may take only half of what else relays can afford, since fresh ones may need them next.
+
+    That half is for all of a relay's reports together. The owner would take no more of what they bring.
+    """
+    fresh = fresh_in(cargo)
+    most = max(fresh, (affords + fresh + lifted_fresh) // 2 - lifted)
+    return cargo[: min(max(affords - lifted, 0), most)]
 
 
 class _Stake:
