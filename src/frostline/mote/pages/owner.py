@@ -11,7 +11,7 @@ from frostline.formats.reading import tick_of
 from frostline.formats.waves import ABLE, TWINS_MAX, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
-from frostline.mote.pages.closing import Closing, has_reboots, sample_with
+from frostline.mote.pages.closing import MISSED_SHARE, Closing, has_reboots, sample_with
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
@@ -125,6 +125,8 @@ class Owner:
         # After reboots the same motes are apt to be last in each turn, so none is spared at first.
         crossings = (mote.now_s() - branch.joined_s) // mote.crossing_s + (not has_reboots(branch))
         spared = mote.config.quorum // _SHORT_SHARE * min(crossings, 3)
+        if crossings <= 1:  # a short wait costs less than the hurried turn that more would call for
+            spared = min(spared, tally.members // MISSED_SHARE + 1)
         if short > spared or not self._forecast.can_seal:  # so more may come
             self._short_s = mote.now_s()
         has_waited = not branch.is_busy or mote.now_s() >= self._short_s + _STILL_S
