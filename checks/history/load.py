@@ -49,7 +49,8 @@ def play(root, options):
             thread.join(30)
         sensors.ask_once_more()
         drone.fly()
-        bench.note("end", flashes=[board.flash.stat().st_size for board in faults.living()])
+        flashes = [board.flash.stat().st_size for board in faults.living()]
+        bench.note("end", flashes=flashes, air_lag_s=bench.air.lag_s.value if bench.air else 0)
         bench.kill(*bench.boards)
 
 

@@ -8,6 +8,7 @@ import select
 import signal
 import socket
 import struct
+import time
 import zlib
 
 import msgspec
@@ -48,6 +49,7 @@ class Air(_Relay):
     def __init__(self, motes, log, seed):
         addresses = *motes, DRONE
         self._delivery = {(a, b): _FORK.RawValue("d") for a in addresses for b in addresses}
+        self.lag_s = _FORK.RawValue("d")  # real: the longest that a frame has waited for this process
         self._log, self._rng = log, random.Random(seed)
         super().__init__({address: bind_port(address) for address in addresses})
 
@@ -68,9 +70,11 @@ class Air(_Relay):
                     frame = link.recv(2048)
                     sender, to = HEADER.unpack_from(frame)
                     seconds, microseconds = struct.unpack("ll", fcntl.ioctl(link, _SIOCGSTAMP, bytes(16)))
+                    sent_s = seconds + microseconds / 1e6
+                    self.lag_s.value = max(self.lag_s.value, time.time() - sent_s)
                     self._deliver(frame, sender, to)
                     if DRONE not in (sender, to):
-                        log.write(FRAME.pack(seconds + microseconds / 1e6, sender))
+                        log.write(FRAME.pack(sent_s, sender))
 
     def _deliver(self, frame, sender, to):
         for receiver, link in self._sockets.items():
