@@ -33,9 +33,7 @@ def report(record):
         waited_s = sum(kill.get("waited_s", 0) for kill in history.of["kill"]) * history.survey.speed
         print(f"A daemon that woke waited {waited_s / wakings:.2f} survey seconds for a core, on average.")
     if lag_s := sum(end.get("air_lag_s", 0) for end in history.of["end"]):
-        print(
-            f"A frame waited up to {lag_s * history.survey.speed:.0f} survey seconds for the air's process."
-        )
+        print(f"A frame waited up to {lag_s * history.survey.speed:.0f} survey seconds for the air.")
     for name, count in sorted(tested.items()):
         print(f"{count:>9,}  {name}")
     for name, cases in breaches.items():

@@ -25,33 +25,40 @@ _TICKS_AN_HOUR = 32_768 * 3_600
 
 
 class _Relay:
-    """A process of its own, so that no sensor holds it up. It ends with its parent."""
+    """A process for each of `parts`, so that no sensor holds it up. They end with their parent."""
 
-    def __init__(self, sockets):
+    def __init__(self, sockets, parts=((),)):
         self._sockets = sockets
-        self._process = _FORK.Process(target=self._run, daemon=True)
-        self._process.start()
+        self._processes = [_FORK.Process(target=self._run, args=part, daemon=True) for part in parts]
+        for process in self._processes:
+            process.start()
 
-    def _run(self):
+    def _run(self, *part):
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        self._relay()
+        self._relay(*part)
 
     def close(self):
-        self._process.kill()
-        self._process.join()
+        for process in self._processes:
+            process.kill()
+            process.join()
         for link in self._sockets.values():
             link.close()
 
 
 class Air(_Relay):
-    """Each mote has a UDP port to itself. Each frame to its neighbours is noted in the file `log`."""
+    """Each mote has a UDP port to itself. Each frame to its neighbours is noted in the file `log`.
+
+    Each port has its own process. One for all falls seconds behind a mesh that boots, which on a fast clock is
+    most of an hour (journal/bug-k1-hung-flights.md).
+    """
 
     def __init__(self, motes, log, seed):
         addresses = *motes, DRONE
         self._delivery = {(a, b): _FORK.RawValue("d") for a in addresses for b in addresses}
-        self.lag_s = _FORK.RawValue("d")  # real: the longest that a frame has waited for this process
-        self._log, self._rng = log, random.Random(seed)
-        super().__init__({address: bind_port(address) for address in addresses})
+        self.lag_s = _FORK.RawValue("d")  # real: the longest that a frame has waited for its process
+        self._log, self._seed = log, seed
+        sockets = {address: bind_port(address) for address in addresses}
+        super().__init__(sockets, [(address,) for address in addresses])
 
     def radio(self, address):
         return f"udp:{self._sockets[address].getsockname()[1]}"
@@ -63,18 +70,18 @@ class Air(_Relay):
         self.link(DRONE, mote, delivery)
         self.link(mote, DRONE, delivery)
 
-    def _relay(self):
+    def _relay(self, address):
+        link, self._rng = self._sockets[address], random.Random(f"{self._seed} {address}")
         with self._log.open("ab", buffering=0) as log:
             while True:
-                for link in select.select(self._sockets.values(), [], [])[0]:
-                    frame = link.recv(2048)
-                    sender, to = HEADER.unpack_from(frame)
-                    seconds, microseconds = struct.unpack("ll", fcntl.ioctl(link, _SIOCGSTAMP, bytes(16)))
-                    sent_s = seconds + microseconds / 1e6
-                    self.lag_s.value = max(self.lag_s.value, time.time() - sent_s)
-                    self._deliver(frame, sender, to)
-                    if DRONE not in (sender, to):
-                        log.write(FRAME.pack(sent_s, sender))
+                frame = link.recv(2048)
+                sender, to = HEADER.unpack_from(frame)
+                seconds, microseconds = struct.unpack("ll", fcntl.ioctl(link, _SIOCGSTAMP, bytes(16)))
+                sent_s = seconds + microseconds / 1e6
+                self.lag_s.value = max(self.lag_s.value, time.time() - sent_s)
+                self._deliver(frame, sender, to)
+                if DRONE not in (sender, to):
+                    log.write(FRAME.pack(sent_s, sender))
 
     def _deliver(self, frame, sender, to):
         for receiver, link in self._sockets.items():
