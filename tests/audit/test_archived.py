@@ -105,3 +105,17 @@ def test_a_given_archive_whose_checksums_hold_is_still_compared_with_the_ledger(
         archive._run("UPDATE readings SET at_s = at_s + 100 WHERE at_s < 600")
     result = frostline("check", run, "--jobs", 1, "--archive", path)
     assert result.exit_code == 1 and "breach of A" in result.output and "DAMAGED" not in result.output
+
+
+def test_a_flight_over_other_motes_owes_no_fresh_date_before_its_window(tmp_path: Path) -> None:
+    near, far = list(range(32)), list(range(32, 64))
+    faults = [
+        {"at": 0.5, "until": 9, "kind": "partition", "motes": far},
+        {"at": 1, "until": 1.2, "kind": "crash", "motes": far},
+    ]
+    flights = [{"at": 2, "motes": far}, {"at": 7, "motes": near}, {"at": 8, "motes": far}]
+    play_mesh(tmp_path, hours=9, k=20, holders=10, window_hours=4, fault=faults, flight=flights)
+    list(fly_all_again(tmp_path, tmp_path / "archive.sqlite"))
+    with open_archive(tmp_path / "archive.sqlite") as archive:
+        assert [one.complete_as_of_s / HOUR_S for one in archive.judged()[1:3]] == [7, 8]
+    assert check_run(tmp_path)["A"].verdict == "kept"

@@ -18,6 +18,7 @@ class SplitHistory(History):
     options = "--motes", 9, "-k", 9, "--quorum", 3, "--holders", 3
 
     def steps(self):
+        self.clocks = [4 * hours if hours > 0 else hours for hours in self.clocks]
         self.caller = self.rng.choice(self.teams)
         self.field.apart = set(self.rng.sample(self.field.all, self.rng.choice([0, 3, 3])))
         return self.rng.choices([self.flight, self.flight, self.sorties, self.call_roll, self.merge], k=5)
@@ -36,6 +37,9 @@ class SplitHistory(History):
         with suppress(UserError):
             self.fly(self.caller, None, "--trust-clock", "--roll-call", lead_hours=lead_hours)
         field.frozen = set()
+        if field.apart and self.rng.random() < 0.7:
+            self.wait()
+            self.fly(self.teams[self.teams.index(self.caller) - 1], sorted(field.apart), "--trust-clock")
 
     def reckon(self) -> None:
         """A flight first puts every clock right, but its visits break off before they bring anything."""
@@ -46,6 +50,7 @@ class SplitHistory(History):
                 step()
         complete = self.field.hold()
         self.met.update(complete=len(complete), not_home=len(self.field.sealed_s.keys() - self.field.home))
+        self.field.apart = set()
         self.fly("drone", None, "--trust-clock", "--roll-call")
         self.field.hold()
 
