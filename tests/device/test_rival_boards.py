@@ -1,11 +1,13 @@
 """One board's report must not account for the readings of another under the same id."""
 
+import random
 import shutil
 
 import pytest
 
 from tests.device.test_other_boards import FIRST, SECOND, started
-from tests.support.statements import Field
+from tests.support.commands import frostline
+from tests.support.statements import Field, killed_at_commit
 
 
 class Boards(Field):
@@ -71,14 +73,78 @@ def test_boards_that_the_drone_has_met_in_turn_are_silent_until_one_is_erased(tm
     assert boards.is_accounted_for_from_now()
 
 
-@pytest.mark.parametrize("lead_hours", [0, 3, -0.5])
-@pytest.mark.parametrize("wipes", [False, True], ids=["rolled back", "wiped"])
-def test_a_board_that_has_lost_a_visit_is_not_two(tmp_path, monkeypatch, wipes, lead_hours):
-    field = Field(tmp_path, monkeypatch)
-    image = bytes(field.hosts[0].flash.image)
+def with_two_lives(folder, patch, radios=("", "")) -> Boards:
+    """No flight has met either board."""
+    boards = Boards(folder, patch, radios)
+    shutil.rmtree(folder / "drone")
+    boards.forget_archives()
+    boards.restart(0, wipes=True)
+    boards.hosts[0].mote.attach_board(started(folder / "copy/0", radios[1]).answer_drone)
+    boards.fly("--trust-clock", route=range(1, 6))
+    boards.log_on_both()
+    return boards
+
+
+@pytest.mark.parametrize("options", [(), ("--trust-clock",)], ids=["told no time", "told"])
+def test_a_restart_ends_no_second_board(tmp_path, monkeypatch, options):
+    boards = with_two_lives(tmp_path, monkeypatch)
+    for _ in range(2):
+        boards.fly(*options, route=range(6))
+        boards.swap()
+        boards.log_on_both()
+    boards.restart(0)
+    for _ in range(2):
+        boards.log_on_both()
+        boards.fly(*options, route=range(6))
+        boards.hold()
+
+
+@pytest.mark.parametrize("radios", [("", ""), (FIRST, SECOND)], ids=["alike", "with addresses"])
+def test_a_merge_shows_that_two_teams_have_met_two_boards(tmp_path, monkeypatch, radios):
+    boards = with_two_lives(tmp_path, monkeypatch, radios)
+    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
+    boards.fly_with_the_backup("--trust-clock")
+    boards.swap()
+    boards.log_on_both()
+    boards.fly("--trust-clock")
+    frostline("archive", "merge", boards.survey.parent, tmp_path / "backup/archive.sqlite")
+    boards.log_on_both()
+    boards.fly()
+    boards.hold()
+
+
+@pytest.mark.parametrize("radios", [("", ""), (FIRST, SECOND)], ids=["erased", "dismissed"])
+def test_a_visit_that_tells_no_time_ends_a_second_board_too(tmp_path, monkeypatch, radios):
+    boards = Boards(tmp_path, monkeypatch, radios)
+    for _ in range(2):
+        boards.log_on_both()
+        boards.fly(route=range(6) if radios[0] else None)
+        boards.swap()
+    assert boards.accounts()[0].shared
+    boards.swap() if radios[0] else boards.restart(0, wipes=True)
+    boards.fly(route=range(6))
+    assert boards.is_accounted_for_from_now()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_one_board_never_passes_for_two(tmp_path, monkeypatch, seed):
+    field, rng, images = Field(tmp_path, monkeypatch), random.Random(seed), []
     field.log(2, 0)
-    field.fly("--trust-clock", lead_hours=lead_hours)
-    field.hosts[0].flash.image[:] = image
-    field.restart(0, wipes=wipes)
-    field.log(4, 0)
-    assert "second board" not in field.fly("--trust-clock").stdout
+    field.fly("--trust-clock")
+    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
+    for _ in range(12):
+        images.append(bytes(field.hosts[0].flash.image))
+        fly = rng.choice([field.fly, field.fly, field.fly_with_the_backup][: 2 + seed % 2])
+        with killed_at_commit(rng.randint(1, 200)):
+            fly(route=rng.sample(field.all, 6))
+        if lead_hours := rng.choice([0, 0, 0, 2.9, -1.3]):
+            field.wait(200)
+            fly("--trust-clock", lead_hours=lead_hours)
+        if rng.random() < 0.5:
+            field.hosts[0].flash.image[:] = rng.choice(images[-3:])
+            field.restart(0, wipes=rng.random() < 0.5)
+        field.log(rng.choice([0.5, 4]), 0)
+        if lead_hours:
+            field.fly("--trust-clock")
+    frostline("archive", "merge", field.survey.parent, tmp_path / "backup/archive.sqlite")
+    assert not any(account.shared for account in field.accounts().values())

@@ -460,8 +460,13 @@ class Flight:
         holders = set() if fetched_s >= self.at_s else rosters.holders or set()
         return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
 
-    def _reported_s(self, mote: int) -> float:
-        return next((one.heard_s for one in self._archive.health_of(mote)[-1:] if one.is_dated), 0)
+    def _reported_s(self, mote: int, by_s: float) -> float | None:
+        """When it last gave a report, by then. None if a clock beside that one has lost its dates."""
+        reports = self._archive.health_of(mote)
+        earlier = [place for place, one in enumerate(reports) if one.heard_s <= by_s]
+        if not earlier or not all(one.is_dated for one in reports[max(earlier[-1] - (by_s < inf), 0) :]):
+            return None
+        return reports[earlier[-1]].heard_s
 
     def _emptied_s(self) -> dict[int, float]:
         """Not of a mote whose last visit was to another board."""
@@ -682,7 +687,9 @@ class Flight:
     def _pull_refusals(self, client: VisitClient, has_new_ones: bool = False) -> Dialogue[bool]:
         """Return whether it has told of any."""
         told = yield from client.fetch_refusals(has_new_ones)
-        self._keep_news(self.rosters.note_told_refusals(client.mote, told, client.freshness.visited_s))
+        # An old last visit shows no rollback by itself, since later ones may have told it no time.
+        visited_s = client.freshness.visited_s if client.mote in self.replaced else 0
+        self._keep_news(self.rosters.note_told_refusals(client.mote, told, visited_s))
         return bool(told)
 
     def _pull_health(self, client: VisitClient, opened_s: float, refused: int | None) -> Dialogue[None]:

@@ -793,9 +793,9 @@ class Rosters:
         self.rivals[mote] = pooled([*before, *rivals])
         return self.rivals[mote] != before
 
-    def end_rivals(self, mote: int, eui64: bytes | None, now_s: float | None) -> None:
-        if now_s is not None and mote in self.rivals:
-            self.rivals[mote] = ended(self.rivals[mote], eui64, date_of(now_s))
+    def end_rivals(self, mote: int, eui64: bytes | None, life: int, now_s: float) -> None:
+        if mote in self.rivals:
+            self.rivals[mote] = ended(self.rivals[mote], eui64, life, date_of(now_s))
 
     def note_board_emptied(self, mote: int) -> None:
         if self.boards is not UNSET:

@@ -121,14 +121,14 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         for mote in sorted({*summaries, *rosters.refusals, *rosters.awaited, *listed})
     }
     for mote in rosters.rivals.keys() & accounts.keys():
-        accounts[mote] = _with_rivals(accounts[mote], rosters.rivals[mote], rosters.slow_clocks)
+        dated = [
+            one for one in rosters.rivals[mote] if all(map(archive.dates().is_visit_dated, one.visits_s))
+        ]
+        accounts[mote] = _with_rivals(accounts[mote], dated)
     return accounts
 
 
-def _with_rivals(account: Account, noted: Sequence[Rival], clocks: SlowClocks) -> Account:
-    rivals = [
-        one._replace(is_sure=False) if one.met_s and clocks.may_be_wrong(one.met_s) else one for one in noted
-    ]
+def _with_rivals(account: Account, rivals: Sequence[Rival]) -> Account:
     shared = united(stretches(rivals, is_sure=True))
     silences = united([*account.silences, *shared])
     unchecked = without(united([*account.unchecked, *stretches(rivals, is_sure=False)]), silences)

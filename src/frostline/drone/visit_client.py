@@ -9,11 +9,11 @@ from itertools import count
 from math import floor, inf
 from typing import TypeVar
 
-from frostline.drone.clock_check import ClockCheck, allowed_s
+from frostline.drone.clock_check import ClockCheck
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
-from frostline.drone.rival_boards import Rival
+from frostline.drone.rival_boards import Rival, was_up_at
 from frostline.drone.rosters import Rosters, Spell
 from frostline.errors import Malformed
 from frostline.formats import visit
@@ -127,7 +127,7 @@ class VisitContext:
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
     calls_roll: bool = True  # as far as it knows yet
-    reported_s: Callable[[int], float] = lambda _mote: 0  # the date of a mote's last report, if it has one
+    reported_s: Callable[[int, float], float | None] = lambda *_: None  # a mote's last report by that time
 
     @property
     def valid_s(self) -> float:
@@ -252,7 +252,7 @@ class VisitClient:
         newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         is_same_flash = rosters.lives.get(self.mote) == self.report.life
-        is_replaced = check is not None and (yield from self._is_another_device(is_same_flash))
+        is_replaced = check is not None and (yield from self._is_another_device())
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
         context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
         if is_replaced:
@@ -271,8 +271,10 @@ class VisitClient:
         if is_twin := bool(self.freshness.marks & visit.IS_TWIN):
             context.twins.add(self.mote)
             if self.mote not in rosters.twins:
-                since_s = rosters.set_s.get(self.mote, 0)
-                rosters.note_rivals(self.mote, Rival(since_s, None), Rival(0, None, is_sure=False))
+                since_s, lives = rosters.set_s.get(self.mote, 0), (self.report.life,)
+                rosters.note_rivals(
+                    self.mote, Rival(since_s, None, True, lives), Rival(0, None, False, lives)
+                )
         context.keep_news(rosters.note_twin(self.mote, is_twin))
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
@@ -312,7 +314,7 @@ class VisitClient:
         parted_s = min((yield from self._last_visit_s()), rosters.set_s.get(self.mote, 0))
         if is_another:  # which has stopped by now
             rosters.note_rivals(self.mote, Rival(parted_s, told[1:]))
-            rosters.end_rivals(self.mote, told[1:], context.trusted_now_s())
+            self._end_rivals(told[1:])
         elif own and told[1:] not in (b"", own):
             rosters.note_rivals(self.mote, Rival(parted_s, own, is_sure=False))
         self._are_boards_told_apart = is_another or rosters.boards_of(self.mote).other is not None
@@ -334,22 +336,30 @@ class VisitClient:
         saved_s = self._context.rosters.saved_s.get(self.mote, inf)
         return self._has_missed_a_visit(visited_s) and visited_s + _PROMPT_S < saved_s
 
-    def _is_another_device(self, is_same_flash: bool) -> Dialogue[bool]:
-        """Than at the last visit, though the two may share a life. If it was running then, there are two."""
+    def _is_another_device(self) -> Dialogue[bool]:
+        """Whether it lacks a visit, though it may have the same life. Note any second board that it shows."""
         context, rosters = self._context, self._context.rosters
-        if not self._lacks_a_saved_visit(visited_s := (yield from self._last_visit_s())):
-            return False
-        met_s = 0 if self._are_boards_told_apart else context.reported_s(self.mote)
-        if visited_s + _PROMPT_S < met_s and (yield from self._was_up_at(met_s)):
-            rosters.note_rivals(self.mote, Rival(visited_s, None, met_s=date_of(met_s)))
-        elif not is_same_flash:  # as the operator leaves it, with the other device off
-            rosters.end_rivals(self.mote, None, context.trusted_now_s())
-        return True
-
-    def _was_up_at(self, then_s: float) -> Dialogue[bool]:
-        """By the later of its clock and the drone's, since either may be slow."""
+        lacks_a_visit = self._lacks_a_saved_visit(visited_s := (yield from self._last_visit_s()))
+        lives = rosters.lives.get(self.mote, self.report.life), self.report.life
+        is_new, is_explained = lives[0] != lives[1], self._is_of_another_flight(visited_s)
+        if self._are_boards_told_apart or not (is_new or (lacks_a_visit and not is_explained)):
+            return lacks_a_visit
+        # A visit that told it no time left it nothing to remember.
+        met_s = context.reported_s(self.mote, inf if is_new else rosters.set_s[self.mote] + _PROMPT_S)
         vitals, _ = yield from self.fetch_health()
-        return 0 <= max(self.now_s(), self.report.wall_s) - then_s < vitals.up_s - allowed_s(vitals.up_s)
+        if met_s is not None and was_up_at(met_s, self.opened_s, vitals.up_s):
+            parted_s = min(visited_s, floor(met_s))
+            rosters.note_rivals(self.mote, Rival(parted_s, None, True, lives, (met_s, self.opened_s)))
+        elif is_new and visited_s and not is_explained:  # a flash that the drone knew has come back
+            rosters.note_rivals(self.mote, Rival(visited_s, None, False, lives))
+        elif is_new:
+            self._end_rivals(None)
+        return lacks_a_visit
+
+    def _end_rivals(self, eui64: bytes | None) -> None:
+        """By the later of its clock and the drone's, unless that is trusted."""
+        now_s = self._context.trusted_now_s() or max(self.now_s(), self.report.wall_s)
+        self._context.rosters.end_rivals(self.mote, eui64, self.report.life, now_s)
 
     def _note_another_device(self) -> None:
         context = self._context

@@ -1,0 +1,32 @@
+"""Two teams may each have met another board under one id, which only their merge can show."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import permutations
+
+from frostline.drone.archive.branches import Branch
+from frostline.drone.archive.tables import COLUMNS, Row
+from frostline.drone.rival_boards import Rival, was_up_at
+
+_HEARD, _UP = map(COLUMNS["health"].index, ("heard_s", "up_s"))
+
+
+def rivals_between(
+    tips: Sequence[Branch], reports_of: Callable[[int], Iterable[Row]]
+) -> Iterator[tuple[int, Rival]]:
+    """Each with its mote. Nothing tells when the boards parted."""
+    for one, other in permutations(tips, 2):
+        if not ((earlier := one.rosters) and (later := other.rosters)):
+            continue
+        for mote in sorted(one.heard_s.keys() & other.heard_s.keys() & earlier.lives.keys()):
+            if (then_s := one.heard_s[mote]) >= (last_s := other.heard_s[mote]):
+                continue
+            radio, boards = earlier.boards_of(mote).own, later.boards_of(mote)
+            if radio and boards.own and radio not in (boards.own, *boards.left):
+                yield mote, Rival(0, radio, is_sure=False)
+            elif (
+                not radio
+                and len({*(lives := (earlier.lives[mote], later.lives.get(mote, earlier.lives[mote])))}) > 1
+            ):
+                for row in reports_of(mote):
+                    if row[_HEARD] == last_s and was_up_at(then_s, last_s, row[_UP]):
+                        yield mote, Rival(0, None, True, lives, (then_s, last_s))
