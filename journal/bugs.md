@@ -425,4 +425,5 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A40, again: drawn histories, and merges of wrong clocks](bug-a40-drawn-clocks.md)
 - [A66: a stall made a source silent between consecutive readings](bug-a66-stall-makes-a-silence.md)
 - [A67: a lost page of a fast owner marked hours that came after it](bug-a67-page-named-for-the-future.md)
+- [A68: of two boards in reach, the drone only ever visited the quicker](bug-a68-two-boards-in-reach.md)
 - [Leads on flights and verdicts](leads-flights.md)

@@ -143,6 +143,7 @@ class Flight:
         self.misdated: list[int] = []  # the earlier flights whose clocks it has shown to be wrong
         self.without_time: set[int] = set()  # the motes that were met only while the clock was in doubt
         self.with_declined_key: set[int] = set()  # the motes for whose sake it called no roll
+        self._seeks_another_board = False  # than the mote's own, in the visit under way
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
         self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
         self._is_dated = setup.clock is None
@@ -593,12 +594,19 @@ class Flight:
         if mote in self.answered and (
             mote not in self.other_boards or self.rosters.boards_of(mote).is_awaited
         ):
+            self._seeks_another_board = True
             self._brief(set(), mote)
             if mote in self.other_boards:
                 self._visit(mote, sealed_too=True)
+            self._seeks_another_board = False
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
-        result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
+        def with_the_board(client: VisitClient) -> Dialogue[_Result]:
+            if self._seeks_another_board or self.rosters.boards_of(mote).is_awaited:
+                yield from client.turn_to_board(self._seeks_another_board)
+            return (yield from work(client))
+
+        result = run_dialogue(visit_mote(self._context, mote, with_the_board), partial(self._link.ask, mote))
         if mote in self.other_formats:  # a refusal is under its own key too
             self._note_speaking([mote])
         return result

@@ -169,7 +169,7 @@ class VisitClient:
         self._are_boards_told_apart = False  # by their radios: this visit's and the last one's
         self._context = context
         self._own_key = context.survey.key_of(mote)
-        self._challenge = b""
+        self._nonce = self._challenge = b""
         self._bracket_s = 0, 0
         self._visited_s: int | None = None  # its last visit before this one, once it has been asked
         self._began_s = 0.0
@@ -192,16 +192,22 @@ class VisitClient:
     def open(self) -> Dialogue[None]:
         """All that the mote will learn of the time is that it lay within the last opening."""
         for _ in range(self._context.openings):
+            self._began_s = self._context.now_s()
+            self._nonce = _nonce_at(self._began_s)
             yield from self._open_once()
             earliest_s, latest_s = self._bracket_s
             if latest_s - earliest_s <= _PROMPT_S:
                 return
 
+    def turn_to_board(self, is_another: bool) -> Dialogue[None]:
+        """Two boards may have answered the opening. One that has had a request answers no repeat of that."""
+        told = yield from self._ask(visit.BoardRequest(self._context.rosters.boards_of(self.mote).own), Data)
+        if any(told.raw[:1]) != is_another:
+            with suppress(VisitFailed):  # it is alone
+                yield from self._open_once()
+
     def _open_once(self) -> Dialogue[None]:
-        context = self._context
-        self._challenge = b""
-        self._began_s = context.now_s()
-        request = visit.OpenRequest(FORMAT, _nonce_at(self._began_s))
+        context, request = self._context, visit.OpenRequest(FORMAT, self._nonce)
         try:
             self.report = yield from self._ask(request, OpenReply)
         except NewerFormat as newer:

@@ -1,0 +1,45 @@
+"""A mote and a copy of it both answer each opening, and the same one is always the quicker."""
+
+import shutil
+
+import pytest
+
+from tests.device.test_other_boards import FIRST, SECOND, started
+from tests.support import desk
+from tests.support.statements import Field
+
+
+@pytest.mark.parametrize("quicker", ["original", "copy"])
+@pytest.mark.parametrize("stays", [False, True], ids=["it leaves", "damage keeps it"])
+def test_two_flights_bring_home_the_readings_of_both(tmp_path, monkeypatch, quicker, stays):
+    def running():
+        names = sorted(hosts, key=lambda name: name != quicker)
+        return [name for name in names if not bindings[name].may_leave]
+
+    def ask_both(link, mote, frame, ask=desk._Link.ask):
+        for host in hosts.values():
+            host.clock_s = field.now_s
+        return (
+            ask(link, mote, frame) if mote else [one for name in running() for one in hosts[name].ask(frame)]
+        )
+
+    def call_both(link, excused, call=desk._Link.call):
+        return call(link, excused) | {0 for name in running() if bindings[name].wants_visit}
+
+    field, hosts, bindings = Field(tmp_path, monkeypatch), {}, {}
+    shutil.copytree(tmp_path / "motes/0", tmp_path / "copy/0")
+    for name, out, eui64 in ("original", "motes", FIRST), ("copy", "copy", SECOND):
+        field.start(0, out=out)
+        hosts[name], bindings[name] = field.hosts[0], started(tmp_path / out / "0", eui64)
+        hosts[name].mote.attach_board(bindings[name].answer_drone)
+        if name == "original":
+            field.fly("--trust-clock")
+    monkeypatch.setattr(hosts["copy"].mote._view, "may_have_withheld", lambda: stays)
+    monkeypatch.setattr(desk._Link, "ask", ask_both)
+    monkeypatch.setattr(desk._Link, "call", call_both)
+    field.apart, field.frozen = {0}, {5}  # so the drone goes on calling
+    readings = {host.offer() for host in hosts.values()}
+    for _ in range(2):
+        field.wait(600)
+        field.fly("--trust-clock")
+    assert len(readings) == 2 and field.export()[0] == readings
