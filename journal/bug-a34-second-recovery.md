@@ -9,6 +9,7 @@
 **Mend.** A recovery makes a new key above any that its first sortie meets. At first it did so only until it had sent its key to a mote, so a wiped mote at the start of the route still failed it.
 It now goes back to the motes that took the outdone key. One that it cannot reach counts as lacking the key, so it is left off the roster, and is named for `--give-key`. At first only the next flight named it, which an independent test found.
 That test also found that a recovery whose first sortie was killed took the lost archive's visits for a missed flight. One that goes on is now dated by its take-off.
+A later test found the same after a recovery with a slow clock. The record now keeps the visits of which an undated recovery was told. To date it by the latest of them would have let an earlier fast clock excuse a missed flight.
 
 **Still open.** A higher key that only a later sortie meets still ends the recovery, and a second flight recovers. That key may be of another team's recovery since the first sortie, which knows of a theft that this operator's list does not.
 A mote cannot show which it is: a flight whose clock is in doubt hands out keys and leaves no date, and the key is put to use through its neighbours. To surpass it could give a thief the new key, so the drone asks for the operator's word again.

@@ -103,6 +103,20 @@ def test_even_if_its_first_sortie_is_killed_and_flown_again(desk, wiped, again):
     assert desk.facts("--sortie", "2/2")["key"]["in_use"]
 
 
+@pytest.mark.parametrize("has_missed_a_flight", [False, True])
+def test_one_with_a_slow_clock_allows_for_just_the_visits_that_it_was_told_of(desk, has_missed_a_flight):
+    desk.until(5)
+    assert recovers(desk)
+    lose_the_archive(desk)
+    desk.wait(600)
+    assert not desk.facts("--recover", "0-5", lead_hours=-4)["is_dated"]
+    if has_missed_a_flight:
+        shutil.copytree(desk.folder / "drone", desk.folder / "backup")
+        desk.fly_with_the_backup("--trust-clock")
+        desk.wait(600)
+    assert bool(desk.facts("--roll-call")["key"]["in_use"]) != has_missed_a_flight
+
+
 def test_a_mote_that_it_cannot_go_back_to_is_no_member_until_it_has_the_key(desk):
     wipe(desk, 0)
     facts = desk.facts("--trust-clock", "--recover", "0-5", route=range(6))

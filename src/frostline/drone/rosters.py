@@ -164,6 +164,7 @@ class Rosters:
     too_high: set[bytes] = field(default_factory=set)  # the digests of such rosters that it cannot go above
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
+    before_recovery_s: dict[int, int] = field(default_factory=dict)  # by mote: the last visit that it told of
     recovered_version: int = 0  # of its roster, above all that its flight met. Or 0, from an earlier release
     named: set[int] | None = None  # the only motes that get keys, since the operator has named them
     named_epoch: int = 0  # of the key that was made then
@@ -471,6 +472,11 @@ class Rosters:
         self.added.update(mote for mote in members if mote >= survey.deployed)
         self.standing = self._roster_of(survey, version, members)
         self._presume_silent(survey, self.retired, None)
+
+    def note_last_visit(self, mote: int, visited_s: int) -> None:
+        """One of which a recovery is told came before it, even if that never gets a date."""
+        if self.upheld_s == LAST_S:
+            self.before_recovery_s[mote] = visited_s
 
     def date_recovery(self, earliest_s: float) -> None:
         """If its flight had no date. A later flight's date would allow for those that were missed between."""

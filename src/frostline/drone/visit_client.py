@@ -234,6 +234,7 @@ class VisitClient:
         if check:
             yield from self._ask_ahead(self._first_requests(check))
             self._note_last_setting((yield from self._last_visit_s()))
+            rosters.note_last_visit(self.mote, (yield from self._last_visit_s()))
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
             by_s = min(context.took_off_by_s, self._by_this_clock_s(visited_s))
@@ -423,6 +424,7 @@ class VisitClient:
         rosters = self._context.rosters
         is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S
         is_own |= sortie_at(rosters.in_the_air_s, visited_s) is not None
+        is_own |= visited_s == rosters.before_recovery_s.get(self.mote)
         # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
         is_own |= visited_s < min(rosters.set_s.get(self.mote, 0), rosters.tells_ids_s)
         return not is_own and visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
