@@ -47,6 +47,8 @@ def test_a_survey_teams_commands(odd, monkeypatch) -> None:
         ("report", odd),
         ("report", other),
         ("archive", "merge", odd, other),
+        ("archive", "check", odd),
+        ("key", odd / f"{odd}.key"),
     ):
         works(*words)
     assert "2 readings" in frostline("status", odd).stdout
@@ -62,3 +64,24 @@ def test_a_plan_its_survey_and_its_rehearsal(odd) -> None:
     works("sim", odd / odd / "scenario.toml", "--out", odd / "run", "--pcap", odd / f"{odd}.pcap")
     for words in ("check", "--jobs", 1), ("report", "--jobs", 1), ("fly",), ("export", "--out", odd / "out"):
         works(words[0], odd / "run", *words[1:])
+    answers = "--survey", odd / "run/survey.toml", *(odd / "run/flights/0").glob("*.bin")
+    works("inspect", *answers)
+    frostline("decode", "--out", odd / "decoded", *answers)
+    assert (odd / "decoded/readings.csv").read_text().count("\n") > 1
+
+
+def test_real_processes(odd) -> None:
+    (scenario := odd / f"{odd}.toml").write_text(
+        'name = "t"\nseed = 1\nhours = 1\nreadings_per_hour = 8\nquorum = 3\nholders = 3\n'
+        "[basin]\nmotes = 8\n[radio]\nneighbours = 6\nloss = 0.0\n"
+    )
+    (file := odd / f"{odd}.csv").write_text(table("0", {0: 1}))
+    works("run", scenario, "--out", odd / "run")
+    try:
+        works("up", mesh := odd / odd, "--scenario", scenario)
+        for words in ("submit", 0, "--csv", file), ("snapshot",), ("fly", "--roll-call"):
+            works(words[0], mesh, *words[1:])
+    finally:
+        works("down", mesh)
+    works("export", mesh, "--out", odd / "out")
+    assert (odd / "out/readings.csv").read_text().count("\n") == 2

@@ -2,16 +2,19 @@
 
 import json
 from itertools import groupby
+from threading import Thread
 from types import SimpleNamespace
 
 import pytest
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
+from werkzeug.serving import make_server
 
 from frostline.formats.health import Link
 from frostline.watch import watcher
 from tests.report.browser import PHONE_PX, chromium
 from tests.sites.camp import ONE, Camp, iso, table
+from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.watch.test_in_a_browser import visiting
 from tests.watch.watching import Watched, serving
@@ -69,6 +72,31 @@ def test_in_a_browser_each_state_has_one_answer(camp, browser, risk, has_a_site)
     badge = browser.find_element(By.CSS_SELECTOR, "header .badge")
     assert headline in badge.text and ("kept" in badge.get_attribute("class")) == (not risk)
     assert f"What is at risk {headline}" in Watched(camp.folder).words("header")
+
+
+@pytest.mark.parametrize(("risk", "has_a_site"), STATES)
+def test_in_a_browser_the_live_page_has_that_answer_too(camp, browser, risk, has_a_site):
+    bring_about(camp, risk, has_a_site)
+    risks = json.loads(frostline("status", camp.folder, "--json").stdout)["risks"]
+    headline = next(iter(risks.values()), "No sign of trouble")
+    with make_server("127.0.0.1", 0, Watched(camp.folder).client.application, threaded=True) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            browser.get(f"http://127.0.0.1:{server.port}/")
+            wait_until(lambda: headline in browser.find_element(By.TAG_NAME, "body").text, headline)
+            assert ("No sign of trouble" in browser.find_element(By.TAG_NAME, "body").text) == (not risk)
+        finally:
+            browser.get("about:blank")
+            server.shutdown()
+
+
+def test_in_a_browser_on_a_phone_gaps_read_as_gaps(camp):
+    camp.site.write_text(ONE)
+    camp.submit(0, table("0", ROWS))
+    camp.fly(lost=[0, 2])
+    with serving(camp.folder) as (address, _), visiting(address, PHONE_PX) as page:
+        page.shows("#station", "Before the first record")
+        assert "lacking" in page.driver.find_element(By.ID, "station").text
 
 
 def test_before_a_flight_the_report_is_not_green(camp):
