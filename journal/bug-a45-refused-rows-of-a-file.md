@@ -25,3 +25,6 @@ The count is of rows that were offered, and not of those that were left in the f
 **Tests.** `tests/device/test_awaited_readings.py` draws histories of refusals, retries, restarts and flights, and ends the command in each way.
 
 **An independent test of this mend** found a refusal that stayed named if the first flight had been told of it. I had taken the date at which a flash was first met for a wipe.
+
+Another test ran two files at once, and met the cost above: all rows came home, and refusals stayed named. They did happen, and promise 4 has a source count them.
+I weighed a lock by which commands take turns. But one whose time ran out behind another would have been refused nothing, so its gap would again go unnamed.

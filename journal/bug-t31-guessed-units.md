@@ -20,3 +20,5 @@ At first a lone letter did not count towards a row of units, and the drawn files
 
 **A third independent test** found `°F` under `Unit1` or `Einheit`, and above the header, passed over. A column of units had been known by its heading. Now the cells of every column that is not read are hints, whatever its heading, if most rows have them or they are degrees. So is any cell of a title that is a unit.
 A hint converts nothing, and makes the command ask. I also took `(F)` anywhere in a title for one, and undid that, since `Hole (F)` is a name. The tests are in `tests/inputs/test_other_columns.py`.
+
+**A fourth such test** found a column that turns from `C` to `F`, which now refuses the file, and `depth_uom`, which is now heeded like any column that speaks of depth and holds a unit of length.

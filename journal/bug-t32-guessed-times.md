@@ -23,4 +23,7 @@ It also pointed to hours under `Std`, which no list of words had. Beside bare da
 **A third independent test** found that the first dated column was still taken unasked: `Received time` for `Measured time`, or a date with a fixed 12:00 beside the true time of day. The earlier mends had gone by headings, and only where the time was lacking or midnight.
 Now any column that is not read is a rival if most of its cells are times, they differ from the time that is read, and they change. The command then asks for `--time-column`, or `time_column` in the site file. TOA5 states its column, and is never asked.
 It also found `22:00-23:00` read as UTC-23. An offset that no zone has is now a bad row, and ends that move with the hour, or contradict `--zone`, refuse the file. One lone `06:00-07:00` with no `--zone` is what ISO 8601 says it is.
-The cost is an option for files that give both local time and UTC. `tests/inputs/test_other_columns.py` tries each order of such columns.
+The cost is an option for files that give both local time and UTC without offsets. `tests/inputs/test_other_columns.py` tries each order of such columns.
+
+**A fourth such test** found `--time-column` joined to the date or time of the other pair. Its partner is now the column that is headed alike, or the only one, and else the file is refused. Seconds since 1970 under a heading for time are a rival too.
+The same instant with an offset, a version, and the time of a maximum no longer are. One odd row had cleared all intervals of doubt, so most rows now decide.

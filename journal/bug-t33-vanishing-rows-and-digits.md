@@ -31,3 +31,5 @@ What still passes cannot be told from a whole number: a small or unsteady change
 `tests/inputs/test_last_numbers.py` draws 600 whole files in ten ways of writing numbers, of which no row is named, and 240 with cuts, all of which are.
 
 **A third independent test** found the long table and the declared code too, and a cut before a trailing comma, which the vote had already mended. It also found that a correction rounded 2.5e-11 to 0. Corrected values are now rounded by their size (`tests/sites/test_fine_values.py`).
+
+**A fourth such test** found a wind from 3 degrees, between 352 and 357, called cut. The leap of a field is now measured round the circle too.

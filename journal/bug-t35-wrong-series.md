@@ -24,3 +24,5 @@ Profiles that name no borehole stay unread if their mote's name or its other rec
 It also found that the wait for `taken_until` never ran on a live mesh, which keeps its date under another key (`tests/live/test_waits.py`).
 
 A row of six decimals that went in before a site file, and again with it, conflicted with itself, since a profile at the depths of the survey keeps four. Temperatures within that rounding now agree (`tests/sites/test_fine_values.py`).
+
+A fourth test found that I had let a part with no deployment pass as too short for a slot, so a month had the mean of its last 30 hours. Such a part now leaves its period without a mean.

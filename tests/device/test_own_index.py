@@ -1,5 +1,6 @@
 """A daemon finds a reading's fate in a few reads, whoever else asks, and as the mote's own search does."""
 
+import os
 from random import Random
 
 import pytest
@@ -40,6 +41,14 @@ def test_old_seals_are_not_read_for_a_pending_readings_fate(board, monkeypatch) 
     reading, looks, read = board.offer(), [], Stream._read
     monkeypatch.setattr(Stream, "_read", lambda *its, **more: looks.append(1) or read(*its, **more))
     assert board.fate(reading) == "pending" and len(looks) < 100
+
+
+def test_what_was_misread_for_a_moment_is_read_again(board, monkeypatch) -> None:
+    readings, pread = [board.offer() for _ in range(100)], os.pread
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", lambda *its: pread(*its).replace(bytes.fromhex(readings[8][-8:]), b"UUUU"))
+        assert board.fate(readings[8]) == "unknown"
+    assert set(map(board.fate, readings)) == {"pending"}
 
 
 def test_a_bad_sector_costs_only_the_answers_for_its_own_readings(board, monkeypatch) -> None:

@@ -1,13 +1,14 @@
 """What a column holds counts, whatever its heading. And no stray line costs or changes another."""
 
-from datetime import UTC
+from contextlib import nullcontext
+from datetime import UTC, datetime, timedelta
 from itertools import permutations
 
 import pytest
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told
-from tests.inputs.test_drawn_files import read
+from tests.inputs.test_drawn_files import ZONE, read
 from tests.sites.camp import ONE, Camp
 
 DAYS = range(1, 7)
@@ -119,3 +120,72 @@ def test_a_loggers_message_is_no_other_header(tmp_path, line) -> None:
 def test_rows_may_end_before_a_column_that_is_mostly_empty(tmp_path) -> None:
     text = text_of(time=TRUE, T="-1.50", observer=["JS", *[""] * 5])
     assert times_in(read(tmp_path, text.replace(",\n", "\n", 2), TOLD)) == TRUE
+
+
+@pytest.mark.parametrize("other", ["Received ", ""])
+@pytest.mark.parametrize("told", ["Measured date", "Measured time"])
+def test_a_column_that_is_named_goes_only_with_its_own_partner(tmp_path, other, told) -> None:
+    columns = {"Measured date": [one[:10] for one in TRUE], "Measured time": "03:00"}
+    columns |= {f"{other}Date": [f"2025-09-0{day}" for day in DAYS], f"{other}Time": "08:17"}
+    for order in permutations(columns.items()):
+        text = text_of(**dict(order), T="1")
+        assert times_in(read(tmp_path, text, TOLD._replace(time_column=told))) == TRUE
+        unlike = text.replace(told, "Own").replace("Measured", "Sensor")
+        with pytest.raises(UserError, match="several columns could go with"):
+            read(tmp_path, unlike, TOLD._replace(time_column="Own"))
+
+
+@pytest.mark.parametrize("form", ["{0:%Y%m%d%H%M}", "{1:.0f}", "{2:%FT%T%z}"])
+@pytest.mark.parametrize("hours", [0, 5])
+def test_another_way_to_write_a_time_is_asked_about_only_if_it_is_another(tmp_path, form, hours) -> None:
+    times = [datetime.fromisoformat(f"{one}Z") - timedelta(hours=hours) for one in TRUE]
+    cells = [form.format(one, one.timestamp(), one.astimezone(ZONE)) for one in times]
+    text = text_of(**{"time": [f"{one}Z" for one in TRUE], "Measured time": cells, "T": "1"})
+    with pytest.raises(UserError, match="give --time-column") if hours else nullcontext():
+        read(tmp_path, text, TOLD)
+
+
+def test_a_version_or_the_time_of_a_maximum_is_no_rows_time(tmp_path) -> None:
+    columns = {"Date": [one[:10] for one in TRUE], "Time of max": [f"1{day}:15" for day in DAYS]}
+    found = read(tmp_path, text_of(**columns, T="1", firmware=[f"1.2.{day}" for day in DAYS]), TOLD)
+    assert times_in(found) == [one.replace("03:", "00:") for one in TRUE]
+
+
+@pytest.mark.parametrize(
+    "times", [["09:00-09:00"], ["18:00-06:00"], ["03:00-04:00", "04:00-05:00", "23:30-00:30", "20:15"]]
+)
+def test_no_odd_row_or_whole_day_turns_intervals_into_zones(tmp_path, times) -> None:
+    with pytest.raises(UserError, match="may be an interval"):
+        read(tmp_path, "time,T\n" + "".join(f"2025-08-01 {one},1\n" for one in times), TOLD)
+
+
+def test_a_unit_that_changes_or_is_of_the_depths_is_heeded_under_any_heading(tmp_path) -> None:
+    with pytest.raises(UserError, match="`Unit1` has several units"):
+        read(tmp_path, text_of(time=TRUE, T="1", Unit1=[*"CCCCCF"]), TOLD._replace(unit="C"))
+    assert read(tmp_path, text_of(time=TRUE, depth="1", depth_uom="ft", temp="1")).channels == [0.3048]
+
+
+@pytest.mark.parametrize("more", ["", ",installed"])
+@pytest.mark.parametrize(
+    "headers",
+    [
+        ("time,0,1", "Time,1,0"),
+        ("time,0,1", "Zeit,Luft,Schnee"),
+        ("time,0,1.5", "time,0,1"),
+        (",0,1", ",1,0"),
+        ("# time,T1,T2", "# time,T2,T1"),
+        ("time,0,1\n,°F,°F", "time,0,1"),
+        ("Time zone,UTC-9\ntime,0,1", "Time zone,UTC-8\ntime,0,1"),
+        ("Zone: UTC-9\ntime,0,1", "Zone: UTC-8\ntime,0,1"),
+    ],
+)
+def test_no_row_is_read_by_a_header_that_another_has_replaced(tmp_path, headers, more) -> None:
+    text = f"{headers[0]}\n{TRUE[0]},1,2\n{headers[1]}\n{TRUE[1]},1,2{more}\n{TRUE[2]},1,2\n"
+    with pytest.raises(UserError, match="is another header"):
+        read(tmp_path, text, Told(depths=[0, 1]))
+
+
+def test_a_wind_that_turns_through_north_is_not_cut(tmp_path) -> None:
+    text = text_of(time=TRUE, T="1", dir=["351", "352", "355", "3", "357", "356"])
+    told = Told(UTC, by_heading={"T": "t", "dir": "dir"}, field_units={"t": "C", "dir": "degrees"})
+    assert times_in(read(tmp_path, text, told)) == TRUE

@@ -37,3 +37,15 @@ def test_a_moved_depth_keeps_its_own_loggers_interval(tmp_path, monkeypatch) -> 
     camp.submit(1, table("5", dict.fromkeys(range(0, 24, 6), -2.5)))
     camp.fly()
     assert list(camp.load().site.means("A", "1D")[4.9]) == [-2.5]
+
+
+@pytest.mark.parametrize("out", [12, 30])
+def test_a_day_that_was_partly_not_deployed_has_no_mean(camp, out) -> None:
+    camp.site.write_text(
+        f"{HEAD}deployment = [{{ mote = 0, until = {iso(out)}, depths_m = [0] }},"
+        f' {{ mote = 1, from = {iso(42)}, every = "3h", depths_m = [0] }}]\n'
+    )
+    for mote, every in enumerate([1, 3]):
+        camp.submit(mote, table("0", dict.fromkeys(range(0, 72, every), 1)), hour=72)
+    camp.fly(73)
+    assert list(camp.load().site.means("A", "1D")[0].isna()) == [out < 24, True, False]

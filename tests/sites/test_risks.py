@@ -95,8 +95,10 @@ def test_in_a_browser_on_a_phone_gaps_read_as_gaps(camp):
     camp.submit(0, table("0", ROWS))
     camp.fly(lost=[0, 2])
     with serving(camp.folder) as (address, _), visiting(address, PHONE_PX) as page:
-        page.shows("#station", "Before the first record")
-        assert "lacking" in page.driver.find_element(By.ID, "station").text
+        page.shows("body", "Before the first record")
+        cell = page.driver.find_element(By.XPATH, "//td[text()='not known']")
+        label = page.driver.execute_script("return getComputedStyle(arguments[0], '::before').content", cell)
+        assert label == '"Records lacking"'
 
 
 def test_before_a_flight_the_report_is_not_green(camp):

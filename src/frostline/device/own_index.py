@@ -67,6 +67,8 @@ class _Index:
         self._is_of_pending = is_of_pending
         self._positions: dict[str, tuple[int, ...]] = {}  # a reading that was moved has several
         self._read: dict[int, tuple[Segment, int]] = {}  # by number: each segment, and up to where
+        self._short: set[int] = set()  # segments that gave fewer than they have pending, as if misread
+        self._unflagged = 0  # entries that were read
         self._ids_max = -1
         self._next_number = source.next_number
 
@@ -83,6 +85,8 @@ class _Index:
     def retry_bad(self) -> None:
         for block in list(self.bad):
             self._read_block(block * BLOCK_BYTES)
+        while self._short:
+            self._read.pop(self._short.pop(), None)
 
     def _catch_up(self) -> None:
         """It begins anew if it is stale, or if to read on does not find all that were accepted since."""
@@ -103,9 +107,12 @@ class _Index:
             known, start = self._read.get(segment.number, (segment, first))
             start = max(start if known is segment else first, readings.settled * self._is_of_pending)
             end = min(first + stream.segment_bytes, stream.end)
+            is_whole, self._unflagged = start <= max(first, readings.settled), 0
             for at in range(start - start % BLOCK_BYTES, end if start < end else 0, BLOCK_BYTES):
                 found += self._read_block(max(at, start))
             self._read[segment.number] = segment, end
+            if is_whole and self._unflagged < readings.pending_in(segment):
+                self._short.add(segment.number)
         return found
 
     def _read_block(self, start: int) -> int:
@@ -120,6 +127,7 @@ class _Index:
             entries = list(self._stream.entries(start, (block + 1) * BLOCK_BYTES))
         found = [one for one in entries if one.record]
         for one in found:
+            self._unflagged += not one.is_flagged
             if not (self._is_of_pending and one.is_flagged):
                 name = _id_of(one)
                 self._positions[name] = tuple({*self._positions.get(name, ()), one.position})

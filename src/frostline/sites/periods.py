@@ -86,7 +86,8 @@ def _are_whole(
     ends_in_time = ends_s - np.append(-inf, times_s)[ends] <= every_s
     whole: NDArray[np.bool_] = (ends - firsts >= np.maximum(slots, 1)) & begins_in_time & ends_in_time
     # A part may be too short to have a slot.
-    whole |= (firsts == ends) & ((is_a_change[:-1] & begins_in_time) | (is_a_change[1:] & ends_in_time))
+    is_empty = (firsts == ends) & (every_s < inf)
+    whole |= is_empty & ((is_a_change[:-1] & begins_in_time) | (is_a_change[1:] & ends_in_time))
     skips = (periods[1:] == periods[:-1]) & (np.diff(times_s) >= LATE * every_s[periods[1:]])
     whole[periods[1:][skips]] = False
     step_s = np.maximum(every_s[periods[1:]], every_s[periods[:-1]])

@@ -131,7 +131,10 @@ class LastNumbers:
                 yield row
             elif value and len(values) >= max(_STEADY_ROWS, len(near) - 2):
                 step = max(abs(one - other) for one, other in pairwise(values))
-                if min(abs(one - value) for one in values) > max(_LEAP_STEPS * step, _LEAP_MIN):
+                turns = (0,) if self._are_temperatures else (0, 360)  # a direction wraps round
+                if min(abs(one - value - turn) for one in values for turn in turns) > max(
+                    _LEAP_STEPS * step, _LEAP_MIN
+                ):
                     yield row
 
 

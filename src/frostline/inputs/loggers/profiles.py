@@ -31,6 +31,7 @@ from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
 from frostline.inputs.loggers.table import HEADER, Table, bare, named, place_headed, read_table
 from frostline.inputs.loggers.time_columns import (
     CLOCK,
+    OF_AN_EXTREME,
     Rivals,
     is_past_midnight,
     may_be_its_half,
@@ -297,7 +298,11 @@ class _Reader:
         """Its rows. If none has a time of day, no other column may look like one. TOA5's times are whole."""
         wanted = set(map(bare, self._told.by_heading or ()))
         read = {*table.time_columns, *table.of_the_whole}
-        read |= {place for place, heading in enumerate(table.headings) if bare(heading) in wanted}
+        read |= {
+            place
+            for place, heading in enumerate(table.headings)
+            if bare(heading) in wanted or OF_AN_EXTREME.search(heading)
+        }
         are_whole, need = table.is_toa5, ""
         may_be_hours = {place: True for place in range(len(table.headings)) if place not in read}
         halves, has_rows = set(may_be_hours), False
@@ -328,6 +333,10 @@ class _Reader:
             self._needs.append(
                 f"`{table.headings[min(halves)]:.50}` may hold the half of the day, so head it AM/PM, or"
                 " take it out"
+            )
+        for at in self._unit_cells.mixed():
+            self._needs.append(
+                f"`{table.headings[at]:.50}` has several units, so give each a file of its own"
             )
         if others := rivals.found():
             self._needs.append(

@@ -19,7 +19,8 @@ from frostline.inputs.loggers.columns import depth_in, is_missing
 from frostline.inputs.loggers.cuts import without_open_quotes, without_zeros
 from frostline.inputs.loggers.time_columns import CLOCK, OF_TIME, time_columns
 from frostline.inputs.loggers.times import begins_as_a_date
-from frostline.inputs.loggers.units import is_a_unit
+from frostline.inputs.loggers.units import LENGTHS, is_a_unit, unit_spelt
+from frostline.inputs.loggers.zones import stated_in
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
 from frostline.inputs.text import read_lines, read_text
 
@@ -108,13 +109,21 @@ def read_table(path: Path, lines: list[str] | None = None, time_column: str | No
     titles += [_text_of(one.cells) for one in head[at + 1 :] if _is_remark(one.cells)]
     titles += _zone_beside(path)
     above = [*(one.cells for one in head[: at + 1]), *below]
-    rows = _rows(chain(after[len(below) :], records), above, at, time, titles, path)
+    of_units = after[: len(below)]
+    rows = _rows(
+        chain((one for one in head[at + 1 :] if one not in of_units), records), above, at, time, titles, path
+    )
     told = (
         None if time_column is None else place_headed(time_column, headings, path, "the time column's name")
     )
     times = time_columns(
         headings, [cells for cells in firsts if not any(cells[len(headings) :])] or firsts, time, told
     )
+    if not times:
+        raise UserError(
+            f"{path}: several columns could go with `{time_column:.60}`; head the date's and the time's"
+            " alike, as `Measured date` and `Measured time`"
+        )
     if headings[-1].startswith("End Of File"):
         rows = _without_details(rows, len(headings))
     unended = len(lines) if lines[-1] else 0
@@ -241,6 +250,7 @@ def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
 
 def _is_of_the_whole(heading: str, cell: str) -> bool:
     is_a_name = _OF_UNITS_OR_ZONE.fullmatch(heading) and number_in(cell) is None
+    is_a_name = is_a_name or ("depth" in heading.lower() and unit_spelt(cell) in LENGTHS)
     return bool(is_a_name or _OF_AN_OFFSET.fullmatch(heading) or _OF_A_BOREHOLE.fullmatch(heading))
 
 
@@ -318,34 +328,60 @@ def _rows(
 ) -> Iterator[Record]:
     """Downloads that were joined repeat their header. Under another one, columns may mean something else.
 
-    A logger's message may speak of the time too. So a line is a header only if the next row fits it.
+    So any line that could be a header refuses the file, unless the next row shows that it is none.
     """
     last: list[str] = []
-    headers: list[tuple[Record, int]] = []  # since the last row, with the place of their times
+    doubtful: list[Record] = []  # since the last row or header
+    headings, titles = above[header], {_key_of(cells) for cells in above[:header]}
+    needs_units = any(is_a_unit(one) and unit_spelt(one) != "C" for row in above[header + 1 :] for one in row)
     for record in records:
         cells = record.cells
-        if headers and any(map(begins_as_a_date, cells)) and _numbers_in(cells):
-            for (line, headings), at in headers:
-                when = "".join(cells[at : at + 1])
-                if len(_trimmed(cells)) <= len(headings) and (begins_as_a_date(when) or CLOCK.match(when)):
+        if (doubtful or last == headings) and any(map(begins_as_a_date, cells)) and _numbers_in(cells):
+            if last == headings and needs_units:
+                raise _another_header(path, record.line - 1)
+            for line, its in doubtful:
+                if _may_head(its, cells, above, header):
                     raise _another_header(path, line)
-            headers = []
+            doubtful = []
         if cells[0][:1].isdecimal():
             yield record
-        elif _is_remark(cells):
+        elif cells in above:
+            doubtful = [] if cells == headings else doubtful
+        elif _is_remark(cells) and not (
+            headings[0][:1] == cells[0][:1] and _time_heading_in(cells) is not None
+        ):
             remarks.append(_text_of(cells))
-        elif cells not in above:
-            is_cut = any(_text_of(one).startswith(_text_of(cells)) for one in above)
-            has_units = any(cells[1:]) and (last == above[header] or any(map(is_a_unit, cells[1:])))
-            has_units &= _is_of_units(cells, time) and (last == above[header] or not _numbers_in(cells))
-            if not is_cut and has_units:
+        else:
+            has_units = any(cells[1:]) and (last == headings or any(map(is_a_unit, cells[1:])))
+            has_units &= _is_of_units(cells, time) and (last == headings or not _numbers_in(cells))
+            is_a_title = bool(cells[0]) and _key_of(cells) in titles
+            has_a_zone = is_a_title and stated_in("", [_text_of(cells)]).zone
+            if (has_units or has_a_zone) and not _is_cut_from_any(cells, above):
                 raise _another_header(path, record.line)
-            if not is_cut and (its_time := _time_heading_in(cells)) is not None:
-                if cells[its_time] in above[header]:
-                    raise _another_header(path, record.line)
-                headers.append((record, its_time))
+            if is_a_title:
+                remarks.append(_text_of(cells))
+            if _time_heading_in(cells) is not None or (cells[0] == headings[0] and not time):
+                doubtful.append(record)
             yield record
         last = cells
+
+
+def _key_of(title: list[str]) -> str:
+    return re.split("[:=]", title[0])[0]
+
+
+def _is_cut_from_any(cells: list[str], above: list[list[str]]) -> bool:
+    return any(_text_of(one).startswith(_text_of(cells)) for one in above)
+
+
+def _may_head(line: list[str], row: list[str], above: list[list[str]], header: int) -> bool:
+    """Not if the row has no time under its word for one. Nor if it is too narrow, and is cut or a message."""
+    at = _time_heading_in(line) or 0
+    when = "".join(row[at : at + 1])
+    is_narrow = len(_trimmed(line)) < min(len(_trimmed(row)), len(_trimmed(above[header])))
+    is_a_message = not (_DIGITS.search(_text_of(line)) or set(filter(None, line)) & set(above[header]))
+    is_none = is_narrow and (is_a_message or _is_cut_from_any(line, above))
+    return bool(begins_as_a_date(when) or CLOCK.match(when)) and not is_none
 
 
 def _another_header(path: Path, line: int) -> UserError:

@@ -3,12 +3,18 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
+from contextlib import suppress
+from datetime import UTC
 from itertools import islice
 
+from frostline.formats.dates import parse_time
 from frostline.inputs.loggers.times import begins_as_a_date
 
 OF_TIME = re.compile("time|date|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
 CLOCK = re.compile(r"\d\d?:\d\d")
+OF_AN_EXTREME = re.compile(r"(?<![a-z])(max(imum)?|minimum|of.min|tm[xn])(?![a-z])", re.IGNORECASE)
+_IN_FIGURES = re.compile(r"\d{9,}(\.\d*)?|\d{5}\.\d+")  # since 1970, without marks, or a spreadsheet's days
+_A_VERSION = re.compile(r"\d\d?\.\d+\.\d|\d+(\.\d+){3}")  # or a network address
 _WORDS = (
     r"time|(uhr)?zeit|uhr|stunde|heures?|h?ora|hours?|hrs?|hh\W?mm(\W?ss)?|hh|h(ou)?r\W?min|minutes?|clock|tod"
     r"|tid|kl(okken|ockan)?|(kellon)?aika|tijd|czas|godzina|utc|gmt|lst|время|час|时间"
@@ -32,7 +38,7 @@ def time_columns(
 ) -> tuple[int, ...]:
     """The date's, and any with the time of day and with AM or PM. `first` is the first to be headed so.
 
-    The user may have `told` the date's, or that of the time of day.
+    The user may have `told` the date's, or that of the time of day. There are none if its partner is open.
     """
 
     def having(is_one: Callable[[str], object]) -> list[int]:
@@ -45,18 +51,28 @@ def time_columns(
 
     dated = having(begins_as_a_date)
     date = next((at for at in dated if at == first or OF_TIME.search(headings[at])), first)
-    clocks = [at for at in having(CLOCK.match) if at != date]
-    is_told_a_clock = told in clocks
-    date = date if told is None or is_told_a_clock else told
-    clocks = [at for at in clocks if _IS_OF_THE_DAY.fullmatch(headings[at])] or [
-        at for at in clocks if at == date + 1
-    ]
-    if date + 1 in clocks:
-        clocks = [date + 1]
-    if len(clocks) > 1 or date in having(_HAS_A_CLOCK.search):
-        clocks = []
-    if told is not None and is_told_a_clock:
-        clocks = [told]
+    clocks = [at for at in having(CLOCK.match) if not OF_AN_EXTREME.search(headings[at])]
+    if told is not None and told in clocks:
+        dates, clocks = _partners(headings, told, dated), [told]
+    elif told is not None:
+        dates, clocks = (
+            [told],
+            [] if told in having(_HAS_A_CLOCK.search) else _partners(headings, told, clocks),
+        )
+    else:
+        dates, clocks = [date], [at for at in clocks if at != date]
+        clocks = [at for at in clocks if _IS_OF_THE_DAY.fullmatch(headings[at])] or [
+            at for at in clocks if at == date + 1
+        ]
+        if date + 1 in clocks:
+            clocks = [date + 1]
+        if len(clocks) > 1 or date in having(_HAS_A_CLOCK.search):
+            clocks = []
+    if len(dates) != 1 or len(clocks) > 1:
+        return ()
+    [date] = dates
+    if told is not None and clocks and _partners(headings, clocks[0], dated) != dates:
+        return ()
     hours = {
         int(hour) for cell in column((clocks or [date])[0]) for hour in re.findall(r"(\d\d?):", cell)[:1]
     }
@@ -70,6 +86,12 @@ def time_columns(
         )
     )
     return date, *clocks, *islice(halves, 1)  # any other PM may be a station's name, or initials
+
+
+def _partners(headings: Sequence[str], told: int, places: list[int]) -> list[int]:
+    """Those that are headed as it is, but for the word for date or time. If none is, all could be."""
+    words = [re.findall(r"[^\W_]+", OF_TIME.sub(" ", one.lower())) for one in headings]
+    return [at for at in places if words[at] == words[told]] or places
 
 
 def time_in(cells: Sequence[str], times: Sequence[int]) -> str:
@@ -87,6 +109,7 @@ class Rivals:
 
     def __init__(self, headings: Sequence[str], places: Iterable[int]) -> None:
         self._of_the_day = {at: bool(_IS_OF_THE_DAY.fullmatch(headings[at])) for at in places}
+        self._of_time = {at for at in self._of_the_day if OF_TIME.search(headings[at])}
         self._differing: Counter[int] = Counter()  # rows
         self._others: Counter[int] = Counter()  # rows with no time there
         self._cells: dict[int, set[str]] = {at: set() for at in self._of_the_day}  # up to two
@@ -104,7 +127,10 @@ class Rivals:
             is_an_hour = self._of_the_day[at] and len(self._clocks) == 1 and any(self._clocks)
             cell = cells[at]
             if not (
-                begins_as_a_date(cell) or _MAY_BE_A_CLOCK.fullmatch(cell) or (is_an_hour and cell.isdecimal())
+                (begins_as_a_date(cell) and not _A_VERSION.fullmatch(cell))
+                or (at in self._of_time and _IN_FIGURES.fullmatch(cell))
+                or _MAY_BE_A_CLOCK.fullmatch(cell)
+                or (is_an_hour and cell.isdecimal())
             ):
                 self._others[at] += 1
                 if self._others[at] == self._rows == _ROWS_TO_SHOW:
@@ -130,6 +156,11 @@ def _add_one_of_two(seen: set[str], text: str) -> None:
 
 def _is_part_of(cell: str, time: str) -> bool:
     """Whether it only repeats the date, the time of day or both, in whatever order of day and month."""
+    with suppress(ValueError):
+        its = parse_time(time)
+        since_1970_s = its.replace(tzinfo=its.tzinfo or UTC).timestamp()
+        if cell in (f"{since_1970_s:.0f}", f"{its:%Y%m%d%H%M}") or its == parse_time(cell):
+            return True
     (day, clock), (its_day, its_clock) = _figures_in(cell), _figures_in(time)
     return set(day) <= set(its_day) and clock == [*its_clock, 0, 0, 0][: len(clock)]
 

@@ -73,20 +73,19 @@ def read_times(
 def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
     """One such as 06:00-07:00, if that is no time with its offset. `zone` is the one that the user gave.
 
-    Then each ends after it begins. And the ends change as no zone's offset does, or contradict the user.
+    Then the ends change as no zone's offset does, or contradict the user. Most rows decide, and not each.
     """
-    lengths, ends = set(), set()
-    for cell in filter(begins_as_a_date, cells):
-        if not (found := _INTERVAL.search(cell)):
-            return ""
-        start, end = (60 * int(found[hour]) + int(found[hour + 1]) for hour in (1, 3))
-        lengths.add((end or 24 * 60) - start)
-        ends.add(timedelta(minutes=-end))
-    if not ends or min(lengths) <= 0:
+    found = list(filter(None, map(_INTERVAL.search, cells)))
+    if 2 * len(found) <= len(cells):
         return ""
+    spans = [[timedelta(hours=int(one[at]), minutes=int(one[at + 1])) for at in (1, 3)] for one in found]
+    ends, first = {-end for _, end in spans}, found[0].string
+    [(_, alike)] = Counter((end - start).seconds for start, end in spans).most_common(1)
+    is_regular = len(ends) > 1 and 2 * alike > len(spans) and len({start for start, _ in spans}) > 1
     told = {datetime(2020, month, 1, tzinfo=zone).utcoffset() for month in (1, 7)}
-    contradicts = zone and "T" not in cells[0] and cells[0].count(":") != 3 and not ends <= told
-    return cells[0] if len(ends) > min(len(lengths), 2) or contradicts else ""
+    contradicts = zone and "T" not in first and first.count(":") != 3 and not ends <= told
+    is_irregular = len(ends) > 2 + any(end <= start for start, end in spans)  # and one may be mistyped
+    return first if is_regular or is_irregular or contradicts else ""
 
 
 def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dict[str, datetime]:

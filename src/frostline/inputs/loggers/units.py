@@ -28,6 +28,7 @@ _UNITS = {word.casefold(): words[0] for units in _QUANTITIES for words in units 
 _OF_ITS_QUANTITY = {words[0]: {one[0] for one in units} for units in _QUANTITIES for words in units}
 TEMPERATURES, LENGTHS = _OF_ITS_QUANTITY["C"], _OF_ITS_QUANTITY["m"]
 
+_SPELLINGS_MAX = 20  # that are looked at, in one column
 _DEGREES = re.compile(
     r"(?:[°º˚\ufffd] ?|\*|(?:(?<![a-z])|(?-i:(?=D)))deg(?:rees?)?[ _.]?|(?<![a-z])o(?-i:(?=[CF])))"
     r"[cfk](?![a-z])|(?:deg(?:rees?)?[ _]?)?(?:cel[sc]ius|fahrenheit|kelvin)|[℃℉]",
@@ -62,21 +63,40 @@ class Said(NamedTuple):
 class UnitCells:
     """Words in columns that are not read, under any heading. They may be of any column, so they only hint.
 
-    They count if most rows have them, or if they are nothing but degrees. So a note or a flag `F` does not.
+    They count if most rows have them, or a unit there, or if they are degrees. So a note or a flag does not.
     """
 
     def __init__(self, places: Sequence[int]) -> None:
-        self._places = places
-        self._counts: Counter[str] = Counter()
+        self._counts: dict[int, Counter[str]] = {at: Counter() for at in places}
         self._rows = 0
 
     def note(self, cells: Sequence[str]) -> None:
         self._rows += 1
-        if words := {cells[at] for at in self._places if cells[at].strip("-.,0123456789")}:
-            self._counts.update(words)
+        for at, counts in self._counts.items():
+            if cells[at].strip("-.,0123456789"):
+                counts[cells[at]] += 1
 
     def found(self) -> list[str]:
-        return [one for one, rows in self._counts.items() if 2 * rows > self._rows or _DEGREES.fullmatch(one)]
+        return [
+            one
+            for counts in self._counts.values()
+            for one in (
+                *self._units_in(counts),
+                *(one for one, rows in counts.items() if 2 * rows > self._rows or _DEGREES.fullmatch(one)),
+            )
+        ]
+
+    def mixed(self) -> list[int]:
+        """The columns of units that have several of temperature. No one option fits those."""
+        return [
+            at
+            for at, counts in self._counts.items()
+            if len(set(map(unit_spelt, self._units_in(counts))) & TEMPERATURES) > 1
+        ]
+
+    def _units_in(self, counts: Counter[str]) -> list[str]:
+        units = [one for one, _ in counts.most_common(_SPELLINGS_MAX) if is_a_unit(one)]
+        return units if 2 * sum(counts[one] for one in units) > self._rows else []
 
 
 def unit_spelt(text: str) -> str:
