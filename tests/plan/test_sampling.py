@@ -42,20 +42,18 @@ def made(folder: Path, *options: object) -> Survey:
 
 
 @pytest.mark.parametrize(
-    ("records", "k", "record_bytes", "megabytes", "quorum"),
+    ("records", "k", "record_bytes", "megabytes"),
     [
-        ((), 72, 64, 8, 6),
-        (("--depths", "0,1,2,3,4"), 72, 25, 4, 6),
-        (("--record-bytes", 4), 72, 4, 2, 6),
-        (("--thermistors", 30), 216, 55, 8, 8),
+        ((), 72, 64, 8),
+        (("--depths", "0,1,2,3,4"), 72, 25, 4),
+        (("--record-bytes", 4), 72, 4, 2),
+        (("--thermistors", 30), 144, 60, 8),
     ],
 )
-def test_a_dozen_boreholes_every_ten_minutes_visited_monthly(
-    tmp_path, records, k, record_bytes, megabytes, quorum
-):
+def test_a_dozen_boreholes_every_ten_minutes_visited_monthly(tmp_path, records, k, record_bytes, megabytes):
     told = frostline("survey", "new", tmp_path, *DOZEN, *records).stdout
     survey = read_survey(tmp_path / "survey.toml")
-    assert (survey.deployed, survey.quorum, survey.holders, survey.window_hours) == (12, quorum, 4, 893)
+    assert (survey.deployed, survey.quorum, survey.holders, survey.window_hours) == (12, 6, 4, 893)
     assert (survey.readings_per_hour, survey.record_bytes) == (k, record_bytes)
     assert survey.flash_bytes == megabytes * MB and f"needs {megabytes} MB of flash" in told
 

@@ -10,7 +10,6 @@ import click
 from frostline.cli.options import refuse_options
 from frostline.errors import UserError
 from frostline.formats.limits import HOUR_S, MOTES_MAX, PAYLOAD_BYTES, ids_max
-from frostline.formats.probe import DEPTHS_MAX
 from frostline.sites.records import profile_lengths
 from frostline.sites.schema import CHANNELS_MAX
 
@@ -107,11 +106,7 @@ class Words(NamedTuple):
 
     def require_a_length(self, mean_bytes: int) -> None:
         """A survey keeps its readings' mean length, and not how many of them make a profile."""
-        profiles = (
-            profile_lengths(depths, is_plain)
-            for depths in range(1, CHANNELS_MAX + 1)
-            for is_plain in (depths <= DEPTHS_MAX, True)
-        )
+        profiles = (profile_lengths(depths, is_plain=True) for depths in range(1, CHANNELS_MAX + 1))
         may_be_split = any(len(one) > 1 and _mean_of(one) == mean_bytes for one in profiles)
         if may_be_split and self.every and not (self.thermistors or self.record_bytes or self.site_file):
             raise UserError("a long profile is several readings, so give --thermistors or --record-bytes too")
@@ -127,7 +122,7 @@ class Words(NamedTuple):
             raise UserError("--thermistors settles the records' length; leave --record-bytes out")
         lengths = [self.record_bytes or usual_bytes]
         if not self.record_bytes and (thermistors := self.thermistors or len(depths or ())):
-            lengths = profile_lengths(thermistors, is_plain=thermistors <= DEPTHS_MAX)
+            lengths = profile_lengths(thermistors, is_plain=True)
         if self.every and k:
             raise UserError("--every settles the readings an hour; leave --readings-per-hour out")
         boreholes = self.boreholes or motes
