@@ -153,3 +153,11 @@ def test_a_command_that_ends_anyhow_has_its_refusal_counted_once(tmp_path, monke
         board.restart()
         board.offer()
         assert [count for *_, count in board.mote.source.refusals] == [1]
+
+
+def test_a_retry_undoes_what_a_visit_that_told_no_time_was_told(field) -> None:
+    for has_room in False, True:
+        offer(field, 1, has_room)
+        field.log(1)
+        assert MOTE in field.facts(route=[MOTE, 0, 1, 3, 4, 5])["clock"]["not_set"]
+        assert refused(field) == (not has_room)

@@ -23,6 +23,7 @@ class Boards(Field):
         (copy / "flash").write_bytes(self.away.flash.image)
         self.start(0, out="copy")
         binding = started(copy, radios[1], radios[1] if is_said_to_move else None)
+        binding.attach(self.hosts[0].mote.state)
         self.hosts[0].mote.attach_board(binding.answer_drone)
 
     def swap(self) -> None:

@@ -346,3 +346,10 @@ def test_a_clock_from_before_the_survey_collects_all(tmp_path, monkeypatch, has_
     assert not field.hold() and field.home == field.taken_s.keys() == field.export()[0]
     assert max(abs(field.error_s(mote)) for mote in field.all) < 60
     assert field.facts()["is_dated"]
+
+
+def test_and_a_roll_call_finishes_its_recovery(field: Field):
+    shutil.rmtree(field.path.parent)
+    field.forget_archives()
+    field.fly("--recover", "0-5", lead_hours=-500)
+    assert field.facts("--roll-call")["key"]["in_use"] == 1

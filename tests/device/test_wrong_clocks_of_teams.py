@@ -54,10 +54,13 @@ def test_a_fast_roll_call_keeps_no_date(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("is_asked_again", [False, True])
-def test_a_routine_flight_writes_nobody_off_for_a_killed_roll_call(tmp_path, monkeypatch, is_asked_again):
+@pytest.mark.parametrize("order", [(), ("--reinstate", 1)], ids=str)
+def test_a_routine_flight_writes_nobody_off_for_a_killed_roll_call(
+    tmp_path, monkeypatch, is_asked_again, order
+):
     field = Field(tmp_path, monkeypatch)
     with killed_after_reports([0]):
-        field.fly("--sortie", "1/2", "--roll-call", route=[0, 1])
+        field.fly("--sortie", "1/2", "--roll-call", *order, route=[0, 1])
     field.log(2)
-    field.fly("--sortie", "1/2", *["--roll-call"] * is_asked_again, route=[0, 1, 2])
+    field.fly("--sortie", "1/2", *["--roll-call"] * is_asked_again, *order, route=[0, 1, 2])
     assert field.facts("--sortie", "2/2", route=[2, 3, 4])["roster"]["motes"] == 6 - is_asked_again

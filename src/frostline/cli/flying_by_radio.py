@@ -89,7 +89,7 @@ class Orders(NamedTuple):
 
     def inherits_a_call(self, paused: Paused) -> bool:
         """The operator may have given that flight up, and be flying a routine one."""
-        is_asked_for = self.roll_call or self.changes != Changes()
+        is_asked_for = self.roll_call or self.new_key or self.named is not None
         return paused.roll_call and not is_asked_for and (self.sortie.is_first or paused.is_call_inherited)
 
     def after(self, paused: Paused) -> "Orders":

@@ -394,7 +394,8 @@ class Flight:
                 self.at_s = archive.undate_flight(self.number)
                 self.hours = hours_in_window(self._survey, self.at_s)
                 # By the earlier of the drone's clock and the motes', since one of them may be right.
-                self.rosters.date_recovery(self._link.now_s() - max(self.clock.median_lead_s, 0))
+                now_s, lead_s = self._link.now_s(), self.clock.median_lead_s
+                self.rosters.date_recovery(now_s - (max(lead_s, 0) if self._began_s >= 0 else lead_s))
             if not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]

@@ -277,7 +277,7 @@ class VisitClient:
         self.was_told_time = bracket_s != NO_TIME_S
         if is_twin := bool(self.freshness.marks & visit.IS_TWIN):
             context.twins.add(self.mote)
-            if self.mote not in rosters.twins:
+            if self.mote not in rosters.twins and not is_another:  # which disowns itself
                 since_s, lives = rosters.set_s.get(self.mote, 0), (self.report.life,)
                 rosters.note_rivals(
                     self.mote, Rival(since_s, None, True, lives), Rival(0, None, False, lives)
