@@ -33,3 +33,4 @@ What still passes cannot be told from a whole number: a small or unsteady change
 **A third independent test** found the long table and the declared code too, and a cut before a trailing comma, which the vote had already mended. It also found that a correction rounded 2.5e-11 to 0. Corrected values are now rounded by their size (`tests/sites/test_fine_values.py`).
 
 **A fourth such test** found a wind from 3 degrees, between 352 and 357, called cut. The leap of a field is now measured round the circle too.
+It also found no cut seen among values that could be error codes, as 78 °F or a column of -6999. Those now count if most of their column are like them. A rare depth that ends its line and begins a common one is named, and an unended first row waits for its unit.

@@ -94,3 +94,21 @@ def test_a_long_table_needs_no_last_line_break_if_its_number_has_all_decimals(tm
     assert (found.rows[0][2], bool(found.cut)) == (
         ([1.5, -12.73], False) if last == "-12.73" else ([1.5], True)
     )
+
+
+@pytest.mark.parametrize(("unit", "whole"), [("F", "78.50"), ("K", "271.50"), ("C", "-6999")])
+def test_a_cut_is_seen_among_values_that_could_be_error_codes(tmp_path, unit, whole) -> None:
+    rows = (f"2025-08-{day},{whole[: 1 + (unit == 'C')] if day == 15 else whole}\n" for day in range(10, 22))
+    [fault] = read(tmp_path, f"time,0 (°{unit})\n" + "".join(rows)).faults
+    assert "line 7" in fault
+
+
+def test_so_is_a_cut_depth(tmp_path) -> None:
+    rows = (f"2025-08-{day},-2,{'1' if day == 15 else '1.5'}\n" for day in range(10, 22))
+    found = read(tmp_path, "time,temperature,depth\n" + "".join(rows))
+    assert found.channels == [1.5] and "line 7" in found.faults[0]
+
+
+def test_a_first_row_waits_for_its_unit(tmp_path) -> None:
+    found = read(tmp_path, "time,0,unit\n2025-08-01,30.25,")
+    assert found.cut and not found.rows

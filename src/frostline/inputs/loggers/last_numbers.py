@@ -11,9 +11,10 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 from itertools import pairwise
+from statistics import median_low
 from typing import NamedTuple
 
-from frostline.formats.probe import is_error_code
+from frostline.formats.probe import MEASURED_C_MAX, is_error_code
 
 _VOTERS = 9  # with the number that is judged
 _HEARSAY_VOTES = 3  # of the logger's earlier file, or of its other columns
@@ -46,7 +47,7 @@ class _Number(NamedTuple):
 
 
 class LastNumbers:
-    """Of one table. An error code has a length of its own, so it is never judged and judges no other."""
+    """Of one table. An error code has a length of its own, so it is left out unless most are like it."""
 
     def __init__(self, are_temperatures: bool, codes: Collection[float] = ()) -> None:
         self._are_temperatures, self._codes = are_temperatures, codes
@@ -57,9 +58,11 @@ class LastNumbers:
 
     def note(self, line: int, cells: Sequence[str], values: Sequence[float | None], last: int) -> None:
         """Of a row, in order. `line` is 0 if anything follows its `last`."""
-        if (value := values[last]) is None or self._is_a_code(value):
+        if (value := values[last]) is None:
             return
-        self._column.append(_Number(line, cells[last], value))
+        self._column.append(_Number(0 if value in self._codes else line, cells[last], value))
+        if self._is_a_code(value):
+            return
         others = [
             cells[place]
             for place, other in enumerate(values if len(self._column) <= _SAMPLED_ROWS else ())
@@ -80,6 +83,11 @@ class LastNumbers:
 
     def faults(self, habits: Habits, heading: str) -> dict[int, str]:
         """By line. This also brings the column's habit up to date."""
+        usual = median_low([one.value for one in self._column] or [0.0])
+        near = MEASURED_C_MAX if self._is_a_code(usual) else -1  # as in kelvin, or of a dead sensor
+        self._column = [
+            one for one in self._column if abs(one.value - usual) <= near or not self._is_a_code(one.value)
+        ]
         lengths = [_length_of(one.cell) for one in self._column]
         why = dict.fromkeys(self._stunted(), "is only the start of the number beside it")
         why |= dict.fromkeys(self._unpadded(lengths, habits, heading), "has fewer decimals than the others")

@@ -1,6 +1,7 @@
 """A table with a row for each time and depth, as GTN-P and `tsp` may write it, made into the usual one."""
 
 import re
+from collections import Counter
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
@@ -13,6 +14,7 @@ from frostline.inputs.loggers.units import said_of, without_units
 from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
+_RARE_ROWS = 3
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
 _OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
@@ -100,12 +102,25 @@ def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: H
     ending = (one for one in rows if len(one.cells) == value + 1 > depth and one.line != table.unended)
     for line, cells in sorted(ending, key=lambda one: one.cells[depth]):
         numbers.note(line, cells[value:], [value_in(cells[value])], 0)
-    table.broken.update(cut := numbers.faults(habits, table.headings[value]))
+    table.broken.update(cut := numbers.faults(habits, table.headings[value]) | _cut_depths(rows, depth))
     is_whole = any(
         len(cells) == value + 1 > depth and numbers.is_whole(cells[value]) for _, cells in rows[-1:]
     )
     uncut = (one for one in rows if one.line not in cut)
     return table._replace(rows=uncut, unended=0 if is_whole else table.unended)
+
+
+def _cut_depths(rows: list[Record], depth: int) -> dict[int, str]:
+    """By line. Such a one ends its line, is rare, and is the start of a common one."""
+    ends = {line: cells[depth] for line, cells in rows if len(cells) == depth + 1}
+    counts = Counter(ends.values())
+    common = counts.most_common(_DEPTHS_MAX)
+    return {
+        line: f"the depth {cell!r:.20} is only the start of another, so it may be cut; mend it"
+        for line, cell in ends.items()
+        if counts[cell] <= _RARE_ROWS
+        and any(one.startswith(cell) and times > _RARE_ROWS * counts[cell] for one, times in common)
+    }
 
 
 _Profile = tuple[int, tuple[str, ...], dict[float, str]]  # its first line, its time, and a cell by depth

@@ -387,7 +387,7 @@ class _Reader:
             own = [cells[place] for place in places] if len(cells) >= needed else []
             is_open = len(cells) <= needed and not (own and last is not None and numbers.is_whole(cells[-1]))
             is_short = len(cells) < width and not may_end(len(cells), is_open)
-            if (is_open or is_short) and line == table.unended:
+            if line == table.unended and (is_open or is_short or _may_lack_its_unit(table, cells)):
                 self._cut = (
                     f"{self._path}: line {line}: the file may be cut within this line, so it is left out; if"
                     " the line is whole, end it with a line break"
@@ -560,6 +560,12 @@ class _Reader:
                 f"error codes count as missing, such as {codes[0][0]:g} in line {codes[0][1]} ({len(codes):,}"
                 " in all)"
             )
+
+
+def _may_lack_its_unit(table: Table, cells: list[str]) -> bool:
+    """Or its zone. Only a file's first row can, while its last cells are yet to be written."""
+    rest = table.headings[len(cells) - (not cells[-1]) :]
+    return len(table.lengths) == 1 and not all(map(headed.is_optional, rest))
 
 
 def _may_end(table: Table, needed: int, length: int, is_open: bool) -> bool:
