@@ -2,6 +2,7 @@
 
 import csv
 import shutil
+from contextlib import nullcontext
 
 import pytest
 
@@ -13,6 +14,7 @@ from tests.drone.archives import spoil
 from tests.drone.teams import Teams, blank, page_of, reports_in
 from tests.support.bench import blocks_of_stream
 from tests.support.commands import frostline, told_in_json
+from tests.support.statements import killed_after_reports
 
 NEAR, FAR = range(4), range(4, 7)
 
@@ -196,6 +198,20 @@ def test_a_reinstatement_takes_back_no_retirement_that_it_never_knew_of(teams, i
     teams.fly(into, "--reinstate", 7)
     orders = teams.merge("before", into).orders
     assert not orders.rosters.retired and orders.taken_back == [7]
+
+
+@pytest.mark.parametrize(("into", "other"), ["ab", "ba"])
+@pytest.mark.parametrize("lead_hours", [5, -1])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_nor_is_one_that_the_others_undated_flight_has_heard(teams, into, other, lead_hours, is_killed):
+    teams.copy("a", "b")
+    teams.fly("a")
+    teams.fly("a", "--retire", "6-7", over=range(6))
+    teams.desk.forget_archives()
+    with killed_after_reports([0, 7]) if is_killed else nullcontext():
+        assert not teams.desk.facts(out="b", lead_hours=lead_hours, route=[7, 0, 1])["is_dated"]
+    for _ in range(2):
+        assert teams.merge(into, other).orders.rosters.speaking == {7}
 
 
 def test_a_mended_layout_stays_whoever_flew_last(teams):

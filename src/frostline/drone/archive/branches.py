@@ -86,6 +86,7 @@ class Branch(NamedTuple):
     rows: list[FlightRow] = []  # noqa: RUF012
     saves: Saves = {}  # noqa: RUF012
     since_a_loss: Rosters | None = None  # what its flights have noted since damage took `rosters`
+    undated: list[int] = []  # noqa: RUF012 (the motes whose `heard_s` is no true time)
 
     @property
     def places(self) -> Places:
@@ -119,6 +120,13 @@ class Branch(NamedTuple):
         """The first of their take-offs, or 0 if one of them has lost its date."""
         rows = (row for key, row in zip(self.flights, self.rows, strict=True) if key in flights)
         return 0 if any(row.is_undated == DISPLACED for row in rows) else min(flights)[0]
+
+    def may_have_heard_undated(self, mote: int, other: "Branch") -> bool:
+        """In a flight that the other lacks. Nothing orders that among the other's."""
+        if mote not in self.undated:
+            return False
+        rows = dict(zip(self.flights, self.rows, strict=True))
+        return not all(rows[key].has_its_date and rows[key].finished for key in self.beyond(other))
 
     def may_void(self, other: "Branch") -> bool:
         """Whether it may have voided the other's covers, for a cause that `combined` does not carry over."""
@@ -392,6 +400,10 @@ def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -
     own_s, other_s = own.heard_s.get(mote, -inf), other.heard_s.get(mote, -inf)
     is_later = clocks.likely_s(other.rosters, other_s) > clocks.likely_s(own.rosters, own_s)
     if is_later or clocks.differ(own.rosters, own_s, other.rosters, other_s):
+        return True
+    if other.may_have_heard_undated(mote, own):
+        return True
+    if own.may_have_heard_undated(mote, other) and any(at_s <= other_s for at_s, _ in other.beyond(own)):
         return True
     if not (record := other.rosters or other.since_a_loss):
         return False

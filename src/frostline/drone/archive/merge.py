@@ -103,6 +103,7 @@ class _Input:
             rows,
             saves.pooled([saves.saves_in(archive.tables)]),
             rosters if is_lost else None,
+            [row.mote for row in archive.motes() if not row.is_dated],
         )
         kept = [msgspec.msgpack.decode(raw, type=Branch) for (raw,) in tables["branches"]]
         are_of_it = {key for one in kept for key in one.flights} == keys.keys()  # or damage has taken a row
