@@ -14,7 +14,9 @@ The marks on the listed entries could not serve, since an erased segment leaves 
 
 A third test found that a listing which began in mid-block checked no link, and so missed a blank rest of that block. It now reads from the block's start.
 
-A fourth found that a dismissed board passed for emptied after such a visit, so it left, or no flight waited for it. It now declines that word by the same rule, and the drone heeds the reply. A board with lasting damage so stays until it is switched off, and each flight waits for it.
+A fourth found that a dismissed board passed for emptied after such a visit, so it left, or no flight waited for it. It now declines that word by the same rule, and the drone heeds the reply.
+That mend brought a fault: a board with lasting damage never left, and each meeting with it put its original `behind` anew. Damage that a second sortie finds now lets it go, so the original waits one flight longer, and a misread in both costs those readings.
+To renew no doubt of a board that only stays was tried first, and was not enough, since each meeting also changes the flash that the id was last met with. A board whose flash keeps giving errors stays until it is switched off, as it always has.
 
 **Tests.** `test_a_read_error_after_a_restore…`, in `tests/drone/test_two_teams.py`. `test_a_passing_misread…` and the drawn histories after it, in `tests/drone/test_own_readings.py`.
 

@@ -126,8 +126,8 @@ def test_nor_does_one_of_all_that_follows_the_notice_in_its_block(tmp_path, monk
     assert taken == home(teams, "a")
 
 
-@pytest.mark.parametrize("how", ["error", "bits"])
-def test_nor_does_a_dismissed_board_pass_for_emptied_after_one(tmp_path, monkeypatch, how):
+@pytest.mark.parametrize(("how", "lasts"), [("error", False), ("bits", False), ("bits", True)])
+def test_nor_does_a_dismissed_board_pass_for_emptied_after_one(tmp_path, monkeypatch, how, lasts):
     teams = Teams(tmp_path, monkeypatch)
     desk = teams.desk
     shutil.copytree(tmp_path / "motes/0", tmp_path / "copy/0")
@@ -143,8 +143,11 @@ def test_nor_does_a_dismissed_board_pass_for_emptied_after_one(tmp_path, monkeyp
         teams.fly("a")
     assert binding.is_dismissed and not binding.may_leave
     assert teams.told("a")["rosters"].boards_of(0).is_awaited
+    if lasts:
+        misread(monkeypatch, desk.hosts[0], how, 512, 512)
+    monkeypatch.setattr("frostline.drone.visit_client._SORTIE", b"next")
     teams.fly("a")
-    assert taken == home(teams, "a") and binding.may_leave
+    assert (taken == home(teams, "a")) != lasts and binding.may_leave
     assert not teams.told("a")["rosters"].boards_of(0).is_awaited
 
 

@@ -162,6 +162,7 @@ class BoardRequest(NamedTuple):
     Such a board has ceased to act as the mote before it replies, so no drone knows of one that goes on.
     It answers drones until one has all that it holds, and says so with `EMPTIED` in place of an EUI-64.
     If its flash may have kept something from that visit, the reply is empty, and it stays.
+    Damage that a later sortie finds again is taken to be lasting, and keeps it no longer.
     """
 
     eui64: bytes

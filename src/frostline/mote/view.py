@@ -189,9 +189,9 @@ class MoteView:
             self._state.take_ids(ids)
 
     def may_have_withheld(self) -> bool:
-        return self._has_failed() or self._has_passed_damage
+        return self.has_failed() or self._has_passed_damage
 
-    def _has_failed(self) -> bool:
+    def has_failed(self) -> bool:
         chip = self._state.store.chip
         return chip.failures != self._failures_before or bool(chip.unread)
 
@@ -202,7 +202,7 @@ class MoteView:
         """
         store = self._state.store
         self._doubts_notice = self.may_have_withheld()
-        if not self._has_failed():
+        if not self.has_failed():
             store.readings.fetched = min(position, store.readings.stream.end)
             with suppress(OSError):
                 store.save_marks()

@@ -98,6 +98,9 @@ class StoreView(Protocol):
     def may_have_withheld(self) -> bool:
         """Whether its flash may have kept something from this visit."""
 
+    def has_failed(self) -> bool:
+        """Likewise, by an error and not by damage."""
+
     def take_archived(self, position: int) -> None: ...
     def freshness(self) -> FreshnessReport: ...
 
@@ -123,6 +126,7 @@ class VisitServer:
         self._nonces = Nonces()
         self._visits: list[Visit] = []  # in the order of their openings. Only the first can be proven
         self._challenge = b""  # for the reply to the last opening
+        self._stayed_for = b""  # the sortie in which damage first kept a dismissed board from leaving
         self.answer_for_board: Callable[[bytes], bytes] = lambda _: b""  # only a real device has one
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
@@ -195,7 +199,7 @@ class VisitServer:
         if isinstance(request, visit.RefusalsRequest):
             return [pack_spells(view.refusals())]
         if isinstance(request, visit.BoardRequest):
-            stays = request.eui64 == visit.EMPTIED and view.may_have_withheld()
+            stays = request.eui64 == visit.EMPTIED and self._must_stay()
             return [] if stays else [self.answer_for_board(request.eui64)]
         if isinstance(request, visit.HealthRequest):
             return [view.health()]
@@ -212,6 +216,13 @@ class VisitServer:
         else:
             raise Malformed("there is no such stream, or it has no such form")
         return ()
+
+    def _must_stay(self) -> bool:
+        if self._view.has_failed() or not self._view.may_have_withheld():
+            return self._view.has_failed()
+        sortie = visit.parts_of_nonce(self._visits[0].nonce)[2]
+        self._stayed_for = self._stayed_for or sortie
+        return sortie == self._stayed_for
 
     def _links(self, first: int) -> list[bytes]:
         links = sorted([link for link in self._view.links() if link.neighbour >= first])

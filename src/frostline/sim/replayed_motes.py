@@ -133,6 +133,9 @@ class AnswerView:
     def may_have_withheld(self) -> bool:
         return False
 
+    def has_failed(self) -> bool:
+        return False
+
     def take_archived(self, position: int) -> None:
         pass
 
