@@ -118,6 +118,24 @@ def test_readings_that_could_not_be_read_while_others_were_spread_follow(block, 
     assert len(sent | later) == 120 == len(sent) + len(later)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("byte", [0, 0x55, 0xFF])
+@pytest.mark.parametrize("sector", [0, 1, 7, 8, 12, 17])
+def test_so_do_those_that_were_misread(sector, byte, restarts):
+    host = MoteHost(BadFlash(deployed()), config=TWENTY)
+    for _ in range(120):
+        host.offer()
+    start = blocks_of(host.mote.state.store.readings.stream)[sector // 8] * BLOCK_BYTES + sector % 8 * 512
+    sound = host.flash.read(start, 512)
+    host.flash.overwrite(start, bytes([byte]) * 512)
+    sent = rounds_among(host, *range(10))
+    assert 60 < len(sent) < 120 and not rounds_among(host, *range(10))
+    host.flash.overwrite(start, sound)
+    host = host.reboot() if restarts else host
+    later = rounds_among(host, *range(10))
+    assert len(sent | later) == 120 == len(sent) + len(later)
+
+
 def test_readings_outlive_their_source_in_what_is_left_of_three_groups(tmp_path):
     faults = [
         {"at": at, "until": until, "kind": "partition", "motes": [*range(1, first), *range(first + 5, 16)]}

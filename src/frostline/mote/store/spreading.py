@@ -8,7 +8,7 @@ goes again only when the last round's company has *outgrown* it.
   different pages do not add up, so one company must do for that quorum by itself.
 - Whatever does not fit is forgotten: the oldest company, all but one at a boot, and what only one of two
   merged spans can claim. That may cost a copy, but no reading passes for better spread than it is.
-- Readings that cannot be read during a round gain nothing by it.
+- Readings that cannot be read, or are misread, during a round gain nothing by it.
 - Otherwise no reading is sent twice for the same motes.
 """
 
@@ -223,7 +223,7 @@ class Spreading:
         """Those of the pending readings in order, and one for each span's part of a hole."""
         edges = [span.start for span in self._spans] + [self.until]
         unread: list[int] = []
-        for start, end in self._holes():
+        for start, end in self._holes() if self._store.readings.pending_count else ():
             unread += [start] + [at for at in edges if start < at < end]
         for one in self._store.readings.pending():
             while unread and unread[0] <= one.position:
@@ -232,15 +232,20 @@ class Spreading:
         yield from unread
 
     def _holes(self) -> list[tuple[int, int]]:
-        """The starts and ends of the newest stretches that the flash will not give now, but may later."""
+        """The starts and ends of stretches that give no entry now, but may later.
+
+        Any may have been misread. The likeliest fail to be read, or else are long and no erased segment's.
+        """
         chip, readings = self._store.chip, self._store.readings
-        holes: list[tuple[int, int]] = []
+        holes: list[tuple[bool, bool, int, int]] = []
         start = readings.settled
-        for one in readings.stream.entries(start, skips_unread=True) if chip.failures else ():
-            if one.before and start < one.position and not self._is_readable(start, one.position):
-                holes = holes[1 - _HOLES_MAX :] + [(start, one.position)]
+        for one in readings.stream.entries(start, skips_unread=True):
+            if one.before and (size := one.position - start) > 0:
+                fails = chip.failures > 0 and not self._is_readable(start, one.position)
+                holes = sorted(holes + [(fails, size < readings.stream.segment_bytes, size, start)])
+                holes = holes[-_HOLES_MAX:]
             start = one.position + len(one.record) + OVERHEAD_BYTES
-        return holes
+        return sorted([(start, start + size) for _, _, size, start in holes])
 
     def _is_readable(self, start: int, end: int) -> bool:
         try:
