@@ -36,7 +36,7 @@ from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.page import SUMS_BYTES_MAX, receipts_max
 from frostline.mote.pages.places import gaps_among, places_for
-from frostline.mote.pages.stakes import affordable, age_minutes
+from frostline.mote.pages.stakes import affordable, age_minutes, fresh_in
 from frostline.mote.pages.tally import Tally
 from frostline.mote.seal_bound import spare_for_zeros, usual_slack
 from frostline.mote.store.spreading import has_grown, sample_of
@@ -54,6 +54,7 @@ _SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many 
 _FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are fading
 _FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
+_BACKLOG_MINUTES: Final = 3 * 60  # a younger reading may have only missed a few turns, which left it room
 _GAP_SHARE: Final = 8  # of the members. A shorter gap is not worth its bytes in each offer,
 _GAP_MIN: Final = 16  # nor is one of fewer places
 
@@ -158,7 +159,7 @@ class Closing:
         room = min(
             self._affords(), self._mote.page_readings, self._flash_batches(plan) * self._mote.shape.readings
         )
-        cargo = affordable(branch.cargo, self._affords()) if self._is_worth_storing() else []
+        cargo = affordable(self._within_spare_room(), self._affords()) if self._is_worth_storing() else []
         cargo = self._with_receipts(cargo, room, plan)
         sooner_s = self._sooner_s(len(cargo))
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
@@ -173,6 +174,18 @@ class Closing:
         terms.plan, terms.before = plan.number, before
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
+
+    def _within_spare_room(self) -> list[bytes]:
+        """The cargo, less the backlog that would take the window's room to seal.
+
+        Sources hold theirs back too, but one that has missed pages sees more room than the others have.
+        """
+        mote, cargo, store = self._mote, self._branch.cargo, self._mote.state.store
+        backlog = [one for one in cargo if age_minutes(one) > _BACKLOG_MINUTES and not fresh_in([one])]
+        usual = max(-(-mote.config.readings_per_hour * mote.period_s // HOUR_S), self._sums[EARNING])
+        spare = store.spare_bytes() * mote.shape.readings // store.room.filled_bytes
+        waiting = set(backlog[max(usual - len(cargo) + len(backlog), 0) + spare :])
+        return [one for one in cargo if not (self.can_seal and one in waiting)]
 
     def _with_receipts(self, cargo: list[bytes], room: int, plan: Plan) -> list[bytes]:
         """The first so many, or fewer if the piece of their busiest source would not fit a message."""
