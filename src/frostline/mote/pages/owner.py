@@ -46,7 +46,7 @@ class Owner:
         can_seal = int(bool(last.can_seal) and stakes.failures < 2)  # or each turn would store them all again
         self._forecast = last.copy()
         self._forecast.can_seal, self._forecast.is_early = can_seal, int(timetable.is_early)
-        self._began_s = self._news_s = mote.now_s()
+        self._began_s = self._news_s = self._looked_s = mote.now_s()
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news
         self._blind_max = 0
@@ -95,6 +95,9 @@ class Owner:
             return
         mote, (branch, tally) = self._mote, self._wave
         mote.timers.after(_LOOK_EVERY_S, self.look)
+        if (away_s := mote.now_s() - self._looked_s) > 2 * _LOOK_EVERY_S:  # a jump or a pause is no stillness
+            self._news_s += away_s
+        self._looked_s = mote.now_s()
         tally.able = branch.sums()[ABLE]
         counted = tally.present() + tally.voters()
         if branch.is_busy or counted > self._counted + mote.config.quorum // 100:

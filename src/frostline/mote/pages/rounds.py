@@ -257,11 +257,19 @@ class PageRounds:
         for branch in self._branches:
             is_asked = branch.parent == sender and branch.nonce == offer.nonce
             if is_asked and branch.wave.name.endswith(offer.terms.tag):
+                if not branch.terms and self._is_owner_unaware(branch, offer):
+                    self._tell_links(sender, IS_NOT_DUE)
                 branch.take_offer(offer)
         is_parent = any(branch.parent == sender for branch in self._branches)  # so it is for a twin
         if not is_parent and self._courier.may_answer(sender, Report):
             unknown = Report(bytes(PAGE_NAME_BYTES), 0, offer.nonce, 0)
             Transfer(self._courier, sender, Report, unknown.pack(), is_brief=True)
+
+    def _is_owner_unaware(self, branch: Branch, offer: Offer) -> bool:
+        """A clock that is fast enough closes the page before any report has told it that it is."""
+        forecast, wave = offer.terms.forecast, branch.wave
+        is_sudden = self._timetable.is_sudden and wave.turn == self._timetable.turn and not forecast.is_sudden
+        return is_sudden and wave.depth == 1 and forecast.reach < self._mote.config.quorum
 
     def _take_outcome(self, outcome: Outcome) -> None:
         if self._stakes.take_outcome(outcome):

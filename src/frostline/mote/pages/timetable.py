@@ -30,6 +30,7 @@ _LINK_MJ: Final = 100  # and so does this much wear beyond the usual
 _CLEAR_SHARE: Final = 40  # of the motes. A smaller branch costs its relay little
 _WIDE_MOTES: Final = 8_000  # beyond which the middle is twice as many hops across
 _ASKINGS_MAX: Final = 13  # after which a mote with a fast clock starts a turn, whatever it is told
+_UNANSWERED_MAX: Final = 3  # askings in a row, after which it is taken to be alone
 _SCORE_MID: Final = 64
 _LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
@@ -67,8 +68,10 @@ class Timetable:
         self.is_sudden = False  # this turn came before then
         self._is_timely = False  # or it came since, and is the next that the mote expected
         self._is_fast = False  # its clock: a turn that was timely here was sudden to most
+        self._is_overdue = False  # this turn came so late that the clock may still be
         self._ask = ask
         self._askings = 0  # since the last wave
+        self._unanswered = 0  # of those, in a row
         self._nays = 0  # less the ayes, since the last asking
 
     def start(self) -> None:
@@ -98,7 +101,7 @@ class Timetable:
         mote = self._mote
         if wave.turn != self.turn:
             self.callers.note_turn(mote.now_s())
-            self._is_fast &= mote.now_s() > self._due_s + mote.period_s // 2
+            self._is_overdue = mote.now_s() > self._due_s + mote.period_s // 2
             self.is_sudden = mote.now_s() < self._soonest_s
             self._is_timely = wave.turn == self.turn + 1 and not self.is_sudden
         self.turn, self.forecast, self.is_heir = wave.turn, wave.forecast, False
@@ -142,8 +145,11 @@ class Timetable:
         if forecast.can_seal:
             mote.radio.layer.note_connected(forecast.reach < mote.roster.size() // mote.config.stripes)
         if wave.turn == self.turn:
-            self.forecast = forecast
-            self._is_fast |= self._is_timely and bool(forecast.is_sudden)
+            self.forecast, was_fast = forecast, self._is_fast
+            if forecast.is_sudden:
+                self._is_fast |= self._is_timely
+            elif forecast.reach >= mote.config.quorum:  # or its owner may be as fast, and have heard too few
+                self._is_fast &= self._is_overdue
             if not wave.is_closed:  # or it told the new time itself
                 self._due_s -= min(terms.sooner_s, mote.sooner_s if forecast.can_seal else mote.soonest_s)
                 self._soonest_s = min(self._soonest_s, self._due_s - mote.crossing_s)
@@ -152,7 +158,7 @@ class Timetable:
             self._watch(wave, forecast, 0 if self._rank == 0 and terms.batches and wave.depth else -1)
             if self.is_heir:
                 self._wait(self._rank * mote.crossing_s)
-            elif terms.sooner_s or self._is_fast:
+            elif terms.sooner_s or self._is_fast or was_fast:
                 self._wait(HEIRS * mote.crossing_s + self._election_s())
 
     def _election_s(self) -> int:
@@ -169,7 +175,7 @@ class Timetable:
         self.precedence = delay_s + (0 if self.forecast.can_seal else longest_s)
         start_s = self.due_in_s() + _LEAD_S + delay_s
         if self._is_fast:  # so its turns would spend every budget
-            self._askings, self._nays = 0, 1
+            self._askings, self._nays, self._unanswered = 0, 1, 0
             mote.timers.cancel(self._on_due)
             mote.timers.after(start_s + mote.period_s // 2, self._hold_back)
         else:
@@ -180,16 +186,23 @@ class Timetable:
 
     def _hold_back(self) -> None:
         """Those that found its last turn sudden may have been slow themselves, or be gone."""
-        if self._nays > 0 and self._askings < _ASKINGS_MAX:
+        may_be_lost = 0 < self._unanswered < _UNANSWERED_MAX
+        if (self._nays > 0 or may_be_lost) and self._askings < _ASKINGS_MAX:
             self._askings, self._nays = self._askings + 1, 0
-            self._mote.timers.after(3 * PERIOD_MAX_S // 2, self._hold_back)
+            self._unanswered += 1
+            self._mote.timers.after(
+                PERIOD_MAX_S // 6 if may_be_lost else 3 * PERIOD_MAX_S // 2, self._hold_back
+            )
             self._ask()
         else:
             self._is_fast = False
             self._start_early()
 
     def take_answer(self, is_due: bool) -> None:
-        self._nays += -1 if is_due else 1
+        self._nays, self._unanswered = self._nays + (-1 if is_due else 1), 0
+        if not (is_due or self._is_fast) and self._is_timely:  # unasked, so its own turn was sudden
+            self._is_fast, self.is_heir = True, False
+            self._wait(HEIRS * self._mote.crossing_s + self._election_s())
 
     def candidacy(self, forecast: Forecast) -> list[int]:
         """As a report has it. A mote that cannot trust its roster or its clock does not stand."""
