@@ -29,4 +29,4 @@ Rests of 2, 4, 4, 8 and so on sent one reading eight times among neighbours that
 **What is left** is M21: [holders that never stay for two rounds, or a flash with nothing to spare](spreading-again.md#what-no-mend-can-reach). Beyond 49 motes a replacement that keeps their number is seen only in a sample of the ids, and with stripes not at all.
 Nor can pages repeat any backlog within three hours. Of 36 drawn histories of cuts, crashes and fog, 35 brought home all that was owed. In the other, three motes joined after twelve hours, every hurried page was full from then on, and 263 of 346 came home. That one is a test that is expected to fail.
 
-An independent test of this mend found that [neighbours that take turns](bug-m21-neighbours-take-turns.md) passed for one company.
+An independent test of this mend found that neighbours that take turns passed for one company. [That page](bug-m21-neighbours-take-turns.md) has the later mends of the sample and of that history too.

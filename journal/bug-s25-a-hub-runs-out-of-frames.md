@@ -31,6 +31,10 @@ The wait for an answer now allows for the train. `test_a_hub_that_joins_several_
 | 39 | 120 | 0.90 | grows |
 | 39 | 240 | grows | grows |
 
+**That was not enough on real daemons,** on a busy machine: 1,079 of 1,079 were late. Answers took seconds of the bench's clock. So the hub repeated its questions, and gave up waiting for its children one by one, each of which then took a train of its own.
+It now waits 0.3 s for each sharer, and none falls out of step while most have yet to answer. With [a daemon's least wait](bug-s11-a-page-closed-too-soon.md) too, none of 1,079 was late in one run, and the hub sent 715 frames an hour.
+Delays and queues in a simulated mesh did not show this, so only that run tests it.
+
 **What it costs.** Such a child holds the whole page, and works out its own share.
 
 ## What is left

@@ -387,6 +387,10 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [S23: the leader picked a code that could not seal](bug-s23-a-code-that-can-seal.md)
 - [S24: settings did not do what the commands said](bug-s24-what-the-commands-say.md)
 - [S25: a hub ran out of frames on perfect links](bug-s25-a-hub-runs-out-of-frames.md)
+- [S5 and S10: causes of late seals that four bytes brought out](bug-s5-traced-causes.md)
+- [S11: seals were late where motes are slow to answer](bug-s11-a-page-closed-too-soon.md)
+- [K27: motes with fast clocks kept every turn, and sealed nothing](bug-k27-a-fast-owner-hears-nobody.md)
+- [Leads on the round, and what came of them](leads-round.md)
 - [T30: `--follow` lost rows without a word](bug-t30-follow-loses-rows.md)
 - [T31: units were guessed from loose text](bug-t31-guessed-units.md)
 - [T32: times were guessed](bug-t32-guessed-times.md)

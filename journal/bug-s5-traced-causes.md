@@ -1,0 +1,31 @@
+# S5 and S10: causes of late seals that four bytes brought out
+
+**Who found them.** The long seeded tests. [The mend of K30](bug-m4-twins-in-one-mesh.md) made reports four bytes longer, so each run on a sleeping radio took another course, and some failed. So did later mends. Each failure was traced, and its seed kept.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| After half of 150 motes rebooted, four spent about 1,300 frames each, and two readings took over 90 minutes | A relay joined again below its own child, which took it back as its parent. `HERE` is moved and never dropped, so it went round that ring | A mote whose new parent is deeper, and whose own id then comes from below, reports no more | `test_page_rings.py`, `test_a_round_outlives_a_crash_of_half_its_motes` |
+| The next turn missed one of the same motes again | It waited only for as many as the last had reached | After reboots a turn expects all, and spares none for a crossing | the second of those |
+| A rebooted mote lost a neighbour, and swept | Its hint takes every offset to be good to 1 ms. That link had been idle, and was 7 ms out or more | Calls that fail widen to an error of 5 ms, until a stamp has come | `test_motes_resume_without_a_sweep` |
+| A rollback of one mote cost an extra turn | The owner spared as many absent motes as then made it hurry | At first it spares fewer | `test_a_root_that_is_rolled_back_…` |
+| A neck spent its hour's frames on 276 to 373 old readings, of which the page took about 100 | A backlog may take half of what a relay affords. But it took half of the rest in each report | The half is for all reports together | `test_lobes_meet_again_across_one_poor_link` |
+| After uploads to three of six motes, 1.2% of later readings found no room (S10) | Sources that had missed pages saw room to spare, and owners with none filled each page with their backlog | An owner takes a backlog only up to a turn's usual load, and its own spare room | `test_an_upload_to_a_full_window_…` |
+
+**A wrong guess** for the last was that full motes should not lead. Then 4.2% waited.
+
+**What they cost.** Some pages close up to a crossing later. The motes in and below a ring still miss that turn.
+
+One case of S1 and one of S5 began to pass by the same chance. The second failed again after the next change. Neither was mended.
+
+## Was there a step back in harsh weather?
+After the first mends of the round, one run of 3,000 motes on harsh ground was worse than 0.4.0's in flicker, and one in fog. Both repeat exactly.
+In the fog the two releases decide the same pages until it falls, and afterwards seal at about the same pace. So the same ground was played with other seeds, on the board's radio.
+
+| | seed | 0.4.0 | 4a52130b |
+| --- | --: | --: | --: |
+| flicker: sealed within 90 minutes | 802 | 83.1% | 80.1% |
+| | 803 | 86.1% | 87.6% |
+| fog: readings of the backlog that were late | 802 | 480 | 872 |
+| | 803 | 857 | 155 |
+
+The order changes with the seed, so these runs show no step back. They are too few to rule out a small one. Both weathers are still late, in both releases.
