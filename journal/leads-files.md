@@ -22,3 +22,5 @@ Each came from reading, or had been seen once.
 | The alert `Refusals` misses those of the first flight | The metric has no earlier sample then, so `delta` is 0. The manual's rule now counts a new series from 0 |
 | A kill between taking an awaited row and saving that leaves a false `REFUSED` | Not tried. By reading, both come before the reply, so the sensor offers that row again, which forgives it. If it never does, one true refusal stays named |
 | The daemon's index is made anew at each dropped segment | True by reading, and its first question read every sealed reading too. It now reads on segment by segment, and only the pending, unless an id has no known fate (`tests/device/test_own_index.py`) |
+| A cut time in the last column is taken; a column of zones headed `Offset` is ignored; `Time of max` becomes the time | Mended, with tests in `tests/inputs/test_other_columns.py` |
+| Terrain in single bytes passes if it is tagged as metres | Not tried. A file that states its unit is taken at its word, and bytes can be true heights |

@@ -189,3 +189,17 @@ def test_a_wind_that_turns_through_north_is_not_cut(tmp_path) -> None:
     text = text_of(time=TRUE, T="1", dir=["351", "352", "355", "3", "357", "356"])
     told = Told(UTC, by_heading={"T": "t", "dir": "dir"}, field_units={"t": "C", "dir": "degrees"})
     assert times_in(read(tmp_path, text, told)) == TRUE
+
+
+def test_a_time_that_ends_its_line_and_is_cut_is_named(tmp_path) -> None:
+    lines = text_of(T="1", time=[f"2025-08-2{day}T03:30:00-09:00" for day in DAYS]).splitlines()
+    for end in range(2, len(lines[3])):
+        found = read(tmp_path, "\n".join([*lines[:3], lines[3][:end], *lines[4:], ""]), TOLD)
+        assert len(found.rows) == 5 and "line 4" in found.faults[0], end
+
+
+@pytest.mark.parametrize("heading", ["Offset", "tz_cd", "x"])
+def test_a_column_of_zones_counts_under_any_heading(tmp_path, heading) -> None:
+    with pytest.raises(UserError, match="so leave out --zone"):
+        read(tmp_path, text := text_of(time=TRUE, T="1", **{heading: "-09:00"}), TOLD)
+    assert read(tmp_path, text, TOLD._replace(zone=None)).rows[0][0].tzinfo == ZONE

@@ -2,12 +2,14 @@
 
 import csv
 import re
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
 
 from frostline.inputs.loggers.times import begins_as_a_date
 
+RARE_ROWS = 3  # more that end alike were not cut
 _CELL_LINES_MAX = 50
 _WHOLE_START = re.compile(
     r"\D|\d{4}|\d\d\W\w+\W\d{4}|\d+[,;\t]"
@@ -48,6 +50,18 @@ def without_open_quotes(lines: Sequence[str], separator: str, broken: dict[int, 
             kept[at] = ""
         at += count or 1
     return kept
+
+
+def cut_times(cells: Mapping[int, str]) -> dict[int, str]:
+    """Of times that end their lines, by line: those few that are written as only the start of most."""
+    forms = {line: re.sub(r"\d", "0", cell).replace("P", "A") for line, cell in cells.items()}
+    counts = Counter(forms.values())
+    return {
+        line: f"{cells[line]!r:.40} is shorter than the other times, so it may be cut; write it as they are"
+        for line, form in forms.items()
+        if counts[form] <= RARE_ROWS
+        and any(one.startswith(form) and times > RARE_ROWS * counts[form] for one, times in counts.items())
+    }
 
 
 def _lines_of_a_row(lines: Sequence[str], separator: str) -> int:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.columns import depth_in, is_missing, is_optional, value_in
+from frostline.inputs.loggers.cuts import RARE_ROWS
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.table import Table, is_cut_from
 from frostline.inputs.loggers.times import begins_as_a_date
@@ -14,7 +15,6 @@ from frostline.inputs.loggers.units import said_of, without_units
 from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
-_RARE_ROWS = 3
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
 _OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
@@ -118,8 +118,8 @@ def _cut_depths(rows: list[Record], depth: int) -> dict[int, str]:
     return {
         line: f"the depth {cell!r:.20} is only the start of another, so it may be cut; mend it"
         for line, cell in ends.items()
-        if counts[cell] <= _RARE_ROWS
-        and any(one.startswith(cell) and times > _RARE_ROWS * counts[cell] for one, times in common)
+        if counts[cell] <= RARE_ROWS
+        and any(one.startswith(cell) and times > RARE_ROWS * counts[cell] for one, times in common)
     }
 
 

@@ -25,7 +25,7 @@ from frostline.formats.probe import (
 )
 from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
-from frostline.inputs.loggers.cuts import name_lines
+from frostline.inputs.loggers.cuts import cut_times, name_lines
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
 from frostline.inputs.loggers.table import HEADER, Table, bare, named, place_headed, read_table
@@ -372,6 +372,7 @@ class _Reader:
 
     def _lines_of(self, table: Table, columns: list[Column]) -> list[_Line]:
         lines = []
+        last_times: dict[int, str] = {}
         times, width = table.time_columns, len(table.headings)
         places = [one.place for one in columns]
         needed = max(*times, *places) + 1
@@ -411,13 +412,15 @@ class _Reader:
                 )
             else:
                 values = headed.values_in(own)
+                if len(cells) - 1 in times:
+                    last_times[line] = cells[-1]
                 if last is not None:
                     numbers.note(line * (len(cells) == needed), own, values, last)
                 if grouping and self._may_have_thousands(line, own, values, columns, grouping):
                     continue
                 if None not in values or self._are_marks(line, own, values, columns):
                     lines.append(_Line(line, time_in(cells, times), values))
-        self._faults |= numbers.faults(self._habits, table.headings[needed - 1])
+        self._faults |= numbers.faults(self._habits, table.headings[needed - 1]) | cut_times(last_times)
         return lines
 
     def _may_have_thousands(

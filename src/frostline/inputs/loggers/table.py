@@ -20,7 +20,7 @@ from frostline.inputs.loggers.cuts import without_open_quotes, without_zeros
 from frostline.inputs.loggers.time_columns import CLOCK, OF_TIME, time_columns
 from frostline.inputs.loggers.times import begins_as_a_date
 from frostline.inputs.loggers.units import LENGTHS, is_a_unit, unit_spelt
-from frostline.inputs.loggers.zones import stated_in
+from frostline.inputs.loggers.zones import stated_in, zone_named
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
 from frostline.inputs.text import read_lines, read_text
 
@@ -142,7 +142,7 @@ def read_table(path: Path, lines: list[str] | None = None, time_column: str | No
     ]
     for place in of_the_whole:
         if not _OF_A_BOREHOLE.fullmatch(headings[place]) and any(first[place : place + 1]):
-            titles.append(f"{headings[place]}: {first[place]}")
+            titles.append(f"{'Time zone' if _is_a_zone(first[place]) else headings[place]}: {first[place]}")
     below = [(cells + [""] * len(headings))[: len(headings)] for cells in below]
     of_all = [
         cell for name, cell in zip(headings, first, strict=False) if _OF_THE_VALUES_UNIT.fullmatch(name)
@@ -248,10 +248,16 @@ def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
     return (ends_its_line or cell.endswith(first)) and first.startswith(cell.removesuffix(first))
 
 
+def _is_a_zone(cell: str) -> bool:
+    return len(cell) > 1 and number_in(cell) is None and zone_named(cell) is not None
+
+
 def _is_of_the_whole(heading: str, cell: str) -> bool:
     is_a_name = _OF_UNITS_OR_ZONE.fullmatch(heading) and number_in(cell) is None
     is_a_name = is_a_name or ("depth" in heading.lower() and unit_spelt(cell) in LENGTHS)
-    return bool(is_a_name or _OF_AN_OFFSET.fullmatch(heading) or _OF_A_BOREHOLE.fullmatch(heading))
+    return bool(
+        _is_a_zone(cell) or is_a_name or _OF_AN_OFFSET.fullmatch(heading) or _OF_A_BOREHOLE.fullmatch(heading)
+    )
 
 
 def _alike(
