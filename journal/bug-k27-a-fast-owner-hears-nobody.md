@@ -20,4 +20,5 @@ Its next wave then came before any sound mote's turn. Those that had learnt forg
 
 **What it costs.** A mote that was once taken for fast, and is then alone, waits up to 45 minutes longer for its next turn.
 
-**What is left.** A fast mote still starts a turn after 13 questions, whatever it is told. By arithmetic, a clock that is over 20 times too fast would then come before every sound one.
+**What is left.** That season now kept every promise on real processes, in one run, and 32 of its 33 turns from hour 4 to 10 sealed. But fast motes still led nearly all of them, which was not traced.
+A fast mote still starts a turn after 13 questions, whatever it is told. By arithmetic, a clock that is over 20 times too fast would then come before every sound one.

@@ -10,7 +10,7 @@
 | A block was unreadable while the readings around it were spread (M35) | The span of its neighbours covered it too | A stretch that the flash will not give is cut out, and keeps the companies that it had |
 | A sector read wrong, with no error, and 7 of 40 stayed behind. A test of that mend found it | Only reads that failed were looked for | Any stretch that gives no entry is cut out |
 | Newcomers left three times just as readings went again for them. The next ones stayed | The source then rested for 16 or 64 rounds, whoever came | Newcomers that stay for four rounds end any rest |
-| Among 100 motes, eight holders made way for eight others | The sample had every third id, and none of theirs | It has about 14 ids of any quorum. If they are more than its bits, each flips one, so that a change still shows |
+| Among 100 motes, eight holders made way for eight others | The sample had every third id, and none of theirs | It has every id if a quorum is 28 or less, and otherwise about 14 of a quorum. If they are more than its bits, each flips one, so that a change still shows |
 | Three motes joined after twelve hours, and 283 of 346 came home | Each page was as full as a piece allows, while the motes used a fifth of their frames | A turn that cannot seal, and leaves over a page, is followed twice as soon |
 
 The long rests are for a mote that is present and cannot store. So they still hold after a try in vain, until a round with no page shows the newcomers gone, or a page shows that they can store.
@@ -35,7 +35,7 @@ So the cap now bounds only thrift. A boot keeps one company of each span, in the
 - [Holders that never stay for two rounds, and a flash with nothing to spare](spreading-again.md#what-no-mend-can-reach).
 - A source may send 4,500 frames in three hours, so no mend can repeat every backlog in that time. That is a test that is expected to fail.
 - Of more than four damaged stretches, only four are cut out. With stripes there is no sample.
-- A sample can miss. Of 2,000 drawn replacements of a quorum, with a page that spares a third of one, so many went unseen:
+- A sample can miss. With a quorum of over 28 it always misses newcomers whose ids all lie between its own. Of 2,000 drawn replacements of a quorum, with a page that spares a third of one, so many went unseen:
 
 | motes | quorum | before | now |
 | --: | --: | --: | --: |

@@ -27,5 +27,6 @@ In the fog the two releases decide the same pages until it falls, and afterwards
 | | 803 | 86.1% | 87.6% |
 | fog: readings of the backlog that were late | 802 | 480 | 872 |
 | | 803 | 857 | 155 |
+| | 804 | 0 | 432 |
 
-The order changes with the seed, so these runs show no step back. They are too few to rule out a small one. Both weathers are still late, in both releases.
+The order changes with the seed, so these runs show no step back. They are too few to rule out a small one. Both weathers are mostly late, in both releases.

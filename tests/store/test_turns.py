@@ -162,6 +162,17 @@ def test_newcomers_that_take_the_place_of_as_many_are_seen_where_a_quorum_is_sma
         assert host.mote.source.choose(False, 1)[0]
 
 
+@pytest.mark.parametrize(("motes", "quorum"), [(50, 15), (100, 28)])
+def test_also_if_all_of_them_have_odd_ids(motes, quorum):
+    host = MoteHost(config=Survey("odd", motes, 6, "guided", bytes(32), 48, quorum, 4).config_of(0))
+    host.offer()
+    ids = [*range(quorum + 1), *range(quorum + 2 | 1, motes, 2)][: 2 * quorum - 2]
+    for company in ids[: quorum + 1], ids[-quorum - 1 :]:
+        readings, _ = host.mote.source.choose(False, 1)
+        host.mote.source.note_spread(readings, len(company), sample_of(company, motes, quorum), quorum // 2)
+    assert host.mote.source.choose(False, 1)[0]
+
+
 def test_readings_outlive_their_source_among_such_newcomers(tmp_path):
     """Of 100 motes that all hear each other, the source and two groups of eight live."""
     ids = [mote for mote in range(25) if mote % 3]

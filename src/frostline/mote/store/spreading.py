@@ -25,7 +25,7 @@ from frostline.mote.store.store import Store
 from frostline.mote.store.stream import Entry
 
 SAMPLE_BITS = 49  # as many as one integer of a frame has
-_SAMPLED_MIN = 14  # ids of a quorum, or over half as many where that is small
+_SAMPLED_MIN = 14  # ids of a quorum, or nearly. One of up to twice as many is sampled whole
 _SPANS_MAX = 12  # so that they fit a register
 COMPANIES_MAX = 4  # of a span. More groups that take turns are sent it at each turn, while room is to spare
 # By the tries in a row that reached nobody new. After two, the next still comes within three hours.
@@ -36,6 +36,8 @@ _HOLES_MAX = 4  # which leaves spans for the readings between them
 
 def _step(deployed: int, quorum: int) -> int:
     """Between sampled ids. Each has a bit of its own, unless a quorum would then have too few."""
+    if quorum <= 2 * _SAMPLED_MIN:
+        return 1
     return min(-(-deployed // SAMPLE_BITS), -(-quorum // _SAMPLED_MIN))
 
 
