@@ -6,8 +6,9 @@ Of the first 160 histories, 10 left a right flight without its date, and one lef
 | it showed as | cause | mend |
 | --- | --- | --- |
 | A wrong clock kept its dates, and took those of right ones | Of two motes that it had set, one had jumped, so neither was noted | Each is noted alone |
+| Another kept its dates | Its one witness counted as alone, though five motes of a later sortie were as far out | They bear it out |
 | A slow clock that had met one mote undated a season, and hid a loss | Nothing could dispute it, so it displaced earlier flights for good | It is wrong once motes uphold a clock that it displaced, or its own motes lag |
-| A loss lay outside every row | A clock that only seems slow keeps its dates, and had dated a boot | The silence ends later by that lag |
+| A loss lay outside every row | A clock that only seems slow keeps its dates, and had dated a boot or a refusal | Each stretch ends later by that lag |
 | So did another | A fast clock had set a mote that was wiped before the next visit | [K3](bug-k3-unchecked-times.md) |
 | A false `complete` after a merge | The other team's roll call was dated by its fast clock, and so seemed later | Two teams' times are in order only if one clock gave both, or both are proved (`archive/team_clocks.py`) |
 | Every mote had "another flash" after a merge | The fast clock's visit was taken for the last | Likewise. Where nothing orders two visits, a mote may remember either |

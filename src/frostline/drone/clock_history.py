@@ -53,7 +53,7 @@ class Dispute(NamedTuple):
     motes: tuple[int, ...]  # as many of them as it takes
     is_steady: bool  # that many have had no restart and no step since
     setter: int | None = None  # the sortie of `set_s`, if the record had it then
-    is_alone: bool = False  # hardly any other mote upheld the sortie's clock
+    is_alone: bool = False  # hardly any other mote upheld the sortie's clock, or was as far out
     out: int = _WITNESSES  # so many motes in all
 
 
@@ -262,6 +262,7 @@ def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | 
         return None
     set_s, setter = min((check.last_set[mote] for mote in alike), key=lambda pair: pair[0])
     is_steady = len(check.steady.intersection(alike)) >= _WITNESSES
+    as_far_out = sum(abs(other_s - lead_s) <= 2 * within_s for other_s in check.leads_s.values())
     return Dispute(
         set_s,
         sortie,
@@ -270,7 +271,7 @@ def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | 
         tuple(alike[:_WITNESSES]),
         is_steady,
         setter,
-        len(check.agreeing) < _WITNESSES,
+        len(check.agreeing) < _WITNESSES and as_far_out <= _WITNESSES,
         len(alike),
     )
 

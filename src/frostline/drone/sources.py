@@ -156,7 +156,9 @@ def _account_of(
     refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched)
     if awaited and awaited[2]:
         refusals = sorted([*refusals, Refusal(*awaited)])
-    account = Account(first_s, dated[-1].heard_s if dated else None, refusals, silences, proof.holes)
+    refusals = [one._replace(until_s=one.until_s + _lag_s(one.until_s, ground)) for one in refusals]
+    holes = [one._replace(until_s=one.until_s + _lag_s(one.until_s, ground)) for one in proof.holes]
+    account = Account(first_s, dated[-1].heard_s if dated else None, refusals, silences, holes)
     # The source has told its last visit of no later number, so its last run reaches to there.
     if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):
         proved = [*proved[:-1], (proved[-1][0], max(proved[-1][1], account.heard_s))]
@@ -195,8 +197,12 @@ def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:
     from_s = _vouched_from_s(interval, ground.window_s)
     if not (report := interval.report) or (from_s <= interval.from_s and interval.is_one_boot):
         return from_s
-    lag_s = ground.slow.latest_s(date_of(report.heard_s)) - date_of(report.heard_s)
-    return from_s + lag_s
+    return from_s + _lag_s(report.heard_s, ground)
+
+
+def _lag_s(at_s: float, ground: _Ground) -> float:
+    """By which that time may be too early."""
+    return ground.slow.latest_s(date_of(at_s)) - date_of(at_s) if at_s < inf else 0
 
 
 def _lost_to_damage(
