@@ -146,12 +146,13 @@ def test_a_pending_reading_is_owed_by_a_quorum_after_three_hours(tmp_path: Path)
 
 
 def test_no_jump_lets_a_reading_be_named_by_its_stamp(tmp_path: Path) -> None:
-    def is_named(*rows: tuple[object, ...]) -> bool:
-        more = [*offer(reading="0-5a-1")["more"], event(0.2, "jump", mote=0, hours=0.2)]
+    def is_named(*rows: tuple[object, ...], jumps: int = 0) -> bool:
+        more = [*offer(reading="0-5a-1")["more"], event(0.2, "jump", mote=jumps, hours=0.2)]
         found = breaches(tmp_path, more=more, sources=[*rows, (0, "silent", 0.45, 0.55, "")])
         return "D29 a missing reading is named, or in a silence" not in found
 
     assert is_named((0, "unchecked", 0.1, 0.45, "")) and not is_named()
+    assert not is_named((0, "unchecked", 0.1, 0.45, ""), jumps=1)
 
 
 def test_the_load_and_the_checker_import_nothing_of_the_vault() -> None:

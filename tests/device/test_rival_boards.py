@@ -20,6 +20,7 @@ class Boards(Field):
         self.log(1, 0)
         self.fly("--trust-clock")
         self.away = self.hosts[0]
+        self.misleading.add(0)
         (copy / "flash").write_bytes(self.away.flash.image)
         self.start(0, out="copy")
         binding = started(copy, radios[1], radios[1] if is_said_to_move else None)
@@ -149,3 +150,15 @@ def test_one_board_never_passes_for_two(tmp_path, monkeypatch, seed):
             field.fly("--trust-clock")
     frostline("archive", "merge", field.survey.parent, tmp_path / "backup/archive.sqlite")
     assert not any(account.shared for account in field.accounts().values())
+
+
+def test_nor_does_one_whose_wipe_a_recovered_backup_has_missed(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch)
+    field.fly("--trust-clock")
+    backup = field.path.read_bytes()
+    field.restart(0, wipes=True, down_hours=1)
+    field.fly("--trust-clock")
+    field.path.write_bytes(backup)
+    field.log(1)
+    field.fly("--trust-clock", "--recover", "0-5")
+    assert not field.accounts()[0].unchecked

@@ -73,11 +73,14 @@ class Field(Desk):
         self.taken_s: dict[str, tuple[int, float]] = {}
         self.sealed_s: dict[str, float] = {}  # by then
         self.refused_s: list[tuple[int, float]] = []
+        self.misleading: set[int] = set()  # they have stamped by a wrong clock, or had a second board
         self.provision()
         self.start(*self.all)
 
     def offer(self, mote: int) -> str:
         self.taken_s[reading := self.awake()[mote].offer()] = mote, self.now_s
+        if abs(self.hosts[mote].mote.clock.wall_s - self.now_s) > _RIGHT_TO_S:
+            self.misleading.add(mote)
         return reading
 
     def refuse(self, mote: int) -> None:
@@ -126,7 +129,7 @@ class Field(Desk):
         for reading in lacking & self.sealed_s.keys():
             assert as_of_s.get(self.taken_s[reading][1] // HOUR_S, -1) < self.sealed_s[reading], reading
         for mote, at_s in *map(self.taken_s.get, sorted(lacking)), *self.refused_s:
-            rows = list(accounts[mote].rows())
+            rows = [row for row in accounts[mote].rows() if row[0] != "unchecked" or mote in self.misleading]
             assert any(row[1] - _RIGHT_TO_S <= at_s <= row[2] + _RIGHT_TO_S for row in rows), (
                 mote,
                 at_s,

@@ -42,7 +42,7 @@ def _may_be_full(history, flight, readings, own):
 
 def what_is_missing_is_named(history):
     for flight in history.flights:
-        silences = _stretches(flight, "silent", "unchecked", "missing")
+        silences = _named(history, flight, "silent", "missing")
         heard = {int(mote) for other in history.flights if other.t0 <= flight.t0 for mote in other.visits}
         heard &= {int(row["mote"]) for row in flight.export["sources"]} if _is_begun_anew(history) else heard
         for one in history.readings.values():
@@ -52,11 +52,20 @@ def what_is_missing_is_named(history):
                 yield "D29 a missing reading is named, or in a silence", is_named, text
 
 
+def _named(history, flight, *kinds):
+    """An unchecked time will do only for a mote whose clock has jumped, or whose id has had two boards."""
+    named = _stretches(flight, *kinds)
+    for mote, unchecked in _stretches(flight, "unchecked").items():
+        if history.at("jump", mote, until=flight.t1) or history.faults("twin", mote, until=flight.t1):
+            named[mote] += unchecked
+    return named
+
+
 def what_was_not_taken_is_named(history):
     """An offer that found its daemon down, or had no reply and left no reading."""
     untaken = [event for event in history.of["submit"] if {"down", "lost"} & event["reply"].keys()]
     for flight in history.flights:
-        silences, spells = _stretches(flight, "silent", "unchecked"), _stretches(flight, "refused")
+        silences, spells = _named(history, flight, "silent"), _stretches(flight, "refused")
         payloads = {row["payload"] for row in flight.rows.values()}
         for event in untaken:
             named = silences[event["mote"]] + spells[event["mote"]]

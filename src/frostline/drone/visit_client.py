@@ -357,7 +357,7 @@ class VisitClient:
         if met_s is not None and was_up_at(met_s, self.opened_s, vitals.up_s):
             parted_s = min(visited_s, floor(met_s))
             rosters.note_rivals(self.mote, Rival(parted_s, None, True, lives, (met_s, self.opened_s)))
-        elif is_new and visited_s and not is_explained:  # a flash that the drone knew has come back
+        elif is_new and visited_s and sortie_at(rosters.in_the_air_s, visited_s):  # a known flash is back
             rosters.note_rivals(self.mote, Rival(visited_s, None, False, lives))
         elif is_new:
             self._end_rivals(None)
