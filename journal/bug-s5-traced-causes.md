@@ -15,6 +15,9 @@
 
 **What they cost.** Some pages close up to a crossing later. The motes in and below a ring still miss that turn.
 
+The fourth fix at first held where nothing could seal too, though absent motes hurry no turn there. That shifted `test_two_halves_that_heal_out_of_phase_…`, in which two readings then took 98 minutes. It passes again with the fix kept to sealing meshes.
+But what made them late is still there. Sources learn only from its terms that the first turn after a healing can seal, and so have kept back the readings that were already stored. An owner that floods once more in that case also passed that test. It is not in, since no other test was run with it.
+
 One case of S1 and one of S5 began to pass by the same chance. The second failed again after the next change. Neither was mended.
 
 ## Was there a step back in harsh weather?

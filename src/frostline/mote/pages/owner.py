@@ -128,7 +128,8 @@ class Owner:
         # After reboots the same motes are apt to be last in each turn, so none is spared at first.
         crossings = (mote.now_s() - branch.joined_s) // mote.crossing_s + (not has_reboots(branch))
         spared = mote.config.quorum // _SHORT_SHARE * min(crossings, 3)
-        if crossings <= 1:  # a short wait costs less than the hurried turn that more would call for
+        # A short wait costs less than the hurried turn that more would call for, if pages seal.
+        if crossings <= 1 and self._forecast.can_seal:
             spared = min(spared, tally.members // MISSED_SHARE + 1)
         if short > spared or not self._forecast.can_seal:  # so more may come
             self._short_s = mote.now_s()
