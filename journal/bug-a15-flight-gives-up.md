@@ -23,4 +23,4 @@ That can cost a mote which the drone never hears some 700 frames an hour, where 
 **What no mend can do.** Promise 6 bounds what a mote may send to a drone that has not shown that it hears. So one that has answered unheard for about two minutes, and has spent half its budget, is heard only once in 15 s, and a drone that is over it for less may miss it. So is one that is seldom probed, since hundreds are yet to be met, and the drone does not know which is near. Recorded calls and probes can bring that about too. A drone whose radio is deaf and does not say so cannot tell the motes that it passed from dead ones. These are A15 in the README, with marked tests in `test_in_the_air.py`. [A pause is now noticed](bug-sorties-that-fell-short.md).
 
 **A third mend.** A mote that replied to a probe, under its own key, but whose visit never opened, was written off though the drone knew that it lived. It now stays on the roster, unless it lacks the newest key, and helps no roll call to stand (`test_a_mote_that_replies_only_to_a_probe_is_not_written_off`).
-And a mote whose flash worked again had no frames until its next heartbeat. It now tries the flash when a drone calls, at most every 15 s (`tests/mote/test_budget_after_a_failure.py`).
+And a mote whose flash worked again had no frames until its next heartbeat. It now tries the flash when a drone calls, at most every 15 s (`tests/mote/test_budget_after_a_failure.py`). The earlier test wanted its frames back with no drone there, and would still fail: those for the mesh wait for the heartbeat, two minutes at most.

@@ -18,3 +18,4 @@ And to carry the votes on from sortie to sortie. The computer may have been off 
 **Routine flights.** A later independent test flew past four of nine motes, without `--trust-clock`. The first flight had told those no time, and had found no page, so nothing dated their runs and the hours up to the second flight were a gap for good.
 A mote that has booted only once had begun its run when the drone first met it, so that now dates it (`test_routine_flights_leave_no_gap…` in `tests/device/test_forgotten_visits.py`).
 To trust the clock once most of a *quorum* agree was built and undone. It set clocks in flights that the other motes then outvoted, which the contract forbids. So such a route still sets no clock on its way without `--trust-clock`, and warns of that.
+After a restart of all, such a flight still dates no run, since only uptime could show that the next meets the same boot, and no mote's clock may date a loss. That is open under A14 (`tests/known/test_untold_time.py`). A mark of the visit with no time on it, which the drone dates afterwards, would mend it.

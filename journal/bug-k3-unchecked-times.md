@@ -11,7 +11,7 @@
 - Begin the silence at the last visit. That is never false, but a routine flight would then call two thirds of the motes silent, where promise 4 lets numbers prove a series whole.
 - Name that time apart. This was built.
 
-**Mend.** Wherever no report vouches for a time and a silence lies in it, the rest of it is a row of the kind `unchecked`. It raises no warning, and costs no series its proof. D29 has its full strength again, with those rows among the named.
+**Mend.** Wherever no report vouches for a time and a silence lies in it, the rest of it is a row of the kind `unchecked`. It raises no warning, and costs no series its proof. D29 has its full strength again. At first it took those rows for naming any loss, which a review caught: they count only for a mote that has jumped or had a twin.
 
 **Tests.** `test_readings_that_died_with_a_mote_that_had_jumped…` and `test_a_clock_that_was_ahead_until_a_wipe…` in `tests/device/test_wrong_clocks.py`. The drawn histories no longer excuse a mote that has jumped.
 

@@ -95,7 +95,8 @@ def test_numbers_count_from_the_upgrade_though_the_first_flight_is_later_and_mis
         desk.fly("--trust-clock", route=range(12))
     desk.export()
     rows = [row for row in rows_of(desk.folder / "exports" / "missing.csv") if row["mote"] == "12"]
-    assert {row["kind"] for row in rows} == {"silent"} and float(rows[-1]["from"]) > desk.now_s / 3_600 - 1
+    assert {row["kind"] for row in rows} == {"silent", "unchecked"}  # no visit has seen its clock
+    assert rows[-1]["kind"] == "silent" and float(rows[-1]["from"]) > desk.now_s / 3_600 - 1
 
 
 @each_release
