@@ -6,7 +6,7 @@
 
 **The cause.** The survey's file was written first, and the others after it and after the printing.
 
-**The fix.** `create_survey` writes and syncs the others first, under its lock, and the survey's file gets its name last. A file that a failed try left is accepted if it is the same.
+**The fix.** `create_survey` writes and syncs the others first, under its lock, and the survey's file gets its name last. A try that fails removes them, and a file that a kill left is accepted if it is the same.
 
 **The test.** The first two of `tests/device/test_half_made_survey.py`. One fails every open, rename, sync and printed line in turn.
 

@@ -45,6 +45,7 @@ def test_after_a_failure_at_any_step_it_is_whole_or_can_be_made_again(tmp_path, 
         with pytest.MonkeyPatch.context() as patch, suppress(UserError, OSError):
             patch.setattr(owner, call, fill)
             make(folder)
+        assert (folder / "survey.toml").exists() == (folder / "motes.csv").exists()
         assert (beside if (folder / "survey.toml").exists() else make)(folder) == whole
         if next(calls) <= step:
             break

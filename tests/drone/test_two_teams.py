@@ -214,6 +214,20 @@ def test_nor_is_one_that_the_others_undated_flight_has_heard(teams, into, other,
         assert teams.merge(into, other).orders.rosters.speaking == {7}
 
 
+@pytest.mark.parametrize("after_s", [-1_800, -30, 0, 30, 150])
+def test_or_that_it_has_heard_with_a_slow_clock_that_was_confirmed(teams, after_s):
+    """That clock shows so long after the take-off of the last flight that both have."""
+    shown_s = teams.told("a")["flights"][-1].at_s + after_s
+    teams.copy("a", "b")
+    teams.log()
+    teams.fly("a")
+    teams.fly("a", "--retire", "6-7", over=range(6))
+    teams.desk.forget_archives()
+    lead_hours = (shown_s - teams.desk.now_s) / 3_600
+    teams.desk.fly("--trust-clock", out="b", lead_hours=lead_hours, route=[7, 0, 1])
+    assert 7 in teams.merge("a", "b").orders.rosters.speaking
+
+
 def test_a_mended_layout_stays_whoever_flew_last(teams):
     def lay_out(names):
         with teams.desk.survey.with_name("motes.csv").open("w") as file:

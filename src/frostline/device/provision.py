@@ -48,18 +48,28 @@ def create_survey(folder: Path, survey: Survey, beside: Mapping[str, bytes]) -> 
     with sole_provisioner(folder):
         _refuse_to_replace(path)  # another `survey new` may have come and gone
         _refuse_others(folder, beside)
-        with writing(folder), atomic_writes() as draft:
-            for name, contents in beside.items():
-                if not (kept := folder / name).exists():
-                    (kept := draft(kept)).write_bytes(contents)
-                sync(kept)
-        ledger = Ledger(folder, survey)
-        if ledger.motes:  # an earlier survey's, with no mark to show it
-            ledger.set_aside()
-        ledger.is_original = True
-        ledger.write(())
-        write_private(path, pack_survey(survey))
+        new = [name for name in beside if not (folder / name).exists()]
+        try:
+            _write_survey(path, survey, beside)
+        finally:
+            for name in () if path.exists() else new:  # or a later survey there would take them for its own
+                (folder / name).unlink(missing_ok=True)
     return path
+
+
+def _write_survey(path: Path, survey: Survey, beside: Mapping[str, bytes]) -> None:
+    folder = path.parent
+    with writing(folder), atomic_writes() as draft:
+        for name, contents in beside.items():
+            if not (kept := folder / name).exists():
+                (kept := draft(kept)).write_bytes(contents)
+            sync(kept)
+    ledger = Ledger(folder, survey)
+    if ledger.motes:  # an earlier survey's, with no mark to show it
+        ledger.set_aside()
+    ledger.is_original = True
+    ledger.write(())
+    write_private(path, pack_survey(survey))
 
 
 def _refuse_to_replace(path: Path) -> None:

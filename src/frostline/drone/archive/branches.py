@@ -23,7 +23,7 @@ from frostline.drone.archive.dates import DISPLACED
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow
 from frostline.drone.archive.saves import Saves, lacking_in
 from frostline.drone.archive.tables import Row
-from frostline.drone.archive.team_clocks import TeamClocks
+from frostline.drone.archive.team_clocks import TeamClocks, may_be_after_parting
 from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import date_of
 from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, visit_that_gave
@@ -403,7 +403,10 @@ def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -
         return True
     if other.may_have_heard_undated(mote, own):
         return True
-    if own.may_have_heard_undated(mote, other) and any(at_s <= other_s for at_s, _ in other.beyond(own)):
+    take_offs_s = [at_s for at_s, _ in other.beyond(own)]
+    if own.may_have_heard_undated(mote, other) and any(at_s <= other_s for at_s in take_offs_s):
+        return True
+    if may_be_after_parting(own.rosters, other.rosters, other_s, take_offs_s):
         return True
     if not (record := other.rosters or other.since_a_loss):
         return False

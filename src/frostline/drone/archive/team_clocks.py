@@ -38,5 +38,19 @@ class TeamClocks:
         return self._unproved[sortie].clock if sortie in self._unproved else None
 
 
+def may_be_after_parting(
+    own: Rosters | None, other: Rosters | None, other_s: float, take_offs_s: Iterable[float]
+) -> bool:
+    """Whether it seems to be of a sortie that both have, and a slow clock has shown that time again.
+
+    The take-offs are of the flights that only the other has.
+    """
+    if not (own and other and _sortie_of(other, other_s) in own.in_the_air_s):
+        return False
+    shared = own.in_the_air_s.keys() - set(map(date_of, take_offs_s))
+    apart = {first_s: last_s for first_s, last_s in other.in_the_air_s.items() if first_s not in shared}
+    return sortie_at(apart, date_of(other_s)) is not None
+
+
 def _sortie_of(record: Rosters, at_s: float) -> int | None:
     return sortie_at(record.in_the_air_s, date_of(at_s)) if at_s >= 0 else None
