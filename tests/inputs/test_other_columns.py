@@ -203,3 +203,10 @@ def test_a_column_of_zones_counts_under_any_heading(tmp_path, heading) -> None:
     with pytest.raises(UserError, match="so leave out --zone"):
         read(tmp_path, text := text_of(time=TRUE, T="1", **{heading: "-09:00"}), TOLD)
     assert read(tmp_path, text, TOLD._replace(zone=None)).rows[0][0].tzinfo == ZONE
+
+
+def test_an_id_of_eight_digits_is_no_date(tmp_path) -> None:
+    ids = [f"2025081{day}" for day in DAYS]
+    assert times_in(read(tmp_path, text_of(id=ids, time=TRUE, T="1"), TOLD)) == TRUE
+    with pytest.raises(UserError, match="give --time-column"):
+        read(tmp_path, text_of(time=TRUE, T="1", date=ids), TOLD)

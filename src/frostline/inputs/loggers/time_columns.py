@@ -126,8 +126,9 @@ class Rivals:
         for at in list(self._cells):
             is_an_hour = self._of_the_day[at] and len(self._clocks) == 1 and any(self._clocks)
             cell = cells[at]
+            is_an_id = cell.isdecimal() and at not in self._of_time  # GTN-P's have eight digits
             if not (
-                (begins_as_a_date(cell) and not _A_VERSION.fullmatch(cell))
+                (begins_as_a_date(cell) and not (is_an_id or _A_VERSION.fullmatch(cell)))
                 or (at in self._of_time and _IN_FIGURES.fullmatch(cell))
                 or _MAY_BE_A_CLOCK.fullmatch(cell)
                 or (is_an_hour and cell.isdecimal())
