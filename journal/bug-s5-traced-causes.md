@@ -14,11 +14,12 @@
 **A wrong guess** for the last was that full motes should not lead. Then 4.2% waited.
 
 **What they cost.** Some pages close up to a crossing later. The motes in and below a ring still miss that turn.
+With all these mends of the round, 3,000 motes on rough ground played nine fair hours, once. The radios of the busiest 1% spent 165.8 mJ an hour, against 168.7 at 4a52130b.
 
 The fourth fix at first held where nothing could seal too, though absent motes hurry no turn there. That shifted `test_two_halves_that_heal_out_of_phase_…`, in which two readings then took 98 minutes. It passes again with the fix kept to sealing meshes.
 But what made them late is still there. Sources learn only from its terms that the first turn after a healing can seal, and so have kept back the readings that were already stored. An owner that floods once more in that case also passed that test. It is not in, since no other test was run with it.
 
-One case of S1 and one of S5 began to pass by the same chance. The second failed again after the next change. Neither was mended.
+One case of S1 and one of S5 began to pass by the same chance. The second failed again after the next change. Neither was mended. The case of S5 on `lpl-timed` passes too now, which was not traced.
 
 ## Was there a step back in harsh weather?
 After the first mends of the round, one run of 3,000 motes on harsh ground was worse than 0.4.0's in flicker, and one in fog. Both repeat exactly.

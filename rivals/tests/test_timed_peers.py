@@ -10,14 +10,13 @@ from frostline.mote.link.timed_orders import Outcome, TimedOrder
 from frostline.rivals.tests.test_tsch import unsealed_before
 from frostline.rivals.timed.clock import SteadyClock
 from frostline.sim.air import ImpossibleOrder
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 
 BOARD = {"shadowing": "rough", "model": "board"}
 BUDGETS = "6"  # the promise to which a peer is not held
 
 
-@pytest.mark.parametrize("link_layer", [pytest.param("lpl-timed", marks=known_bug("S5")), "tsch-timed"])
+@pytest.mark.parametrize("link_layer", ["lpl-timed", "tsch-timed"])
 def test_readings_seal_and_motes_rejoin_after_a_reboot_or_a_jump(link_layer: str, tmp_path: Path) -> None:
     faults = [
         {"at": 0.3, "kind": "crash", "motes": [5, 25, 45], "until": 0.4},
@@ -25,10 +24,8 @@ def test_readings_seal_and_motes_rejoin_after_a_reboot_or_a_jump(link_layer: str
     ]
     play_mesh(tmp_path, radio=BOARD | {"link_layer": link_layer}, hours=3, fault=faults, flight=[{"at": 2.9}])
     assert len(list((tmp_path / "flights/0").glob("*.bin"))) == MOTES
-    assert (found := set(breaches(tmp_path))) <= {BUDGETS, "7"}
-    with promised():
-        assert not unsealed_before(tmp_path, 1.5)
-        assert found <= {BUDGETS}
+    assert not unsealed_before(tmp_path, 1.5)
+    assert set(breaches(tmp_path)) <= {BUDGETS}
 
 
 def test_the_originals_cannot_run_there(tmp_path: Path) -> None:
