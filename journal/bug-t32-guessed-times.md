@@ -28,3 +28,5 @@ The cost is an option for files that give both local time and UTC without offset
 **A fourth such test** found `--time-column` joined to the date or time of the other pair. Its partner is now the column that is headed alike, or the only one, and else the file is refused. Seconds since 1970 under a heading for time are a rival too.
 The same instant with an offset, a version, and the time of a maximum no longer are. One odd row had cleared all intervals of doubt, so most rows now decide.
 Reading the sample files of `tsp` before and after these mends showed one step back: the ids of GTN-P have eight digits, and had become a rival. A bare number now is one only under a heading for time.
+
+**A fifth such test** found a named date joined to any lone clock, and a second zone in a remark passed over. Both now refuse the file. Daily rows over a change of summer time, milliseconds, and narrow remarks with a digit no longer do.

@@ -34,3 +34,5 @@ What still passes cannot be told from a whole number: a small or unsteady change
 
 **A fourth such test** found a wind from 3 degrees, between 352 and 357, called cut. The leap of a field is now measured round the circle too.
 It also found no cut seen among values that could be error codes, as 78 °F or a column of -6999. Those now count if most of their column are like them. A rare depth that ends its line and begins a common one is named, and an unended first row waits for its unit.
+
+**A fifth such test** found that codes and true values then judged each other. Codes now never vote, unless so many differ that they are measurements, but they count as neighbours of a stunted number.

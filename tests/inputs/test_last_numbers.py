@@ -112,3 +112,11 @@ def test_so_is_a_cut_depth(tmp_path) -> None:
 def test_a_first_row_waits_for_its_unit(tmp_path) -> None:
     found = read(tmp_path, "time,0,unit\n2025-08-01,30.25,")
     assert found.cut and not found.rows
+
+
+def test_error_codes_have_no_vote_but_show_a_cut_among_them(tmp_path) -> None:
+    cells = ["-9999" if row == 4 or row > 10 else "-2.50" for row in range(24)]
+    cells[17] = "-9"
+    rows = (f"2025-08-01T{row:02}:00,{cell}\n" for row, cell in enumerate(cells))
+    [fault] = read(tmp_path, "time,0\n" + "".join(rows)).faults
+    assert "line 19" in fault

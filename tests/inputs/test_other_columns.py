@@ -210,3 +210,22 @@ def test_an_id_of_eight_digits_is_no_date(tmp_path) -> None:
     assert times_in(read(tmp_path, text_of(id=ids, time=TRUE, T="1"), TOLD)) == TRUE
     with pytest.raises(UserError, match="give --time-column"):
         read(tmp_path, text_of(time=TRUE, T="1", date=ids), TOLD)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time,T\n2025-10-31T04:00-08:00,1\n2025-11-01T04:00-08:00,1\n2025-11-02T03:00-09:00,1\n",
+        "# time,T,U\n2025-08-01,1,2\n# firmware update, v2\n2025-08-02,1,2\n",
+        "time,unix_time_ms,Elapsed time,T\n2025-08-01T03:00Z,1754017200000,10800.0,1\n",
+    ],
+)
+def test_summer_time_a_remark_or_the_same_time_in_figures_needs_no_option(tmp_path, text) -> None:
+    assert not read(tmp_path, text, TOLD).faults
+
+
+def test_neither_a_second_zone_in_a_remark_nor_a_strangers_clock_is_passed_over(tmp_path) -> None:
+    with pytest.raises(UserError, match="another header"):
+        read(tmp_path, "".join(f"# Timezone: UTC-{west}\ntime,T\n{TRUE[0]},1\n" for west in (9, 8)), TOLD)
+    with pytest.raises(UserError, match="may hold the time of day"):
+        read(tmp_path, "Date,T,Upload time\n2025-08-01,1,07:00\n", TOLD._replace(time_column="Date"))

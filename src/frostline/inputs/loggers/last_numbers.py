@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
 from itertools import pairwise
+from math import inf
 from statistics import median_low
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from frostline.formats.probe import MEASURED_C_MAX, is_error_code
 _VOTERS = 9  # with the number that is judged
 _HEARSAY_VOTES = 3  # of the logger's earlier file, or of its other columns
 _VALUES_MIN = 8  # in a table. Fewer show no habit, and are often typed
+_CODES_MAX = 3  # that differ, in one column
 _SAMPLED_ROWS = 200
 _STEADY_ROWS = 4  # on either side
 _LEAP_STEPS = 10
@@ -47,7 +49,7 @@ class _Number(NamedTuple):
 
 
 class LastNumbers:
-    """Of one table. An error code has a length of its own, so it is left out unless most are like it."""
+    """Of one table. An error code has a length of its own, so it is never judged, and has no vote."""
 
     def __init__(self, are_temperatures: bool, codes: Collection[float] = ()) -> None:
         self._are_temperatures, self._codes = are_temperatures, codes
@@ -83,18 +85,20 @@ class LastNumbers:
 
     def faults(self, habits: Habits, heading: str) -> dict[int, str]:
         """By line. This also brings the column's habit up to date."""
-        usual = median_low([one.value for one in self._column] or [0.0])
-        near = MEASURED_C_MAX if self._is_a_code(usual) else -1  # as in kelvin, or of a dead sensor
+        every, large = self._column, {one.value for one in self._column if self._is_a_code(one.value)}
+        usual = median_low(large) if len(large) > _CODES_MAX else inf  # so they are measured, as in kelvin
         self._column = [
-            one for one in self._column if abs(one.value - usual) <= near or not self._is_a_code(one.value)
+            one for one in every if one.value not in large or abs(one.value - usual) <= MEASURED_C_MAX
         ]
         lengths = [_length_of(one.cell) for one in self._column]
-        why = dict.fromkeys(self._stunted(), "is only the start of the number beside it")
-        why |= dict.fromkeys(self._unpadded(lengths, habits, heading), "has fewer decimals than the others")
+        stunted = {every[row] for row in self._stunted(every)}.intersection(self._column)
+        why = dict.fromkeys(stunted, "is only the start of the number beside it")
+        for row in self._unpadded(lengths, habits, heading):
+            why[self._column[row]] = "has fewer decimals than the others"
         return {
-            one.line: f"{one.cell!r:.20} {why[row]}, so it may be cut; if it is whole, add zeros"
-            for row in why
-            if (one := self._column[row]).line
+            one.line: f"{one.cell!r:.20} {words}, so it may be cut; if it is whole, add zeros"
+            for one, words in why.items()
+            if one.line
         }
 
     @property
@@ -127,8 +131,8 @@ class LastNumbers:
         own = (one for one in lengths if one.tail in usual)
         return max(own) if any(map(_PADDED.search, self._others)) else None
 
-    def _stunted(self) -> Iterator[int]:
-        column = self._column if self._is_large else []
+    def _stunted(self, every: list[_Number]) -> Iterator[int]:
+        column = every if len(every) + len(self._others) >= _VALUES_MIN else []
         for row, (_, cell, value) in enumerate(column):
             beside = column[max(row - 1, 0) : row] + column[row + 1 : row + 2]
             if not any(one.cell.startswith(cell) and one.value != value for one in beside):

@@ -339,6 +339,7 @@ def _rows(
     last: list[str] = []
     doubtful: list[Record] = []  # since the last row or header
     headings, titles = above[header], {_key_of(cells) for cells in above[:header]}
+    zone = stated_in("", map(_text_of, above[:header])).zone
     needs_units = any(is_a_unit(one) and unit_spelt(one) != "C" for row in above[header + 1 :] for one in row)
     for record in records:
         cells = record.cells
@@ -354,8 +355,12 @@ def _rows(
         elif cells in above:
             doubtful = [] if cells == headings else doubtful
         elif _is_remark(cells) and not (
-            headings[0][:1] == cells[0][:1] and _time_heading_in(cells) is not None
+            headings[0][:1] == cells[0][:1]
+            and (len(cells) >= len(headings) or cells[0] == headings[0])
+            and _time_heading_in(cells) is not None
         ):
+            if zone and stated_in("", [_text_of(cells)]).zone not in (None, zone):
+                raise _another_header(path, record.line)
             remarks.append(_text_of(cells))
         else:
             has_units = any(cells[1:]) and (last == headings or any(map(is_a_unit, cells[1:])))
@@ -385,7 +390,8 @@ def _may_head(line: list[str], row: list[str], above: list[list[str]], header: i
     at = _time_heading_in(line) or 0
     when = "".join(row[at : at + 1])
     is_narrow = len(_trimmed(line)) < min(len(_trimmed(row)), len(_trimmed(above[header])))
-    is_a_message = not (_DIGITS.search(_text_of(line)) or set(filter(None, line)) & set(above[header]))
+    has_facts = any(depth_in(one) is not None or zone_named(one) for one in line)
+    is_a_message = not (has_facts or set(filter(None, line)) & set(above[header]))
     is_none = is_narrow and (is_a_message or _is_cut_from_any(line, above))
     return bool(begins_as_a_date(when) or CLOCK.match(when)) and not is_none
 

@@ -13,7 +13,9 @@ from frostline.inputs.loggers.times import begins_as_a_date
 OF_TIME = re.compile("time|date|zeit|datum|heure|fecha|дата|время", re.IGNORECASE)
 CLOCK = re.compile(r"\d\d?:\d\d")
 OF_AN_EXTREME = re.compile(r"(?<![a-z])(max(imum)?|minimum|of.min|tm[xn])(?![a-z])", re.IGNORECASE)
-_IN_FIGURES = re.compile(r"\d{9,}(\.\d*)?|\d{5}\.\d+")  # since 1970, without marks, or a spreadsheet's days
+_IN_FIGURES = re.compile(
+    r"\d{9,}(\.\d*)?|[45]\d{4}\.\d{2,}"
+)  # since 1970, without marks, or a spreadsheet's days
 _A_VERSION = re.compile(r"\d\d?\.\d+\.\d|\d+(\.\d+){3}")  # or a network address
 _WORDS = (
     r"time|(uhr)?zeit|uhr|stunde|heures?|h?ora|hours?|hrs?|hh\W?mm(\W?ss)?|hh|h(ou)?r\W?min|minutes?|clock|tod"
@@ -71,6 +73,13 @@ def time_columns(
     if len(dates) != 1 or len(clocks) > 1:
         return ()
     [date] = dates
+    if (
+        told == date
+        and clocks
+        and clocks != [date + 1]
+        and _words_in(headings[date]) != _words_in(headings[clocks[0]])
+    ):
+        clocks = []  # and so it is asked about
     if told is not None and clocks and _partners(headings, clocks[0], dated) != dates:
         return ()
     hours = {
@@ -88,9 +97,13 @@ def time_columns(
     return date, *clocks, *islice(halves, 1)  # any other PM may be a station's name, or initials
 
 
+def _words_in(heading: str) -> list[str]:
+    return re.findall(r"[^\W_]+", OF_TIME.sub(" ", heading.lower()))
+
+
 def _partners(headings: Sequence[str], told: int, places: list[int]) -> list[int]:
     """Those that are headed as it is, but for the word for date or time. If none is, all could be."""
-    words = [re.findall(r"[^\W_]+", OF_TIME.sub(" ", one.lower())) for one in headings]
+    words = list(map(_words_in, headings))
     return [at for at in places if words[at] == words[told]] or places
 
 
@@ -160,7 +173,11 @@ def _is_part_of(cell: str, time: str) -> bool:
     with suppress(ValueError):
         its = parse_time(time)
         since_1970_s = its.replace(tzinfo=its.tzinfo or UTC).timestamp()
-        if cell in (f"{since_1970_s:.0f}", f"{its:%Y%m%d%H%M}") or its == parse_time(cell):
+        if cell in (
+            f"{since_1970_s:.0f}",
+            f"{1_000 * since_1970_s:.0f}",
+            f"{its:%Y%m%d%H%M}",
+        ) or its == parse_time(cell):
             return True
     (day, clock), (its_day, its_clock) = _figures_in(cell), _figures_in(time)
     return set(day) <= set(its_day) and clock == [*its_clock, 0, 0, 0][: len(clock)]

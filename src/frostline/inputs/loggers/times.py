@@ -82,6 +82,7 @@ def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
     ends, first = {-end for _, end in spans}, found[0].string
     [(_, alike)] = Counter((end - start).seconds for start, end in spans).most_common(1)
     is_regular = len(ends) > 1 and 2 * alike > len(spans) and len({start for start, _ in spans}) > 1
+    is_regular &= len(spans) == 2 or max(ends) - min(ends) != timedelta(hours=1)  # as summer time makes
     told = {datetime(2020, month, 1, tzinfo=zone).utcoffset() for month in (1, 7)}
     contradicts = zone and "T" not in first and first.count(":") != 3 and not ends <= told
     is_irregular = len(ends) > 2 + any(end <= start for start, end in spans)  # and one may be mistyped
