@@ -10,5 +10,6 @@ A frame then waited up to 26 real seconds, which is over four survey hours. Each
 **Wrong guesses.** That the daemons were starved: in that run each waited 0.03 survey seconds for a core. That the flight was stuck: it was still writing its archive after 159 s.
 
 **The fix.** Each port of the air has its own process, and the check prints the longest wait of a frame. No rule, load, speed or fault has changed.
+In one run since, at a load of about 40, no flight hung, and a frame waited 210 survey seconds at most. **It still failed C13:** 53 of 379 seals were late, from the wipe of every mote on. That looks like S8, and was not traced.
 
 **What is left.** A real channel drops what it cannot carry, and holds nothing for hours. But a mesh whose answers do take many seconds is still late, which is S11. The earlier runs' records are gone, so that they had this cause is inferred.

@@ -361,6 +361,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A65: ids that `--first-id` skipped passed for dead motes](bug-a65-skipped-ids.md)
 - [K21: a few false shares kept a bare quorum from decoding](bug-k21-several-polluters.md)
 - [K34: a second archive gave no export](bug-k34-second-archive.md)
+- [K1: flights hung in recorded histories](bug-k1-hung-flights.md)
 - [M15: Fates were `unknown` on a sound flash](bug-m15-unknown-fates.md)
 - [M30: A kill while making room lost readings, or stopped the logging](bug-m30-making-room.md)
 - [M31: A zeroed sector sealed a reading](bug-m31-zeros-seal.md)

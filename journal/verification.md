@@ -3,6 +3,20 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## The second mends after release 0.4.0
+| check | commit | result |
+| --- | --- | --- |
+| aimed tortures, 24 seeds of each of four kinds | 4a52130b | 95 of 96 passed. **Seed 5 of `--wear` is late** after seven of its 16 motes are wiped, by just as much on 0.4.0 |
+| `make blackbox` | 4a52130b | **two seasons failed.** In `clocks` nothing sealed for five hours, which led to the mend of K27, and the frames of its fast motes passed 1,500 in a true hour. In `silence` 6 of 96 readings were late, which is not traced |
+| `make history` | 36265f40 | two of its three runs broke no promise. **The third** showed A66 and [K1](bug-k1-hung-flights.md) |
+| the upgrade from 0.4.0 in all three ways, and from 0.3.0 with kills | 36265f40 | no breach |
+| recorded histories of real daemons, by an independent checker | five, up to 436b2a9b | 26, with 52,631 readings and 395 flights, had no wrong value, false `complete` or lost seal. Some had co-processors or stripes. It has rules for 59 of the 140 promises, and put its other flags down to known bugs or to its bench, mostly by reading |
+| `make devices` and `fuzz` | | not run whole |
+
+The first mends were tested by others once more, and these twice. Every pass found more, above all in loggers' files and in the accounts of second boards.
+
+The benchmark below, run in the same way, gave these for b0a62ed1 and 80b9e09b: `fly` 4.5 (4.3 to 5.1) and 5.4 (4.5 to 5.5), `health` 0.8 (0.7 to 1.3) and 1.1 (0.9 to 1.7), `export` 10.8 (10.6 to 11.6) and 15.7 (10.7 to 19.4).
+
 ## The first mends after release 0.4.0
 | check | commit | result |
 | --- | --- | --- |
@@ -13,7 +27,7 @@ Edits to tests and checkers were reviewed afterwards, apart from the work that m
 | recorded histories of real daemons, by an independent checker | 9f07b3d6 | two, with 9,735 readings, 31 flights and 36 faults, broke no rule |
 | the tortures, `make history`, `blackbox`, `model`, `devices`, `fuzz` and `upgrade` | | not run whole |
 
-Independent tests attacked the mends twice, and both times found holes in those of M35, A40 and T33, some of them new losses. Each bug's page has them. What was mended after the second time has had no such test.
+Independent tests attacked the mends twice, and both times found holes in those of M35, A40 and T33, some of them new losses. Each bug's page has them.
 Those tests only read the mends of M31 to M33, M37, M43, T39, T44, T48, A43, A46, A54, A58, A60 and A64.
 
 `benchmarks/long_survey.py --thin 10`, a year of 3,000 motes, ran three times on each commit in turn. The host was noisy, so these are the median and the range, in seconds.
