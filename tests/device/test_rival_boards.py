@@ -5,7 +5,8 @@ import shutil
 
 import pytest
 
-from tests.device.test_other_boards import FIRST, SECOND, started
+from frostline.drone.collector import Collector
+from tests.device.test_other_boards import FIRST, SECOND, break_off, started
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_at_commit
 
@@ -162,3 +163,31 @@ def test_nor_does_one_whose_wipe_a_recovered_backup_has_missed(tmp_path, monkeyp
     field.log(1)
     field.fly("--trust-clock", "--recover", "0-5")
     assert not field.accounts()[0].unchecked
+
+
+def test_nor_one_that_was_wiped_before_the_other_teams_visit_broke_off(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch)
+    field.fly("--trust-clock")
+    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
+    for fly in field.fly, field.fly_with_the_backup:
+        field.log(1)
+        fly()
+    field.restart(0, wipes=True, down_hours=1)
+    monkeypatch.setattr(Collector, "pull_own", break_off)
+    field.fly_with_the_backup("--trust-clock")
+    frostline("archive", "merge", field.survey.parent, tmp_path / "backup/archive.sqlite")
+    assert not field.accounts()[0].shared
+
+
+def test_a_slow_clock_ends_no_second_board_early(tmp_path, monkeypatch):
+    boards = with_two_lives(tmp_path, monkeypatch)
+    for _ in range(2):
+        boards.fly("--trust-clock")
+        boards.swap()
+        boards.log_on_both()
+    boards.restart(0, wipes=True)
+    cured_s = boards.now_s
+    for lead_hours in -2, 0:
+        boards.fly("--trust-clock", lead_hours=lead_hours)
+        boards.log(1)
+    assert cured_s <= boards.accounts()[0].shared[-1][1] < boards.now_s

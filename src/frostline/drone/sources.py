@@ -124,6 +124,7 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
         dated = [
             one for one in rosters.rivals[mote] if all(map(archive.dates().is_visit_dated, one.visits_s))
         ]
+        dated = [one._replace(until_s=ceil(rosters.slow_clocks.latest_s(one.until_s))) for one in dated]
         accounts[mote] = _with_rivals(accounts[mote], dated)
     return accounts
 

@@ -5,7 +5,9 @@ from itertools import permutations
 
 from frostline.drone.archive.branches import Branch
 from frostline.drone.archive.tables import COLUMNS, Row
+from frostline.drone.clock_history import sortie_at
 from frostline.drone.rival_boards import Rival, was_up_at
+from frostline.drone.rosters import Rosters
 
 _HEARD, _UP = map(COLUMNS["health"].index, ("heard_s", "up_s"))
 
@@ -27,6 +29,13 @@ def rivals_between(
                 not radio
                 and len({*(lives := (earlier.lives[mote], later.lives.get(mote, earlier.lives[mote])))}) > 1
             ):
-                for row in reports_of(mote):
+                are_reported = _has_reported(earlier, mote, then_s) and _has_reported(later, mote, last_s)
+                for row in reports_of(mote) if are_reported else ():
                     if row[_HEARD] == last_s and was_up_at(then_s, last_s, row[_UP]):
                         yield mote, Rival(0, None, True, lives, (then_s, last_s))
+
+
+def _has_reported(record: Rosters, mote: int, heard_s: float) -> bool:
+    """Whether the flash that the record last met gave that report. A later visit may have broken off."""
+    sortie = sortie_at(record.in_the_air_s, heard_s)
+    return sortie is not None and record.replaced_s.get(mote, 0) <= record.in_the_air_s[sortie]
