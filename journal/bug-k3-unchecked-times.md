@@ -16,3 +16,4 @@
 **Tests.** `test_readings_that_died_with_a_mote_that_had_jumped…` and `test_a_clock_that_was_ahead_until_a_wipe…` in `tests/device/test_wrong_clocks.py`. The drawn histories no longer excuse a mote that has jumped.
 
 **Cost.** `missing.csv` has a row more for each mote off the route, and one or two for each restart.
+With the other mends of accounts and clocks, on `benchmarks/long_survey.py --thin 20`, `health` took 1.16 s of processor for 0.99, and `fly` 3.70 for 3.45. That is one run of each, on a busy machine.

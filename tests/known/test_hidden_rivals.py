@@ -51,3 +51,17 @@ def test_refusals_from_before_a_visit_to_a_copy(tmp_path, monkeypatch):
         boards.swap()
     with promised():
         assert sum(one.readings for one in boards.accounts()[0].refusals) == 1
+
+
+@known_bug("M4")
+def test_a_cure_that_an_unconfirmed_fast_clock_meets(tmp_path, monkeypatch):
+    boards = with_two_lives(tmp_path, monkeypatch)
+    for _ in range(2):
+        boards.fly("--trust-clock")
+        boards.swap()
+        boards.log_on_both()
+    boards.restart(0, wipes=True)
+    boards.fly(lead_hours=2_000)
+    boards.fly("--trust-clock")
+    with promised():
+        assert boards.is_accounted_for_from_now()
