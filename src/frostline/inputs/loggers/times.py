@@ -75,7 +75,7 @@ def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
 
     Then the ends change as no zone's offset does, or contradict the user. Most rows decide, and not each.
     """
-    found = list(filter(None, map(_INTERVAL.search, cells)))
+    found = [one for one in map(_INTERVAL.search, cells) if one and one[0].count(":") != 3]  # ends alike
     if 2 * len(found) <= len(cells):
         return ""
     spans = [[timedelta(hours=int(one[at]), minutes=int(one[at + 1])) for at in (1, 3)] for one in found]
@@ -84,8 +84,8 @@ def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
     is_regular = len(ends) > 1 and 2 * alike > len(spans) and len({start for start, _ in spans}) > 1
     is_regular &= len(spans) == 2 or max(ends) - min(ends) != timedelta(hours=1)  # as summer time makes
     told = {datetime(2020, month, 1, tzinfo=zone).utcoffset() for month in (1, 7)}
-    contradicts = zone and "T" not in first and first.count(":") != 3 and not ends <= told
-    is_irregular = len(ends) > 2 + any(end <= start for start, end in spans)  # and one may be mistyped
+    contradicts = zone and "T" not in first and not ends <= told
+    is_irregular = len(ends) > 2 and sum(end <= start for start, end in spans) <= len(spans) // 4
     return first if is_regular or is_irregular or contradicts else ""
 
 
