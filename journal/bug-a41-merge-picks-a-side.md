@@ -32,7 +32,7 @@ The sweep of pages showed that a backup from between two sorties made no damage 
 
 **Later finds,** by an independent test of the operator's tools.
 - A merge took back a stolen mote's retirement, unsaid, by another branch's reinstatement of an earlier one. Each branch had counted its retirements from 0. Each retirement now has a random mark, only a record that has the mark can take it back, and the merge names such motes (`test_a_reinstatement_takes_back_no_retirement…`). One that 0.4.0 made has no mark, so there the naming is the only guard.
-- A merge went on presuming retired motes silent that the other team's undated flight had heard, and an hour was then falsely `complete`. Such a visit is filed early, and so seemed to come before the retirement. A visit with no date, in a flight that the other team lacks, now counts as the later (`test_nor_is_one_that_the_others_undated_flight_has_heard`). So does one whose confirmed slow clock showed the time of a sortie that both teams have, which a sweep of such clocks found.
+- A merge went on presuming retired motes silent that the other team's undated flight had heard, and an hour was then falsely `complete`. Such a visit is filed early, and so seemed to come before the retirement. A visit with no date, in a flight that the other team lacks, now counts as the later (`test_nor_is_one_that_the_others_undated_flight_has_heard`). So does one whose confirmed slow clock showed the time of a sortie that both teams have, which a sweep of such clocks found. A later test showed the same after visits that broke off, of which the record now keeps a list.
 - A backup that turns up after a recovery retires a mote which the recovery named. That stays, and is said aloud: the backup may know of a theft that the operator forgot, and a recovery with that backup in hand would have kept the retirement too.
 
 **Cost.** The archive's format is 9, with the same tables. The record grows by about 40 bytes a sortie. A merge with a lost flight, or with an archive from before checksums, reads all health reports once more.

@@ -3,11 +3,13 @@
 import csv
 import shutil
 from contextlib import nullcontext
+from unittest.mock import Mock
 
 import pytest
 
 from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.collector import Collector
+from frostline.drone.visit_client import VisitFailed
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES
 from tests.drone.archives import spoil
@@ -226,6 +228,15 @@ def test_or_that_it_has_heard_with_a_slow_clock_that_was_confirmed(teams, after_
     lead_hours = (shown_s - teams.desk.now_s) / 3_600
     teams.desk.fly("--trust-clock", out="b", lead_hours=lead_hours, route=[7, 0, 1])
     assert 7 in teams.merge("a", "b").orders.rosters.speaking
+
+
+def test_or_in_a_visit_that_broke_off(teams, monkeypatch):
+    teams.copy("a", "b")
+    teams.fly("a", "--retire", "6-7", over=range(6))
+    with monkeypatch.context() as patch:
+        patch.setattr(Collector, "pull_own", Mock(side_effect=VisitFailed))
+        teams.fly("b", over=[7])
+    assert teams.merge("a", "b").orders.rosters.speaking == {7}
 
 
 def test_a_mended_layout_stays_whoever_flew_last(teams):

@@ -621,6 +621,8 @@ class Flight:
         else:
             with self._archive.saving():
                 self._archive.note_mote(mote, visit.state, health)
+        if health:
+            self.rosters.broken_off.discard(mote)
         return health is not None
 
     def _note_answer(self, mote: int) -> None:
@@ -653,6 +655,8 @@ class Flight:
         return outdone
 
     def _note_speaking(self, motes: Collection[int]) -> None:
+        if self._is_real:  # another team may have retired them
+            self.rosters.broken_off.update(mote for mote in motes if mote not in self._has_reported)
         for mote in sorted(self.rosters.retired.intersection(motes) - self.rosters.speaking):
             self.rosters.note_speaking(self._survey, mote)
             self._keep(self.rosters)

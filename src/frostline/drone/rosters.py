@@ -136,6 +136,7 @@ class Rosters:
     slow_clocks: SlowClocks = field(default_factory=SlowClocks)  # which follows from that
     # What the retired have shown:
     speaking: set[int] = field(default_factory=set)  # they were heard since the operator last named them
+    broken_off: set[int] = field(default_factory=set)  # any mote that has answered since its last whole visit
     retirements: dict[int, int] = field(default_factory=dict)  # by mote: how often it was named so
     reinstated: dict[int, int] = field(default_factory=dict)  # by mote: how many of those were taken back
     retirement_marks: set[tuple[int, int]] = field(default_factory=set)  # a mote, and chance, for each

@@ -63,6 +63,7 @@ _OF_ANY = (
     "retired",
     "added",
     "speaking",
+    "broken_off",
     "newly_retired",
     "reflashed",
     "too_high",
@@ -410,6 +411,8 @@ def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -
         return True
     if not (record := other.rosters or other.since_a_loss):
         return False
+    if take_offs_s and mote in record.broken_off - record.retired:
+        return True
     has_reopened = any(one.closed_s is not None for one in record.open)  # 0.4.0 noted no reinstatement
     return (
         mote in record.speaking or mote in record.reinstated or (has_reopened and mote not in record.retired)
