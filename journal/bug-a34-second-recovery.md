@@ -15,6 +15,8 @@ A later test found the same after a recovery with a slow clock. The record now k
 A mote cannot show which it is: a flight whose clock is in doubt hands out keys and leaves no date, and the key is put to use through its neighbours. To surpass it could give a thief the new key, so the drone asks for the operator's word again.
 The time in place of some random bits would order the keys only while every clock is right, and two copies of a record could then make the same one more easily.
 
+That mend at first broke every recovery of a live mesh, whose drone notes no keys given, so that all seemed outdone. `tests/live/test_resuming.py` showed it.
+
 **Cost.** Such a recovery waits once more for motes, for up to `--wait`.
 
 **Tests.** `tests/device/test_recovering_twice.py`, `tests/device/test_drawn_recoveries.py`, of which 100 seeds passed, and `tests/known/test_recovering_in_sorties.py`.

@@ -9,6 +9,7 @@ from tests.drone.teams import Teams
 from tests.drone.test_own_readings import misread
 from tests.mote.test_openings import DAY_S, MANY, Sky
 from tests.support.known import known_bug, promised
+from tests.support.mote_host import call_on
 
 
 @known_bug("M40")
@@ -21,8 +22,9 @@ def test_recordings_of_many_sorties_cost_the_drone_no_try(monkeypatch, case):
         sky.spend(1_000)
     sky.replay(list(sky.recorded), at_once=2 * MANY)
     sky.meddle()
+    sky.wait(1)
     with promised():
-        assert sky.fly(-DAY_S * ("slow" in case))
+        assert sky.fly(-DAY_S) if "slow" in case else call_on(sky.host.ask, sky.host.config, sky.now_s)
 
 
 @known_bug("M4")

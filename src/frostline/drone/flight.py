@@ -648,7 +648,7 @@ class Flight:
 
     def _note_outdone_keys(self) -> list[int]:
         """Return the motes that took a recovery's key before it had to make a higher one."""
-        if not self.rosters.is_recovering:
+        if not (self.rosters.is_recovering and self._context.backup_check):  # a testbed notes no keys given
             return []
         outdone = sorted(filter(self.rosters.may_lack_newest_key, self.answered - self._without_key))
         self._without_key.update(outdone)
