@@ -11,7 +11,7 @@ from tests.support.statements import Field
 
 @pytest.mark.parametrize("quicker", ["original", "copy"])
 @pytest.mark.parametrize("stays", [False, True], ids=["it leaves", "damage keeps it"])
-def test_two_flights_bring_home_the_readings_of_both(tmp_path, monkeypatch, quicker, stays):
+def test_two_flights_bring_home_the_readings_of_both(tmp_path, monkeypatch, quicker, stays, flights=2):
     def running():
         names = sorted(hosts, key=lambda name: name != quicker)
         return [name for name in names if not bindings[name].may_leave]
@@ -39,7 +39,7 @@ def test_two_flights_bring_home_the_readings_of_both(tmp_path, monkeypatch, quic
     monkeypatch.setattr(desk._Link, "call", call_both)
     field.apart, field.frozen = {0}, {5}  # so the drone goes on calling
     readings = {host.offer() for host in hosts.values()}
-    for _ in range(2):
+    for _ in range(flights):
         field.wait(600)
         field.fly("--trust-clock")
     assert len(readings) == 2 and field.export()[0] == readings

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from tests.device import test_boards_in_reach_together as together
 from tests.device.test_other_boards import FIRST, SECOND, started
 from tests.drone.teams import Teams
 from tests.drone.test_own_readings import misread
@@ -45,3 +46,9 @@ def test_a_mote_is_current_a_window_after_its_damaged_copy_was_dismissed(tmp_pat
     teams.fly("a")
     with promised():
         assert teams.told("a")["rosters"].vouches_from_s(0) <= dismissed_s
+
+
+@known_bug("M4")
+def test_the_flight_that_meets_a_copy_first_visits_its_original_too(tmp_path, monkeypatch):
+    with promised():
+        together.test_two_flights_bring_home_the_readings_of_both(tmp_path, monkeypatch, "copy", False, 1)
