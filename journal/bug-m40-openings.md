@@ -29,6 +29,7 @@ One bucket paid for every unproven reply, each true request filled it, and only 
 | sorties alone, with no rank for the latest nonce | A drone probes every mote that it has not met, so there are thousands of recordings that a mote has never heard. They would have tied with the true drone |
 
 **Wrong guesses.** Two waiting openings of each rank passed the 64 KB by 114 bytes at 30,000 motes. Two buckets that each earned for probes passed the limit on unheard ones.
+With no refill, the fourth flight in twelve seconds got no answer to its calls within a `--wait` of 2. A new opening now lets one call skip the pace.
 The drawn histories first asked for a visit at the first try, always. Three of twelve failed, for the first reason below.
 
 **What is left.** After a boot, or a visit whose clock was before the 16 sorties, recordings are new once more. If the mote has spent half its budget, each can then delay the drone by 15 s, once. No mote can tell a frame that it has never heard from the drone's.

@@ -170,6 +170,14 @@ def test_and_so_do_they_with_recordings_however_many_visits_an_hour_has(sky: Sky
     assert FIFTH // 2 < len(replies) <= FIFTH
 
 
+def test_each_of_several_quick_flights_has_an_answer_once_it_has_found_the_mote(host: MoteHost):
+    for flight in range(8):
+        while host.ask(CALL):
+            pass
+        open_a_visit(host, (flight + 1).to_bytes(8))
+        assert host.ask(CALL) and host.visit()
+
+
 def test_a_visit_ends_all_that_were_opened_before_it(host: MoteHost):
     going_on = open_a_visit(host, (1).to_bytes(8))
     assert host.ask(going_on.request_frame(0, stamp=1))

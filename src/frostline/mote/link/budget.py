@@ -62,7 +62,7 @@ class TxBudget:
         self._slot_ends_s = 0.0  # in monotonic time. Until then no frame ceases to count
         self._unproven = TokenBucket(_UNPROVEN_AT_ONCE, 1 / _UNPROVEN_EVERY_S)
         self._kept_for_new = TokenBucket(_LEFT_BY_CALL, 1 / _UNPROVEN_EVERY_S)
-        self._owes_answer = False  # to the first call after a visit
+        self._owes_answer = False  # to the first call after a visit or a new opening
         self._unproven_s = 0.0  # when the last went, in monotonic time
         self._answered_s = self._probed_s = 0.0  # likewise, of those to a call and to a new probe
         self._resumes_s = 0.0
@@ -177,6 +177,8 @@ class TxBudget:
         self._charge_unproven()
         if is_probe:
             self._probed_s = now_s
+        else:  # the drone's first opening only finds a mote, and it then calls again
+            self._owes_answer = True
         return True
 
     def _take_earned(self, left: int) -> bool:
