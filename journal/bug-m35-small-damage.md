@@ -26,6 +26,9 @@ A mote that can read none of its registers writes nothing, and refuses readings 
 If a number is given twice even so, the pending readings of the segment that loses it are moved before it is erased. Pages that lose theirs count as a lost block.
 Still open, and not tried: readings that cannot be read while their neighbours are spread pass for spread.
 
+**Still open: a misreading passes for lasting damage.** An independent test of the mote made one sector read wrong, with no error, while a backlog sealed. Seven readings then never sealed and had no fate, because `settled` stops only at a read that fails. `tests/store/test_misreads.py` shows it.
+To stop at any damage, and count the pending readings behind it again each hour, mended that history. It has yet to meet the long fault tests, and it fails where a boot misreads the stream's last sector, which looks like a torn write.
+
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. An unreadable block that 0.3.0 had used still stops the upgrade. At first it did not, and a review showed that a passing error then lost a pending reading for good.
 
 **Later mends.** A bad block stopped a new mote's very first start. Its one block of registers now goes into the first of nine places that takes it.

@@ -40,6 +40,22 @@ These were weighed on paper.
 | notes of the uptime in a register | 128 notes do not fit, and fewer put each erasure off by hours. To hold the store's own time back to the uptime takes no notes |
 | spare room by the clock, erasure by evidence | A bare board would fill its flash with pages that it may not erase |
 
+## Other motes' clocks: built, and not kept
+A round's name has its owner's time, so a bare board has a second crystal for nothing. This was tried for S20. A page was as old as the mote's clock said, less all by which the two clocks differed.
+That age gave back spare room, and erased a page only once no sealed reading could go. A mote with a pending reading from before the window erased its pages first, by its own clock.
+
+Both of S20's tests then passed, and so did the test of the order of erasure as 0.4.0 had it. It lost for three reasons.
+- Its own sweep broke it. On a flash that was always full, 2 of 28 pairs of clocks erased pages of the window: a clock 1.5 or 3 times too fast, beside one that was 30 hours ahead. The two agree at the moment when one passes the other.
+- In M33's history all clocks are equally fast, so they agree throughout.
+- On a mote that is cut off, one fast clock erased sealed shares again. Promise 2 holds whatever any clock said.
+
+The wrong guess was that two crystals make two witnesses.
+
+## The drone's time at second hand: not yet built
+A mote that has just been visited would put that true time in its reports, for an hour at most. Relays and the owner take the latest, and the terms carry it to all.
+A bare board notes it beside the number of its segments of pages that are two hours old by its clock, in a short list apart from its own visits, which dates no outage. A page then takes the mote's clock and two visits, its own or another's.
+That would give promise 7 whichever quorum the flights meet. It does nothing for a mote that is cut off.
+
 ## What it costs
 This is of all the store's mends of format 9 together, against 0.4.0.
 
