@@ -229,3 +229,8 @@ def test_neither_a_second_zone_in_a_remark_nor_a_strangers_clock_is_passed_over(
         read(tmp_path, "".join(f"# Timezone: UTC-{west}\ntime,T\n{TRUE[0]},1\n" for west in (9, 8)), TOLD)
     with pytest.raises(UserError, match="may hold the time of day"):
         read(tmp_path, "Date,T,Upload time\n2025-08-01,1,07:00\n", TOLD._replace(time_column="Date"))
+
+
+def test_a_strangers_clock_is_not_taken_for_standing_next_to_the_date(tmp_path) -> None:
+    with pytest.raises(UserError, match="may hold the time of day"):
+        read(tmp_path, "Date,Upload time,T\n2025-08-01,07:00,1\n", TOLD._replace(time_column="Date"))

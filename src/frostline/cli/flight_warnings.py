@@ -182,14 +182,15 @@ def _of_the_devices(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
             MOTES,
             f"motes {motes} share an id with another device, so they only relay, and a roll call writes them"
             " off",
-            "switch the other off, erase this one's flash, and call the roll",
+            "fly over each while the other is off; then switch the other off, erase this one's flash, and"
+            " call the roll",
         )
     if motes := name(facts.get("replaced", ())):
         yield FlightWarning(
             MOTES,
             f"motes {motes} have another flash than when last met, and are behind",
-            "if they were not wiped, restored or replaced, two devices share an id: switch one off, and erase"
-            " the other's flash",
+            "if they were not wiped, restored or replaced, two devices share an id: fly over each while the"
+            " other is off; then switch one off, and erase the other's flash",
         )
     if motes := name(facts.get("suspects", ())):
         yield FlightWarning(

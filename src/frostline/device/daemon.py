@@ -361,8 +361,8 @@ class Daemon:
         troubles.append(self._binding.trouble)
         if mote.state.is_disowned and not self._binding.is_dismissed:
             troubles.append(
-                "another device has its id, so it only relays; fly over both, switch that off,"
-                " and erase this flash"
+                "another device has its id, so it only relays; fly over each while the other is off, then"
+                " switch that off, and erase this flash"
             )
         if hour < 0:
             troubles.append("its clock is before the survey's start, so it dates no reading; set it, or fly")

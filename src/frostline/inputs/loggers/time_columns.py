@@ -73,12 +73,7 @@ def time_columns(
     if len(dates) != 1 or len(clocks) > 1:
         return ()
     [date] = dates
-    if (
-        told == date
-        and clocks
-        and clocks != [date + 1]
-        and _words_in(headings[date]) != _words_in(headings[clocks[0]])
-    ):
+    if told == date and clocks and _words_in(headings[date]) != _words_in(headings[clocks[0]]):
         clocks = []  # and so it is asked about
     if told is not None and clocks and _partners(headings, clocks[0], dated) != dates:
         return ()
