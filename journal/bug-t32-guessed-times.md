@@ -30,3 +30,5 @@ The same instant with an offset, a version, and the time of a maximum no longer 
 Reading the sample files of `tsp` before and after these mends showed one step back: the ids of GTN-P have eight digits, and had become a rival. A bare number now is one only under a heading for time.
 
 **A fifth such test** found a named date joined to any lone clock, and a second zone in a remark passed over. Both now refuse the file. Daily rows over a change of summer time, milliseconds, and narrow remarks with a digit no longer do.
+
+**Two more, from a test of the last mends.** One unclear title hid the zone that another stated, so a different `--zone` won unsaid. And a named date took any clock that stood next to it. Both exceptions are gone, and the command asks (the last two tests of `tests/inputs/test_other_columns.py`).

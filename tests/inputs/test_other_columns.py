@@ -234,3 +234,9 @@ def test_neither_a_second_zone_in_a_remark_nor_a_strangers_clock_is_passed_over(
 def test_a_strangers_clock_is_not_taken_for_standing_next_to_the_date(tmp_path) -> None:
     with pytest.raises(UserError, match="may hold the time of day"):
         read(tmp_path, "Date,Upload time,T\n2025-08-01,07:00,1\n", TOLD._replace(time_column="Date"))
+
+
+@pytest.mark.parametrize("titles", permutations(["# Timezone: UTC-8\n", "# Response time: 5 s\n"]))
+def test_an_unclear_title_hides_no_zone_that_another_states(tmp_path, titles) -> None:
+    with pytest.raises(UserError, match="it says that its times are in"):
+        read(tmp_path, "".join(titles) + text_of(time=TRUE, T="1"), TOLD)

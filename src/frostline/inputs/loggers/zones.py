@@ -59,11 +59,12 @@ def stated_in(heading: str, titles: Iterable[str]) -> Stated:
         return Stated(unclear=heading)
     if zones:
         return Stated(zones.pop())
+    unclear = ""
     for title in titles:
         its = _zones_in_a_title(title)
         if its is None or len(zones := zones | its) > 1:
-            return Stated(unclear=title)
-    return Stated(zones.pop() if zones else None)
+            unclear = unclear or title
+    return Stated(zones.pop() if len(zones) == 1 else None, unclear)
 
 
 def abbreviation_against(words: str, times: Iterable[datetime]) -> str:
