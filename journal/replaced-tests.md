@@ -927,21 +927,22 @@ Each passed until a fix for a loss broke it. Each now has a plain test of what h
 | S15 of the outside check; more cases in `test_gis_paths`, `test_drawn_files` and `test_risks` | Stricter |
 
 ## The second mends since 0.4.0
-An independent reading covered every change to an existing test, checker, model or promise from 4a52130b to a5226d1c. Where reading could not decide, the old test was played on the new code, or the new test on the old.
+An independent reading covered every change to an existing test, checker, model or promise from 4a52130b to 4785b860. Where reading could not decide, the old test was played on the new code, or the new test on the old.
 New tests were read only where they replace an old one or are expected to fail.
 
 ### Not as strict
 | test, rule or promise | what the change hid | since then |
 | --- | --- | --- |
 | D29 and `Field.hold` took any `unchecked` row for the naming of a loss | Such a row raises no warning. A lost reading that only it named passed, with no wrong clock, and had been a breach | **Restored.** It counts only for a mote that has had a wrong clock or a second board |
-| Promise 5 in the manual: replayed frames "change no value and spoil no decoding", where they did no "harm" | Those are the contract's words, but the manual had promised more. What is left of M40 breaks the old sentence | Open |
-| The script of a damaged copy that keeps its original `behind`: a fourth flight | With a window of 4 hours it waits 7.2 for 5.4. By its author the script still fails unchanged, so the longer one proves only that the wait ends | Open |
+| Promise 5 in the manual: replayed frames change no value and spoil no decoding, where they did no "harm" | Those are the contract's words, but the manual had promised more. What is left of M40 breaks the old sentence | **Restored.** The rest of M40 is a known issue, with a test |
+| The script of a damaged copy that keeps its original `behind`: a fourth flight | With a window of 4 hours it waits 7.2 for 5.4. By its author the script still fails unchanged, so the longer one proves only that the wait ends | The longer one is withdrawn. The bug is open under M4, with a test |
 | `test_a_mote_has_its_frames_back…` (A15): a drone calls before the assertion | The old test still fails, since frames to neighbours wait for a heartbeat. The contract needs only the answer to the drone | As strict as the contract |
 | `check` wants a fresh date for hours before a flight's window only if one quorum was `current` at both flights (K9) | Nothing that promise 4 owes. Such an hour must still be `complete`, and the window's hours must have the new date | As strict as the contract |
 
 ### Steps back
 The test of two rows that wait at one mote (A45) passes at 4a52130b, and is now expected to fail. That is the price of counting a refusal whose sensor is killed.
-The new expected failures of A34, A49, M15, M21, M46, S11 and S25 fail at 4a52130b too. K21's has 138 polluters, where 16 failed.
+The new expected failures of A14, A34, A49, M15, M21, M46, S11 and S25 fail at 4a52130b too. K21's has 138 polluters, where 16 failed.
+Those of M4 and M40 need the new harnesses, and were not played there. By [its page](bug-a59-read-error-after-a-restore.md), the damaged copy's delay came with a mend for a loss, so it is a step back too.
 
 ### Rightly changed
 | test or rule | verdict |
@@ -953,10 +954,12 @@ The new expected failures of A34, A49, M15, M21, M46, S11 and S25 fail at 4a5213
 | `test_refusals`; a command that gives up has its refusal counted once | The old tests asserted A45, or the client's last offer. The count is now a real daemon's, also after a kill |
 | The marks of A32, A34, A45, A61, A63, K3, K21, M15, M21, M35, M40, M42, S11, S24, S25, T36, T38, T39 and T41 are off for their old cases | Each has an heir that asserts as much. Slow air's harness moved with its draws in order |
 | S1's mark is off at half loss | Stricter, but it passes by a changed run, and not by a mend |
+| S5's mark is off for `lpl-timed` | Stricter |
+| `watch/test_sources` and `upgrade/test_first_flights` expect an `unchecked` row | The silence is asserted as before |
 | Made-up terrain states metres | T39 forces it. `test_false_ground` still tries its tests of shape on files that state no unit |
 | The RAM's tables count `_last_peers` for two waves | The mote now frees the others. Four tables are added |
 | The checksum of the layouts changed within format 9 | No release has that format |
 | The sizes of T56, the fuzzers' nonces, signatures, and the lists of long tests | They follow the product, and are as exact. Of the models only a comment changed |
 | The upgrade from 0.4.0, and with kills; S23; the rest of the manual's promises | Stricter, or the contract's words |
 | The script of a mended file on a live mesh calls the roll | Its routine flight brought no reading. The original now does that too, demands that all 8 rows come home, and holds |
-| The script of `sensor status` has 900 s for 420 to log its readings | That limits only its set-up. The count and the check are the same |
+| The script of `sensor status` has 900 s for 420 to log its readings | That limits only its set-up. The count and the check are the same. It was played again, passed 20,000 readings, and holds |
