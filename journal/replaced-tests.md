@@ -927,7 +927,7 @@ Each passed until a fix for a loss broke it. Each now has a plain test of what h
 | S15 of the outside check; more cases in `test_gis_paths`, `test_drawn_files` and `test_risks` | Stricter |
 
 ## The second mends since 0.4.0
-An independent reading covered every change to an existing test, checker, model or promise from 4a52130b to 4785b860. Where reading could not decide, the old test was played on the new code, or the new test on the old.
+An independent reading covered every change to an existing test, checker, model or promise from 4a52130b to f06f38d1. Where reading could not decide, the old test was played on the new code, or the new test on the old.
 New tests were read only where they replace an old one or are expected to fail.
 
 ### Not as strict
@@ -941,7 +941,8 @@ New tests were read only where they replace an old one or are expected to fail.
 
 ### Steps back
 The test of two rows that wait at one mote (A45) passes at 4a52130b, and is now expected to fail. That is the price of counting a refusal whose sensor is killed.
-The new expected failures of A14, A34, A49, M15, M21, M46, S11 and S25 fail at 4a52130b too. K21's has 138 polluters, where 16 failed.
+Three whole files that had no fault at 4a52130b are now taken for cut ones, aloud (T40).
+The new expected failures of A14, A34, A49, M15, M21, M35, M46, S11 and S25 fail at 4a52130b too. K21's has 138 polluters, where 16 failed.
 Those of M4 and M40 need the new harnesses, and were not played there. By [its page](bug-a59-read-error-after-a-restore.md), the damaged copy's delay came with a mend for a loss, so it is a step back too.
 
 ### Rightly changed
