@@ -34,3 +34,4 @@ In the fog the two releases decide the same pages until it falls, and afterwards
 | | 804 | 0 | 432 |
 
 The order changes with the seed, so these runs show no step back. They are too few to rule out a small one. Both weathers are mostly late, in both releases.
+With the mends of this page, fog on seed 802 had one reading of the backlog late.
