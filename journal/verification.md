@@ -11,7 +11,8 @@ Edits to tests and checkers were reviewed afterwards, apart from the work that m
 | `make history` | 36265f40 | two of its three runs broke no promise. **The third** showed A66 and [K1](bug-k1-hung-flights.md) |
 | the upgrade from 0.4.0 in all three ways, and from 0.3.0 with kills | 36265f40 | no breach |
 | recorded histories of real daemons, by an independent checker | five, up to 436b2a9b | 26, with 52,631 readings and 395 flights, had no wrong value, false `complete` or lost seal. Some had co-processors or stripes. It has rules for 59 of the 140 promises, and put its other flags down to known bugs or to its bench, mostly by reading |
-| `make devices` and `fuzz` | | not run whole |
+| the 114 scripts of the independent tests of 0.4.0 | 80b9e09b | 112 hold. **One of S21 had 133 of 429 seals late** at a load of about 40. At about 25 it then had none late twice at 4785b860, and 0 and 11 at 4a52130b. One of M15 could not load its mote in time |
+| `make devices`, `model` and `fuzz` | | not run whole |
 
 The first mends were tested by others once more, and these twice. Every pass found more, above all in loggers' files and in the accounts of second boards.
 
