@@ -35,6 +35,10 @@ class _Reader:
         return values
 
 
+def _if_any(value: int) -> list[int]:
+    return [value] if value else []
+
+
 class Forecast:
     """What one turn has found, by which the next goes."""
 
@@ -183,6 +187,7 @@ class Report:
         self.has_more = 1  # so wait for me
         self.has_source = 0  # so tell me the outcome
         self.affords = 0  # the readings in a page that the branch's large relays have frames for
+        self.visited_s = 0  # the true time of a visit to one of its motes just now (mote/pages/hearsay.py)
         self.sums: list[int] = []  # none once the page is closed, and then no candidates
         self.candidates: list[int] = []  # for the next owner: a score, and below it 16 bits of id
         self.parts = b""  # marks.py
@@ -193,7 +198,8 @@ class Report:
         fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
         if self.sums:
             sums = self.sums if self.sums[SUDDEN] else self.sums[:SUDDEN]
-            fields += [self.affords, len(self.candidates) << 1 | len(sums) - SUDDEN] + sums + self.candidates
+            counts = len(self.candidates) << 2 | bool(self.visited_s) << 1 | len(sums) - SUDDEN
+            fields += [self.affords, counts] + sums + self.candidates + _if_any(self.visited_s)
         return self.name + self.nonce + pack_integers(fields) + self.parts + b"".join(self.cargo)
 
 
@@ -207,7 +213,8 @@ def parse_report(raw: bytes) -> Report:
     if flags & 4:
         report.affords, counts = reader.integers(2)
         report.sums = (list(reader.integers(SUDDEN + (counts & 1))) + [0])[:SUMS]
-        report.candidates = list(reader.integers(counts >> 1))
+        report.candidates = list(reader.integers(counts >> 2))
+        report.visited_s = sum(reader.integers(counts >> 1 & 1))
     report.parts = reader.take(parts_bytes)
     cargo = reader.rest
     if len(cargo) % CARGO_BYTES:
@@ -230,6 +237,7 @@ class Terms:
         self.last_symbol_bytes = 0
         self.max_age_hours = 0
         self.earning = 0  # the sum of that name
+        self.visited_s = 0  # the latest that was reported, if any was
         self.twins: list[int] = []  # a few of the ids that are doubled
         self.sample = 0  # of those present, if there is no page and none could seal. `ids` then counts them
         self.sooner_s = 0  # than its wave said, the next turn is due
@@ -244,9 +252,11 @@ class Terms:
             len(self.twins),
             self.sooner_s,
             len(self.gaps) << 2 | len(self.heirs),
-            len(self.before),
+            len(self.before) << 1 | bool(self.visited_s),
         ]
-        head = self.forecast.pack() + pack_integers(fields + self.heirs + self.twins)
+        head = self.forecast.pack() + pack_integers(
+            fields + self.heirs + self.twins + _if_any(self.visited_s)
+        )
         return head + self.tag + b"".join(self.before) + self.gaps
 
 
@@ -257,8 +267,9 @@ def _terms_in(reader: _Reader) -> Terms:
     terms.sooner_s, lengths, before = reader.integers(3)
     terms.heirs = list(reader.integers(lengths & 3))
     terms.twins = list(reader.integers(min(twins, TWINS_MAX)))
+    terms.visited_s = sum(reader.integers(before & 1))
     terms.tag = reader.take(TAG_BYTES)
-    terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before)]
+    terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before >> 1)]
     terms.gaps = reader.take(lengths >> 2)
     return terms
 

@@ -78,6 +78,7 @@ class State:
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
         self.saved_correction_s = self.clock.correction_s
+        self.last_visit = 0, 0  # of this boot: its earliest true time, and `now_s` by then at the least
         self._saved_s = monotonic_s
         self.is_failing = False  # when it was last put to the test
         self._failures_tested = 0

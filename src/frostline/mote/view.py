@@ -179,6 +179,7 @@ class MoteView:
                 self._has_unsaved_visit = False
                 # A page may have been stored since the opening, and that is all that the drone has dated.
                 latest_s = sync.latest_s + ceil(self._since_s(self._opened))
+                state.last_visit = sync.earliest_s, state.now_s - latest_s + sync.earliest_s
                 state.store.note_visit(sync.earliest_s, latest_s, int(clock.hardware_s), state.now_s)
                 state.pages.note_visit(latest_s, state.now_s)
         if sync.newest:

@@ -109,6 +109,7 @@ class Branch:
         self._has_more_offers = 0
         self._parents_life, wave.life = wave.life, int.from_bytes(self.nonce, "big") % _LIVES
         stakes.note_joined(wave)
+        self.visited_s = stakes.hearsay.to_tell_in(wave.turn)  # or the latest that a child has told
         self._reported_s = self.joined_s
         self._is_awaited = True  # by its parent
         self._has_earned = False
@@ -344,6 +345,7 @@ class Branch:
                 other.note_replaced()
         child = known[0] if known else self._add_child(sender, report.nonce)
         child.take_report(report)
+        self.visited_s = max(self.visited_s, report.visited_s)
         if self._transfer:
             self._transfer.note_waiting(self.motes())
         if report.has_more and report.parts:
@@ -550,7 +552,7 @@ class Branch:
         if not self.terms:
             excess = self._own_sums[LOAD] - self.wave.forecast.load
             reach = self.wave.forecast.reach * self._mote.config.stripes
-            report.sums, report.affords = self.sums(), self.affords()
+            report.sums, report.affords, report.visited_s = self.sums(), self.affords(), self.visited_s
             if self._has_earned:
                 report.sums[EARNING] = 0
             report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)

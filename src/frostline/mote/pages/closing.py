@@ -165,7 +165,7 @@ class Closing:
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
-        terms.earning = self._sums[EARNING]
+        terms.earning, terms.visited_s = self._sums[EARNING], branch.visited_s
         if not cargo:
             if not self.can_seal:
                 terms.ids, terms.sample = self._tally.present(), sample_with(self._mote, branch, HERE)

@@ -13,6 +13,7 @@ from frostline.formats.marks import HOLDS, SURE
 from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Forecast, Outcome, Terms, Wave
 from frostline.mote.events import RoundEnded
 from frostline.mote.pages.context import Context
+from frostline.mote.pages.hearsay import Hearsay
 from frostline.mote.pages.order import VoteOrder
 from frostline.mote.pages.page import Page, stripe_of_page
 from frostline.mote.store.store import NoRoom
@@ -84,6 +85,7 @@ class Stakes:
 
     def __init__(self, mote: Context, on_missed: Callable[[], None]) -> None:
         self.order = VoteOrder()
+        self.hearsay = Hearsay(mote.state)
         self.failures = 0  # pages in a row that did not seal
         self._mote = mote
         self._on_missed = on_missed
@@ -262,6 +264,12 @@ class Stakes:
         stake = self._stake_in(name)
         stake.is_echoed |= is_echoed
         self._note_twins(stake, terms.twins)
+        if (
+            terms.visited_s and is_echoed and name == self._last_rank[2]
+        ):  # so it is no recording, and no old news
+            state = self._mote.state
+            with suppress(OSError):
+                state.store.hear_of_visit(terms.visited_s, int(state.clock.hardware_s), state.now_s)
         if not terms.batches:  # or else only the outcome shows that the source can hear of a seal
             self._mote.source.note_decision([])
         if terms.batches:

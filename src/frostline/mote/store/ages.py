@@ -2,7 +2,8 @@
 
 A stream's time runs only while the mote does, and no faster than the host's second clock, if it has one.
 An outage counts once two visits and the hardware clock agree on it.
-One clock never ages a page. Without a second, the visits or the count of readings since must agree.
+One clock never ages a page. Without a second, the visits and the count of readings around them must agree.
+So must they once visits have shown both clocks to be fast. A visit to another mote counts, less exactly.
 """
 
 from collections.abc import Callable
@@ -14,10 +15,13 @@ from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.records import to_signed, to_unsigned
 from frostline.mote.store.room import Room
 from frostline.mote.store.stream import Segment, Stream
+from frostline.mote.time.clock import LAST_S
 
 _SLACK_S = 300  # of one clock on the other, since they are not read at one instant
 _AGREED_SHARE = 16  # of the time between two visits, by which the hardware clock may differ
-_VISITS_MAX = 4  # half a window apart, so that one is from before it
+_VISITS_MAX = 4  # a third of a window apart, so that one is from before it
+_HEARSAY_S = 2 * HOUR_S  # within which the round tells of a visit, if at all (mote/pages/hearsay.py)
+_LAST_FIELDS = 3
 _VISIT_FIELDS = 5
 _EARNED_WRAPS = 1 << 29  # the count runs on for ever, and only differences of it matter
 _IS_EARNED = 1 << 30  # in a note. Without it, it is of format 8: the bytes so far less their earnings
@@ -57,6 +61,8 @@ class Ages:
         self._held_s = 0.0  # by that clock
         self._lead_max_s = 0  # of monotonic time on that
         self._visited_s = 0  # the earliest true time of the last visit
+        self._visited_earned = 0  # by then
+        self._was_fast = 0  # the mote's time, up to then
         self._visits: list[_Visit] = []
         pages.note = _earned_in(note, pages.end) | _IS_EARNED
         with suppress(Malformed):
@@ -64,16 +70,16 @@ class Ages:
 
     def _recall(self, fields: list[int]) -> None:
         """Lost blocks may have taken a stream back to before a visit."""
-        for at in range(1, len(fields) - _VISIT_FIELDS + 1, _VISIT_FIELDS):
+        for at in range(_LAST_FIELDS, len(fields) - _VISIT_FIELDS + 1, _VISIT_FIELDS):
             one = _Visit(fields[at], fields[at + 1], fields[at + 2], fields[at + 3], fields[at + 4])
             if one.pages <= _segments_so_far(self._pages) and one.readings <= _segments_so_far(
                 self._readings
             ):
-                self._visited_s = fields[0]
+                self._visited_s, self._visited_earned, self._was_fast = fields[:_LAST_FIELDS]
                 self._visits = self._visits[1 - _VISITS_MAX :] + [one]
 
     def pack(self) -> bytes:
-        fields = [self._visited_s] if self._visits else []
+        fields = [self._visited_s, self._visited_earned, self._was_fast] if self._visits else []
         for one in self._visits:
             fields += [one.true_s, one.hardware_s, one.stream_s, one.pages, one.readings]
         return pack_integers([to_unsigned(field) for field in fields])
@@ -116,16 +122,24 @@ class Ages:
     def note_visit(self, earliest_s: int, latest_s: int, hardware_s: int) -> None:
         kept_s, now_s = self._room.kept_s, self.stream_s
         visits = [one for one in self._visits if one.true_s <= latest_s]  # or one of two drones was wrong
+        self._was_fast = int(
+            any(now_s - one.stream_s > latest_s - one.true_s + 2 * _HEARSAY_S for one in visits)
+        )
         for one in visits:
             passed_s, shown_s = earliest_s - one.true_s, hardware_s - one.hardware_s
             if abs(shown_s - passed_s) <= _SLACK_S + passed_s // _AGREED_SHARE:
                 one.stream_s = min(one.stream_s, now_s - min(passed_s, shown_s))
         while len(visits) > 1 and min(earliest_s - visits[1].true_s, now_s - visits[1].stream_s) > kept_s:
             del visits[0]
-        if not visits or (len(visits) < _VISITS_MAX and 2 * (latest_s - visits[-1].true_s) > kept_s):
+        if not visits or (len(visits) < _VISITS_MAX and 3 * (latest_s - visits[-1].true_s) > kept_s):
             pages, readings = _segments_so_far(self._pages), _segments_so_far(self._readings)
             visits.append(_Visit(latest_s, hardware_s, now_s, pages, readings))
         self._visits, self._visited_s = visits, earliest_s
+        self._visited_earned = self._pages.note % _EARNED_WRAPS
+
+    def hear_of_visit(self, true_s: int, hardware_s: int) -> None:
+        if true_s <= LAST_S and not 0 <= self._visited_s - true_s < _HEARSAY_S:
+            self.note_visit(true_s, true_s + _HEARSAY_S, hardware_s)
 
     def note_fresh(self, readings: int) -> None:
         self._pages.note = (self._pages.note + self._room.earned_bytes(readings)) % _EARNED_WRAPS | _IS_EARNED
@@ -135,21 +149,36 @@ class Ages:
     def opened_s(self, stream: Stream, segment: Segment) -> int:
         """How long ago that segment was opened."""
         is_pages = stream is self._pages
-        by_clock_s, by_visits_s = self._now_s - stream.lag_s - segment.stamp_s, 0
+        by_clock_s, later = self._now_s - stream.lag_s - segment.stamp_s, []
         for one in self._visits if is_pages or stream is self._readings else []:
             if segment.number < (one.pages if is_pages else one.readings):
                 by_clock_s = max(by_clock_s, self.stream_s - one.stream_s)
-                by_visits_s = max(by_visits_s, self._visited_s - one.true_s)
+                later.append(one)
         if not is_pages:
             return by_clock_s
-        return self.of_a_page(by_clock_s, _earned_in(segment.note, stream.start_of(segment)), by_visits_s)
+        earned = _earned_in(segment.note, stream.start_of(segment))
+        return self.of_a_page(by_clock_s, earned, later[0] if later else None)
 
-    def of_a_page(self, by_clock_s: int, earned: int, by_visits_s: int = 0) -> int:
+    def of_a_page(self, by_clock_s: int, earned: int, next_visit: _Visit | None = None) -> int:
         """So much had been `earned` when it came."""
-        if self._second_clock is None:
-            since = (self._pages.note - earned + _EARNED_WRAPS // 2) % _EARNED_WRAPS - _EARNED_WRAPS // 2
-            by_clock_s = min(by_clock_s, max(since * HOUR_S // self._room.hour_bytes, by_visits_s))
+        if self._second_clock is None or self._was_fast:
+            shown_s = self._counted_s(earned, self._pages.note)
+            if next_visit and shown_s < by_clock_s:
+                shown_s = max(shown_s, self._by_visits_s(earned, next_visit))
+            by_clock_s = min(by_clock_s, shown_s)
         return max(by_clock_s, 0)
+
+    def _by_visits_s(self, earned: int, first: _Visit) -> int:
+        """The count up to that visit, the drone's time from there to the last, and the count since."""
+        pages, before_s = self._pages, 0
+        at = min(first.pages - pages.segments[0].number, len(pages.segments)) - 1
+        if (newest := pages.segments[at]).number < first.pages:  # unless segments have been lost
+            before_s = self._counted_s(earned, _earned_in(newest.note, pages.start_of(newest)))
+        return before_s + self._visited_s - first.true_s + self._counted_s(self._visited_earned, pages.note)
+
+    def _counted_s(self, earned: int, later: int) -> int:
+        between = (later - earned + _EARNED_WRAPS // 2) % _EARNED_WRAPS - _EARNED_WRAPS // 2
+        return max(between, 0) * HOUR_S // self._room.hour_bytes
 
     def old(self, stream: Stream) -> list[Segment]:
         """Its first segments, which are from before the window. The newest never is."""

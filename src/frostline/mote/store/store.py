@@ -166,6 +166,12 @@ class Store:
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
         self.save_marks()
 
+    def hear_of_visit(self, true_s: int, hardware_s: int, now_s: int) -> None:
+        """The round says that the drone has just met another mote."""
+        self.ages.advance(now_s)
+        self.ages.hear_of_visit(true_s, hardware_s)
+        self.save_marks()
+
     # Writing. Each may raise `NoRoom`.
 
     def add_reading(self, raw: bytes, now_s: int, is_upload: bool = False) -> int:

@@ -1,0 +1,117 @@
+"""Motes off the drone's route date their pages by its visits to the others (S20, M33)."""
+
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from frostline.formats.limits import FLASH_BYTES, HOUR_S
+from frostline.mote.pages.context import PERIOD_MAX_S
+from frostline.mote.pages.hearsay import Hearsay
+from frostline.mote.store.room import Room
+from frostline.mote.store.store import NoRoom
+from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
+from tests.store.desk import Desk
+from tests.support.bench import SIX
+from tests.support.known import known_bug, promised
+from tests.support.seasons_on_a_desk import share_sealed, started
+from tests.support.stored import trust_clock
+
+K = 800
+
+
+def test_motes_that_no_flight_meets_get_back_the_room_of_failed_rounds(tmp_path, monkeypatch):
+    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28)
+    for host in desk.awake().values():
+        fill_with_pages(host)
+        with pytest.raises(NoRoom):
+            while True:
+                host.mote.state.store.add_to_pages(b"\0", host.mote.state.now_s)
+    for hour in 2, 30, 58:
+        desk.until(hour)
+        desk.fly("--trust-clock", route=[0, 1, 2])
+    assert share_sealed(desk, 1, range(59, 65)) == 1
+    assert all(has_room_for_a_page(host) for host in desk.awake().values())
+
+
+def pages_missed(window_hours, load, flies_every):
+    desk, missed, flown_s = Desk(), 0, 1
+    desk.room = Room(FLASH_BYTES, window_hours * HOUR_S, K, 53, 12, 22)
+    store, readings = desk.boot(), round(load * K * PERIOD_MAX_S / HOUR_S)
+    for now_s in range(0, 4 * window_hours * HOUR_S, PERIOD_MAX_S):
+        if now_s > flown_s:
+            store.hear_of_visit(flown_s, now_s, now_s)
+            flown_s += flies_every * HOUR_S
+        try:
+            store.add_to_pages(bytes(15 + 12 * -(-readings // 53)), now_s)
+        except NoRoom:
+            missed += 1
+        store.note_fresh(readings, now_s)
+    return missed
+
+
+@pytest.mark.parametrize("load", [0.1, 0.3, 0.45, 0.6])
+@pytest.mark.parametrize(("window_hours", "flies_every"), [(720, 540), (830, 24), (830, 415)])
+def test_with_one_clock_any_load_is_stored_for_months(window_hours, flies_every, load):
+    assert pages_missed(window_hours, load, flies_every) == 0
+
+
+@known_bug("S20")
+def test_so_it_is_if_flights_are_a_whole_month_apart():
+    with promised():
+        assert pages_missed(830, 0.45, 830) == 0
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_whatever_its_clock_does_a_full_mote_erases_no_page_of_the_window(seed):
+    rng, desk = Random(seed), Desk(window_hours=12)
+    stored, true_s, hardware_s = {}, 0, 0
+    for _ in range(30):
+        rate, load = rng.choice([0, 0.5, 1, 1.5, 3, 50]), rng.choice([0, 0.3, 1])
+        flies = rng.choice([0, 0.1, 0.5])
+        for _ in range(rng.randrange(1, 25)):
+            true_s += PERIOD_MAX_S
+            desk.now_s += int(rate * PERIOD_MAX_S)
+            hardware_s += int(rate * PERIOD_MAX_S)
+            if rng.random() < flies:
+                desk.store.hear_of_visit(max(true_s - rng.randrange(2 * HOUR_S), 1), hardware_s, desk.now_s)
+            if rng.random() < flies / 5:
+                desk.store.note_visit(true_s, true_s, hardware_s, desk.now_s)
+            with suppress(NoRoom):
+                for _ in range(60):
+                    desk.add_page(len(stored))
+                    stored[len(stored)] = true_s
+            desk.store.note_fresh(int(load * K * PERIOD_MAX_S / HOUR_S), desk.now_s)
+            oldest = int.from_bytes(next(one.record for one in desk.store.pages.entries() if one.record)[:4])
+            assert oldest == 0 or stored[oldest - 1] < true_s - 12 * HOUR_S
+        hardware_s += rng.choice([0, 0, 30, -30]) * HOUR_S
+        if rng.random() < 0.3:
+            desk.boot()
+    assert oldest > 0
+
+
+def test_a_crystal_that_visits_show_to_be_fast_ages_no_page_though_the_uptime_agrees(host):
+    trust_clock(host.mote)
+    fill_with_pages(host)
+    host.tell_time(0)
+    host.wait(1.7 * 20 * HOUR_S)
+    host.tell_time(20 * HOUR_S)
+    trust_clock((host := host.reboot()).mote)
+    host.wait(1.7 * 25 * HOUR_S)
+    assert not has_room_for_a_page(host)
+    host.wait(1.7 * 6 * HOUR_S)
+    host.tell_time(51 * HOUR_S)
+    assert has_room_for_a_page(host)
+
+
+@pytest.mark.parametrize(
+    ("turns", "wait_s", "told"),
+    [([8, 9, 10], 60, [True, True, False]), ([90], 60, [False]), ([3], 60, [False]), ([8], HOUR_S, [False])],
+)
+def test_a_visit_is_told_only_while_both_the_turns_and_the_clock_call_it_news(host, turns, wait_s, told):
+    hearsay = Hearsay(host.mote.state)
+    assert not hearsay.to_tell_in(7)
+    host.tell_time(500)
+    host.wait(wait_s)
+    host.offer()
+    assert [hearsay.to_tell_in(turn) for turn in turns] == [500 * is_told for is_told in told]
