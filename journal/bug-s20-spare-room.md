@@ -10,4 +10,4 @@
 
 **The test.** `tests/mote/test_evidence.py` has loggers at 1, 6, 12 and 24 hours for three windows, an old upload and a refill that runs out of room.
 
-**What it costs.** No window, and no flash. A burst that is larger than all the spare room still goes at k an hour. A bare board that the drone never meets gets a backlog's room back only by the count of readings.
+**What it costs.** No window, and no flash. A burst that is larger than all the spare room still goes at k an hour. A bare board gets a backlog's room back only by the count of readings, and by [flights over any mote](what-may-free-room.md#the-drones-time-at-second-hand).

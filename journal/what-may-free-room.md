@@ -19,7 +19,7 @@ It was written before the code. No witness counts alone where another can be had
 | --- | --- |
 | a copy of another mote's share | nothing |
 | the mote's own sealed reading | nothing, since promise 3 lets it go within the window. Its age only decides the order |
-| a page | the mote's clock, **and** the uptime, or two visits, or the count |
+| a page | the mote's clock, **and** the uptime, or the visits and the count |
 | a pending reading | the mote's clock, **and** the uptime if there is one. A bare board goes by its clock, for [the reason that stands](expiry-and-a-fast-crystal.md) |
 | either, for time in which the mote was down | two visits, **and** the hardware clock |
 
@@ -51,10 +51,28 @@ Both of S20's tests then passed, and so did the test of the order of erasure as 
 
 The wrong guess was that two crystals make two witnesses.
 
-## The drone's time at second hand: not yet built
-A mote that has just been visited would put that true time in its reports, for an hour at most. Relays and the owner take the latest, and the terms carry it to all.
-A bare board notes it beside the number of its segments of pages that are two hours old by its clock, in a short list apart from its own visits, which dates no outage. A page then takes the mote's clock and two visits, its own or another's.
-That would give promise 7 whichever quorum the flights meet. It does nothing for a mote that is cut off.
+## The drone's time at second hand
+A mote that has just been visited puts that true time in its reports. Relays and the owner take the latest, and the terms carry it to all. Each mote notes it as a visit that is good to two hours.
+
+Stale news would make pages seem old, so it has three guards. The mote tells it only in the two turns after its last, and for an hour by its own clock. Nobody passes it on into another turn. And it counts only in terms that echo the hearer's own report.
+A false time erases nothing by itself, since the mote's own clock must still agree.
+
+The witnesses now add up: the count from a page to the next visit, the drone's time from there to the last, and the count since. The larger of the count and the visits would need a flash of over two windows.
+Once visits show that a daemon's time has gained four hours, its uptime no longer counts as a witness.
+
+These are the pages that a bare board missed in five windows, at k = 800 and a page every 27 minutes. The first column is also what a mote off the route missed before, however often the drone came.
+
+| window, and load | no flight | daily | weekly | twice a window | at three quarters | once a window |
+| --- | --: | --: | --: | --: | --: | --: |
+| 720 hours, 45% | 812 | 0 | 0 | 0 | 0 | 0 |
+| 720 hours, 60% | 32 | 0 | 0 | 0 | 0 | 32 |
+| 830 hours, 30% | 760 | 0 | 0 | 0 | 0 | 0 |
+| 830 hours, 45% | 1,908 | 0 | 0 | 0 | 0 | 987 |
+| 830 hours, 60% | 1,089 | 0 | 0 | 0 | 160 | 858 |
+
+With the four kept visits half a window apart, the last row missed 118 at two flights a window. They are now a third apart.
+A list of its own for such times was planned, and was needless: a true visit within those two hours takes the place of the hearsay. `tests/mote/test_hearsay.py` has all this, and 30 drawn histories of clocks on a flash that is always full.
+It costs up to five bytes in each report and offer of two turns after a flight.
 
 ## What it costs
 This is of all the store's mends of format 9 together, against 0.4.0.
@@ -69,7 +87,7 @@ The new tables add about 500 bytes to the RAM at its caps.
 
 ## What is left
 - A bare board with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it. A page with one reading counts for 48 bytes, which at the very lowest k is a little more than its share of an hour.
-- A bare board that the drone never meets gets back the room of thick shares and backlogs only by the count, which is slow under a light load. Small pages also take more than they earn, so with a long window and half the load its flash fills before the count frees any, and it misses pages. Release 0.4.0 stored those, on its clock's word. To that mote it is the same history as the full load with clocks twice as fast, so it would take the drone's time by gossip to do better. This stays open as S20.
+- Small pages take more than they earn. So a bare board with the longest windows and half the load fills its flash before flights a window apart free any, and misses pages. Release 0.4.0 stored those, on its clock's word. To let each page earn its head would let fast clocks, which time the turns, age pages. This stays open as S20.
 - A bare board that is cut off keeps pages whose age nothing has shown, and so expires its old pending readings sooner than a daemon would. That breaks promise 3's order, and cannot be helped: it cannot tell its history from one with a fast clock, where to erase the pages breaks promise 2. To refuse in both would stop its logging for good, and lose as many readings.
-- A daemon whose crystal is fast has two clocks that agree. This stays open as M33. Not to count the uptime would mend it, but would give every daemon off the route the fault above, in plain use. The same gossip would mend both.
+- A daemon whose crystal is fast has two clocks that agree. Until two flights show that, it erases early, and this stays open as M33. Never to count the uptime would mend it, but would give every daemon both faults above, in plain use. The second of those loses readings.
 - A slow clock only puts erasure off, and readings are refused meanwhile. So does an outage across which the hardware clock stood still.

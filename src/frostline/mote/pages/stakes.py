@@ -264,9 +264,8 @@ class Stakes:
         stake = self._stake_in(name)
         stake.is_echoed |= is_echoed
         self._note_twins(stake, terms.twins)
-        if (
-            terms.visited_s and is_echoed and name == self._last_rank[2]
-        ):  # so it is no recording, and no old news
+        is_news = is_echoed and name == self._last_rank[2]
+        if terms.visited_s and is_news:
             state = self._mote.state
             with suppress(OSError):
                 state.store.hear_of_visit(terms.visited_s, int(state.clock.hardware_s), state.now_s)
