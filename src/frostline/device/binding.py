@@ -15,6 +15,7 @@ radio then proves to be another, it is dismissed, so that those readings still r
 """
 
 import logging
+import secrets
 from contextlib import suppress
 from dataclasses import replace
 from math import inf
@@ -26,7 +27,7 @@ from frostline.device.eui64 import EUI64_BYTES, is_from_a_maker, name_eui64, pac
 from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import MoteSettings, read_settings, write_settings
 from frostline.errors import UserError
-from frostline.formats.visit import EMPTIED
+from frostline.formats.visit import EMPTIED, MARK_BYTES, WHICH_BOARD
 from frostline.mote.state import State
 from frostline.mote.store.registers import DISMISSED
 
@@ -81,7 +82,8 @@ class Binding:
     @property
     def wants_visit(self) -> bool:
         """Even from a drone that has done with its id, since that must have met another board."""
-        return self._settings.owes_drone or uptime_s() > self._visited_s + _FLIGHT_REAL_S
+        is_twin = self._state is not None and self._state.is_disowned and not self.is_dismissed
+        return self._settings.owes_drone or is_twin or uptime_s() > self._visited_s + _FLIGHT_REAL_S
 
     @property
     def may_leave(self) -> bool:
@@ -130,6 +132,8 @@ class Binding:
     def answer_drone(self, raw: bytes) -> bytes:
         """The reply to a `BoardRequest`. To ask again changes nothing."""
         settings, found = self._settings, self._found or ""
+        if raw == WHICH_BOARD:
+            return bytes.fromhex(settings.dismissal) if self.is_dismissed else b""
         known = name_eui64(raw) if len(raw) == EUI64_BYTES else ""
         if known and known == found and not settings.eui64:  # so the address is a lasting one
             self._keep(settings := replace(settings, eui64=found))
@@ -163,6 +167,8 @@ class Binding:
         _log.error("the drone has met this mote on the radio %s, so this board is not it", known)
 
     def _dismiss(self, settings: MoteSettings) -> None:
+        if not self.is_dismissed:
+            settings = replace(settings, dismissal=secrets.token_hex(MARK_BYTES))
         self._set_dismissed(True)
         self._keep(replace(settings, owes_drone=True, has_logged_blind=False))
 
@@ -225,5 +231,6 @@ def _bound_as(earlier: MoteSettings | None, settings: MoteSettings) -> MoteSetti
         moved_between=earlier.moved_between,
         word=earlier.word,
         owes_drone=earlier.owes_drone,
+        dismissal=earlier.dismissal,
         has_logged_blind=earlier.has_logged_blind,
     )

@@ -35,6 +35,7 @@ class MoteSettings:
     # That word is given until a drone has heard it, and stale if a drone has dismissed the board despite it.
     word: Literal["none", "given", "stale"] = "none"
     owes_drone: bool = False  # it was dismissed, and no drone has yet fetched all that its flash holds
+    dismissal: str = ""  # drawn at random for each, so that a drone knows one that it has already met
     has_logged_blind: bool = False  # it took readings with no radio, and has seen none since
 
     @property

@@ -110,12 +110,16 @@ class Collector:
 
     # A visit
 
-    def pull_shares(self, client: VisitClient) -> Dialogue[tuple[int, int]]:
-        """Returns how many shares the mote has listed, and how many were fetched."""
+    def pull_shares(self, client: VisitClient, counts: bool = True) -> Dialogue[tuple[int, int]]:
+        """Returns how many shares the mote has listed, and how many were fetched.
+
+        If it `counts`, its index replaces any other of its id.
+        """
         mote, haul, archive = client.mote, self._haul, self._archive
-        self.heard[mote] = None
-        self.reaching.discard(mote)
-        self._whole.discard(mote)
+        if counts:
+            self.heard[mote] = None
+            self.reaching.discard(mote)
+            self._whole.discard(mote)
         for tick in self._starts.tick_for(mote), 0:
             index = yield from self._sections.read_index(client, tick)
             read_s = date_of(client.now_s())
@@ -126,8 +130,9 @@ class Collector:
         is_from_birth = bool(client.freshness.marks & IS_FIRST_BOOT) and not (
             tick or index.items[0] & BEFORE_BITS
         )
-        self._indexes[mote], self._logs[mote] = _Read(index.items, read_s, is_from_birth, bool(tick)), log
-        self._date_birth(mote)
+        if counts:
+            self._indexes[mote], self._logs[mote] = _Read(index.items, read_s, is_from_birth, bool(tick)), log
+            self._date_birth(mote)
         wanted: list[list[int]] = []
         if index.listings:
             with archive.saving():

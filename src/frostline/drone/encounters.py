@@ -52,7 +52,7 @@ class Encounters:
         motes: Sequence[int],
         visit: Visit,
         is_guest: Callable[[int], bool] | None = None,
-        visit_again: Callable[[int], object] = bool,
+        visit_again: Visit = lambda _mote: True,
     ) -> Iterator[int]:
         """Of those that are in reach together, the earlier in `motes` comes first.
 
@@ -93,8 +93,10 @@ class Encounters:
             heard = self.call(done)
             for mote in sorted(ended.intersection(heard, done)):
                 objections[mote] += 1
-                if objections[mote] in _OBJECTIONS_HEEDED:
-                    visit_again(mote)
+                if objections[mote] in _OBJECTIONS_HEEDED and not visit_again(mote):
+                    ended.discard(mote)
+                    waiting.add(mote)
+                    done = deque((one for one in done if one != mote), EXCUSED_MAX)
             wanted = set(filter(is_wanted, heard))
             # Those that are not wanted are excused too, since each answer comes out of a mote's budget.
             done.extend(mote for mote in sorted(heard) if mote not in wanted and mote not in done)

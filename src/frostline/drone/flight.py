@@ -143,7 +143,10 @@ class Flight:
         self.misdated: list[int] = []  # the earlier flights whose clocks it has shown to be wrong
         self.without_time: set[int] = set()  # the motes that were met only while the clock was in doubt
         self.with_declined_key: set[int] = set()  # the motes for whose sake it called no roll
-        self._seeks_another_board = False  # than the mote's own, in the visit under way
+        # By mote, and by the mark of each board that this sortie has emptied: whether it is owed no more.
+        self._emptied: dict[int, dict[bytes, bool]] = {}
+        self._counted: set[int] = set()  # the motes whose own board has had a visit that is to stand
+        self._copies: dict[int, bytes] = {}  # this sortie's `other_boards`
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
         self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
         self._is_dated = setup.clock is None
@@ -161,6 +164,7 @@ class Flight:
         self._keep_copy = setup.keep
         self._replied: set[int] = set()  # to a probe, under their own keys
         self._has_reported: set[int] = set()  # their health
+        self._has_a_copys_report: set[int] = set()  # of those. Their own boards' may replace it
         unplaced = [None] * (survey.motes - len(setup.positions_m))
         places_m = [*setup.positions_m, *unplaced]
         with archive.saving():
@@ -238,7 +242,7 @@ class Flight:
     def other_boards(self) -> dict[int, bytes]:
         """By mote whose id answered from another radio than its own: that radio's EUI-64, if it has one."""
         others = {mote: self.rosters.boards_of(mote).other for mote in self.answered}
-        return {mote: eui64 for mote, eui64 in others.items() if eui64 is not None}
+        return self._copies | {mote: eui64 for mote, eui64 in others.items() if eui64 is not None}
 
     @property
     def newcomers(self) -> set[int]:
@@ -289,7 +293,7 @@ class Flight:
         motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
         encounters.awaits_a_board = lambda: any(self.rosters.boards_of(mote).is_awaited for mote in motes)
         is_guest = partial(_is_an_id, self._survey)
-        for mote in encounters.meet(motes, self._visit_for_good, is_guest, self._visit_second_board):
+        for mote in encounters.meet(motes, self._visit_for_good, is_guest, self._visit_for_good):
             if mote in self.visits:
                 yield self.visits[mote]
         if is_last_sortie() and not encounters.is_cut_short():
@@ -492,6 +496,8 @@ class Flight:
         self._context.newer_rosters.update(paused.newer_rosters)
         self.replaced.update(paused.replaced)
         self.twins.update(paused.twins)
+        self._context.own_boards.update(paused.answered - paused.twins)
+        self._counted |= {visit.mote for visit in paused.visits if visit.state == "current"}
         self._without_key |= paused.without_key
         if check := self._context.backup_check:
             check.keyless |= paused.keyless
@@ -571,7 +577,11 @@ class Flight:
         """If this fails, the mote's neighbours will give it the roster."""
 
         def synchronise(client: VisitClient) -> Dialogue[None]:
+            if mote in self._copies or self.rosters.boards_of(mote).is_awaited:
+                yield from client.turn_to_own_board()
             yield from client.synchronise()
+            if client.is_another_board and mote in self._context.own_boards:
+                return
             briefed.add(mote)
             self._note_key(client)
             if client.was_told_time:
@@ -581,33 +591,14 @@ class Flight:
         return mote in briefed
 
     def _visit_for_good(self, mote: int) -> bool:
-        """A mote that an earlier sortie found current only compares clocks. It would cease to count if a
-        second pull broke off."""
-        if mote in self.visits and self.visits[mote].state == "current":
-            has_ended = self._brief(set(), mote)
-        else:
-            has_ended = self._visit(mote, sealed_too=True)
+        """Empty one more board under that id. Return whether none is left, as far as the flight can tell."""
+        has_ended = self._visit(mote, sealed_too=True)
         self._date_once_trusted()
-        return has_ended
-
-    def _visit_second_board(self, mote: int) -> None:
-        """Its id has been visited, and something under it still asks to be. One copy a flight is enough."""
-        if mote in self.answered and (
-            mote not in self.other_boards or self.rosters.boards_of(mote).is_awaited
-        ):
-            self._seeks_another_board = True
-            self._brief(set(), mote)
-            if mote in self.other_boards:
-                self._visit(mote, sealed_too=True)
-            self._seeks_another_board = False
+        lacks_its_own = mote in self._copies and mote not in self._counted
+        return has_ended and not lacks_its_own and mote not in self.twins
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
-        def with_the_board(client: VisitClient) -> Dialogue[_Result]:
-            if self._seeks_another_board or self.rosters.boards_of(mote).is_awaited:
-                yield from client.turn_to_board(self._seeks_another_board)
-            return (yield from work(client))
-
-        result = run_dialogue(visit_mote(self._context, mote, with_the_board), partial(self._link.ask, mote))
+        result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
         if mote in self.other_formats:  # a refusal is under its own key too
             self._note_speaking([mote])
         return result
@@ -615,15 +606,15 @@ class Flight:
     def _visit(self, mote: int, sealed_too: bool) -> bool:
         """Return whether it came to its end."""
         visit = self.visits.setdefault(mote, VisitSummary(mote))
-        health = self._call_on(mote, partial(self._pull, sealed_too))
+        has_ended = bool(self._call_on(mote, partial(self._pull, sealed_too)))
         if mote >= self._survey.motes:  # it did not answer under its own key, so there may be no such mote
             del self.visits[mote]
-        else:
+        elif not has_ended:
             with self._archive.saving():
-                self._archive.note_mote(mote, visit.state, health)
-        if health:
+                self._archive.note_mote(mote, visit.state, None)
+        if has_ended:
             self.rosters.broken_off.discard(mote)
-        return health is not None
+        return has_ended
 
     def _note_answer(self, mote: int) -> None:
         """It has answered under its own key, which outranks what the survey's file and the record say."""
@@ -661,21 +652,32 @@ class Flight:
             self.rosters.note_speaking(self._survey, mote)
             self._keep(self.rosters)
 
-    def _pull(self, sealed_too: bool, client: VisitClient) -> Dialogue[Health]:
+    def _pull(self, sealed_too: bool, client: VisitClient) -> Dialogue[bool]:
+        """Each board is emptied once a sortie. A visit stands for its id until another board voids it."""
+        emptied, tells_time = self._emptied.setdefault(client.mote, {}), self._context.tells_time
+        if not (yield from client.turn_from([mark for mark in emptied if emptied[mark] or not tells_time])):
+            return True
         opened_s = client.opened_s
         self._note_answer(client.mote)
         visit = self.visits[client.mote]
-        visit.state = "behind"  # until the visit's end shows better
+        if client.mote not in self._counted:
+            visit.state = "behind"  # until the visit's end shows better
         decoder = self.decoder
         yield from client.synchronise()
         self._note_briefing(client)
+        if counts := client.mote not in self._counted or client.voids_last_visit:
+            visit.state = "behind"
+        elif not (emptied or client.is_another_board):  # an earlier sortie has found it current
+            emptied[client.mark] = True
+            return True
         refused = (yield from client.count_refusals()) if client.report.has_health else None
-        codewords, fetched = yield from decoder.pull_shares(client)
+        codewords, fetched = yield from decoder.pull_shares(client, counts)
         visit.codewords, visit.useful = visit.codewords + fetched, visit.useful + fetched
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
         sealed_too |= client.mote in self.rosters.retired
         # A report stands for all that its source kept (sources.py), whatever the verdicts are.
         is_report_due = bool(client.report.has_health) and client.mote not in self._has_reported
+        is_report_due |= client.mote in self._has_a_copys_report and not client.is_another_board
         sealed_too |= is_report_due
         yield from decoder.pull_own(client, sealed_too)
         if client.report.has_health:  # at every visit, since the last may have been to another board
@@ -685,12 +687,23 @@ class Flight:
                     yield from self._pull_health(client, opened_s, refused)
         if sealed_too:
             yield from client.release_board()
-        decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.claimed_horizon_s))
-        if client.horizon_s <= decoder.window_start_s and decoder.is_unbroken(client.mote):
-            visit.state = "current"
-        return _health_of(client, opened_s, codewords)
+        if counts:
+            decoder.end_visit(client.mote, VisitEnd(client.horizon_s, client.claimed_horizon_s))
+            if client.horizon_s <= decoder.window_start_s and decoder.is_unbroken(client.mote):
+                visit.state = "current"
+            health = None if client.had_stopped else _health_of(client, opened_s, codewords)
+            with self._archive.saving():
+                self._archive.note_mote(client.mote, visit.state, health)
+        if client.mark:
+            emptied[client.mark] = client.was_told_time or not client.is_another_board
+            self._counted.update(() if client.is_another_board else [client.mote])
+        return True
 
     def _note_briefing(self, client: VisitClient) -> None:
+        if client.is_another_board:
+            self._copies[client.mote] = self.rosters.boards_of(client.mote).other or b""
+            if client.mote in self._context.own_boards:
+                return
         self._note_key(client)
         if client.was_told_time:
             self.without_time.discard(client.mote)
@@ -721,6 +734,8 @@ class Flight:
         with self._archive.saving():
             self._archive.note_health(report, links)
         self._has_reported.add(client.mote)
+        self._has_a_copys_report -= {client.mote}
+        self._has_a_copys_report.update([client.mote] if client.is_another_board else ())
 
     def _is_steady(self, report: HealthRow) -> bool:
         """Whether the mote has had no restart and no step of its clock since it was last set."""

@@ -64,6 +64,7 @@ class Boards(NamedTuple):
     left: tuple[bytes, ...] = ()  # on the operator's word
     other: bytes | None = None  # that of its last visit, if that board was not the mote
     is_awaited: bool = False  # a board was dismissed, and no flight has yet fetched all that it holds
+    dismissal: bytes = b""  # the name of the last whose board a dated visit has read through
 
 
 @dataclass(slots=True)
@@ -778,10 +779,12 @@ class Rosters:
     def boards_of(self, mote: int) -> Boards:
         return Boards() if self.boards is UNSET else self.boards.get(mote, Boards())
 
-    def note_board(self, mote: int, eui64: bytes, is_another: bool, now_s: float | None) -> bool:
+    def note_board(
+        self, mote: int, eui64: bytes, is_another: bool, now_s: float | None, had_stopped: bool = False
+    ) -> bool:
         """Return whether it is news. A seal may have counted another board, or one that the id had left."""
         before = self.boards_of(mote)
-        if is_another or eui64 in before.left:
+        if (is_another or eui64 in before.left) and not had_stopped:
             self.doubted_s[mote] = LAST_S if now_s is None else date_of(now_s)
         after = before._replace(
             other=eui64 if is_another else None, is_awaited=before.is_awaited or is_another
@@ -804,9 +807,9 @@ class Rosters:
         if mote in self.rivals:
             self.rivals[mote] = ended(self.rivals[mote], eui64, life, date_of(now_s))
 
-    def note_board_emptied(self, mote: int) -> None:
+    def note_board_read(self, mote: int, dismissal: bytes, stays: bool) -> None:
         if self.boards is not UNSET:
-            self.boards[mote] = self.boards_of(mote)._replace(is_awaited=False)
+            self.boards[mote] = self.boards_of(mote)._replace(is_awaited=stays, dismissal=dismissal)
 
     def note_twin(self, mote: int, is_twin: bool) -> bool:
         """Return whether it is news."""

@@ -41,6 +41,7 @@ from frostline.mote.visit import NO_TIME_S
 ATTEMPTS_PER_VISIT = 3  # a mote may reboot in mid-visit
 _VALID_REAL_S = 5  # more than twice the longest that the drone waits for a reply
 _BAD_REPLIES_MAX = 3
+_TRIES_FOR_ANOTHER = 4  # board, which is seldom there, and is sought again while it answers calls
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
 _WHICH_KEY = KeyGrant(0, 0, 0, b"")  # epoch 0 is new to no mote, so it only tells its newest
 
@@ -123,6 +124,7 @@ class VisitContext:
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
+    own_boards: set[int] = field(default_factory=set)  # the motes that have answered from no dismissed board
     take_off_s: int = 0
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
@@ -163,7 +165,10 @@ class VisitClient:
         self._own_horizon_s = inf  # by the rosters
         self._met_s = 0  # when the drone first met this flash, if it is a real one
         self.was_told_time = False
+        self.mark = self._dismissal = b""  # as a `BoardRequest` says. Only a real drone asks
         self.is_another_board = False
+        self.had_stopped = False  # it is another board, and has not acted as the mote since an earlier visit
+        self.voids_last_visit = False  # to its id, by showing another flash or a second board that has run
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
         self._are_boards_told_apart = False  # by their radios: this visit's and the last one's
@@ -199,17 +204,33 @@ class VisitClient:
             if latest_s - earliest_s <= _PROMPT_S:
                 return
 
-    def turn_to_board(self, is_another: bool) -> Dialogue[None]:
+    def turn_to_own_board(self) -> Dialogue[None]:
         """Two boards may have answered the opening. One that has had a request answers no repeat of that."""
         told = yield from self._ask(visit.BoardRequest(self._context.rosters.boards_of(self.mote).own), Data)
-        if any(told.raw[:1]) != is_another:
+        if any(told.raw[:1]):
             with suppress(VisitFailed):  # it is alone
                 yield from self._open_once()
 
-    def _open_once(self) -> Dialogue[None]:
+    def turn_from(self, marks: Collection[bytes]) -> Dialogue[bool]:
+        """Likewise, to a board that has none of these. Return whether one has answered."""
+        for _ in marks:
+            if (yield from self._ask_mark()) not in marks:
+                return True
+            try:
+                yield from self._open_once(_TRIES_FOR_ANOTHER)
+            except VisitFailed:
+                return False
+        return not marks or (yield from self._ask_mark()) not in marks
+
+    def _ask_mark(self) -> Dialogue[bytes]:
+        told = (yield from self._ask(visit.BoardRequest(visit.WHICH_BOARD), Data)).raw
+        self.mark, self._dismissal = told[: visit.MARK_BYTES], told[visit.MARK_BYTES :]
+        return self.mark
+
+    def _open_once(self, tries: int = 0) -> Dialogue[None]:
         context, request = self._context, visit.OpenRequest(FORMAT, self._nonce)
         try:
-            self.report = yield from self._ask(request, OpenReply)
+            self.report = yield from self._ask(request, OpenReply, tries)
         except NewerFormat as newer:
             context.other_formats[self.mote] = newer.found
             raise VisitFailed from newer
@@ -259,9 +280,12 @@ class VisitClient:
         newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
         is_same_flash = rosters.lives.get(self.mote) == self.report.life
-        is_replaced = check is not None and (yield from self._is_another_device())
+        # The record is of the mote. A board that is known to have stopped changes nothing of that.
+        is_recorded = not self.had_stopped
+        is_replaced = is_recorded and check is not None and (yield from self._is_another_device())
         # Setting the clock wipes out its vote, and starts the window after which a new flash must count.
-        context.keep_news(rosters.note_life(self.mote, self.report.life, context.trusted_now_s()))
+        is_new = is_recorded and rosters.note_life(self.mote, self.report.life, context.trusted_now_s())
+        context.keep_news(is_new)
         if is_replaced:
             self._note_another_device()  # now, since the setting wipes out that sign too
         was_set = self.mote in rosters.set_s or self.mote in rosters.set_in_ram_s
@@ -275,18 +299,23 @@ class VisitClient:
         sync = visit.TimeSync(*bracket_s, newest=newest)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
-        if is_twin := bool(self.freshness.marks & visit.IS_TWIN):
+        is_twin = bool(self.freshness.marks & visit.IS_TWIN)
+        speaks_for_its_id = not (is_another and self.mote in context.own_boards)
+        if is_twin and speaks_for_its_id:
             context.twins.add(self.mote)
             if self.mote not in rosters.twins and not is_another:  # which disowns itself
                 since_s, lives = rosters.set_s.get(self.mote, 0), (self.report.life,)
                 rosters.note_rivals(
                     self.mote, Rival(since_s, None, True, lives), Rival(0, None, False, lives)
                 )
-        context.keep_news(rosters.note_twin(self.mote, is_twin))
+        context.keep_news(speaks_for_its_id and rosters.note_twin(self.mote, is_twin))
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
+        if not is_recorded:
+            return
         if has_missed_a_visit := is_replaced or self._lacks_a_saved_visit(self.freshness.visited_s):
             context.replaced.add(self.mote)
+        self.voids_last_visit = is_new or has_missed_a_visit or is_twin or is_another
         if self.was_told_time:
             self._note_setting(is_same_flash)
         if self.was_told_time and self.report.life:
@@ -310,13 +339,16 @@ class VisitClient:
         requests: list[Request] = [visit.FreshnessRequest()] if self._visited_s is None else []
         if self.mote not in check.sound:
             requests.append(_WHICH_KEY)
-        return [*requests, visit.BoardRequest(self._context.rosters.boards_of(self.mote).own)]
+        own = self._context.rosters.boards_of(self.mote).own
+        return [*requests, visit.BoardRequest(own), visit.BoardRequest(visit.WHICH_BOARD)]
 
     def _is_another_board(self) -> Dialogue[bool]:
         """The first radio that is met is the mote's, until the operator has told another that it moved."""
         context, rosters = self._context, self._context.rosters
         told = (yield from self._ask(visit.BoardRequest(rosters.boards_of(self.mote).own), Data)).raw
         is_another = self.is_another_board = any(told[:1])
+        yield from self._ask_mark()
+        self.had_stopped = is_another and b"" != self._dismissal == rosters.boards_of(self.mote).dismissal
         own = rosters.boards_of(self.mote).own
         parted_s = min((yield from self._last_visit_s()), rosters.set_s.get(self.mote, 0))
         if is_another:  # which has stopped by now
@@ -325,15 +357,20 @@ class VisitClient:
         elif own and told[1:] not in (b"", own):
             rosters.note_rivals(self.mote, Rival(parted_s, own, is_sure=False))
         self._are_boards_told_apart = is_another or rosters.boards_of(self.mote).other is not None
-        context.keep_news(rosters.note_board(self.mote, told[1:], is_another, context.trusted_now_s()))
+        if not is_another and self.mote not in context.own_boards:
+            context.own_boards.add(self.mote)
+            if self._are_boards_told_apart:  # so it was the copy that only relayed
+                context.twins.discard(self.mote)
+        now_s = context.trusted_now_s()
+        context.keep_news(rosters.note_board(self.mote, told[1:], is_another, now_s, self.had_stopped))
         return is_another
 
     def release_board(self) -> Dialogue[None]:
         """Once all that it holds is on disk, and dated."""
         if self.is_another_board and self.was_told_time:
-            told = yield from self._ask(visit.BoardRequest(visit.EMPTIED), Data)
-            if told.raw:
-                self._context.rosters.note_board_emptied(self.mote)
+            word = visit.EMPTIED_AGAIN if self.had_stopped else visit.EMPTIED
+            told = yield from self._ask(visit.BoardRequest(word), Data)
+            self._context.rosters.note_board_read(self.mote, self._dismissal, stays=not told.raw)
 
     def _has_missed_a_visit(self, visited_s: int) -> bool:
         return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)
@@ -537,13 +574,13 @@ class VisitClient:
         with suppress(Malformed):
             self._ahead = dict(zip(map(visit.REQUESTS.pack, requests), replies_in(data), strict=False))
 
-    def _ask(self, request: Request, kind: type[_Reply]) -> Dialogue[_Reply]:
+    def _ask(self, request: Request, kind: type[_Reply], tries: int = 0) -> Dialogue[_Reply]:
         if isinstance(early := self._ahead.pop(visit.REQUESTS.pack(request), None), kind):
             return early
         exchange = Exchange(self._own_key, self._challenge, request)
         for _ in range(_BAD_REPLIES_MAX):
             with suppress(Malformed):
-                if isinstance(reply := (yield from self._gather(exchange)), kind):
+                if isinstance(reply := (yield from self._gather(exchange, tries)), kind):
                     return reply
         raise VisitFailed
 
@@ -554,14 +591,14 @@ class VisitClient:
             raise VisitFailed
         return self._stamp
 
-    def _gather(self, exchange: Exchange) -> Dialogue[object]:
+    def _gather(self, exchange: Exchange, tries: int) -> Dialogue[object]:
         """Repeat a request until every fragment of its reply is in."""
         parts: dict[int, bytes] = {}
         fruitless = 0
         self._context.expect(self.mote, exchange)
         while True:
             fruitless += 1
-            if fruitless > self._context.tries:
+            if fruitless > (tries or self._context.tries):
                 raise VisitFailed
             had = sum(1 << place for place in parts)
             for frame in (yield exchange.request_frame(had, self._next_stamp())):

@@ -162,13 +162,19 @@ class BoardRequest(NamedTuple):
     Such a board has ceased to act as the mote before it replies, so no drone knows of one that goes on.
     It answers drones until one has all that it holds, and says so with `EMPTIED` in place of an EUI-64.
     If its flash may have kept something from that visit, the reply is empty, and it stays.
-    Damage that a later sortie finds again is taken to be lasting, and keeps it no longer.
+    `EMPTIED_AGAIN` says that an earlier visit read it through too. Damage is then lasting, and lets it go.
+
+    The reply to `WHICH_BOARD` is a *mark* that lasts for the boot, by which a flight tells apart any two
+    boards under one id. A dismissed board adds the name of its dismissal.
     """
 
     eui64: bytes
 
 
 EMPTIED = b"\x00"
+EMPTIED_AGAIN = b"\x01"
+WHICH_BOARD = b"\x02"
+MARK_BYTES = 4
 
 
 @named("requests", bytes)

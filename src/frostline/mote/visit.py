@@ -126,7 +126,7 @@ class VisitServer:
         self._nonces = Nonces()
         self._visits: list[Visit] = []  # in the order of their openings. Only the first can be proven
         self._challenge = b""  # for the reply to the last opening
-        self._stayed_for = b""  # the sortie in which damage first kept a dismissed board from leaving
+        self._mark = b""  # of this boot: the start of a challenge that has been used
         self.answer_for_board: Callable[[bytes], bytes] = lambda _: b""  # only a real device has one
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
@@ -199,8 +199,7 @@ class VisitServer:
         if isinstance(request, visit.RefusalsRequest):
             return [pack_spells(view.refusals())]
         if isinstance(request, visit.BoardRequest):
-            stays = request.eui64 == visit.EMPTIED and self._must_stay()
-            return [] if stays else [self.answer_for_board(request.eui64)]
+            return self._board(request.eui64)
         if isinstance(request, visit.HealthRequest):
             return [view.health()]
         if isinstance(request, visit.LinksRequest):
@@ -217,12 +216,14 @@ class VisitServer:
             raise Malformed("there is no such stream, or it has no such form")
         return ()
 
-    def _must_stay(self) -> bool:
-        if self._view.has_failed() or not self._view.may_have_withheld():
-            return self._view.has_failed()
-        sortie = visit.parts_of_nonce(self._visits[0].nonce)[2]
-        self._stayed_for = self._stayed_for or sortie
-        return sortie == self._stayed_for
+    def _board(self, word: bytes) -> list[bytes]:
+        if word == visit.WHICH_BOARD:
+            self._mark = self._mark or self._visits[0].challenge[: visit.MARK_BYTES]
+            return [self._mark + self.answer_for_board(word)]
+        if word == visit.EMPTIED_AGAIN:
+            return [] if self._view.has_failed() else [self.answer_for_board(visit.EMPTIED)]
+        stays = word == visit.EMPTIED and self._view.may_have_withheld()
+        return [] if stays else [self.answer_for_board(word)]
 
     def _links(self, first: int) -> list[bytes]:
         links = sorted([link for link in self._view.links() if link.neighbour >= first])
