@@ -11,7 +11,8 @@ from tests.support.statements import Field
 
 @pytest.mark.parametrize("quicker", ["original", "copy"])
 @pytest.mark.parametrize("stays", [False, True], ids=["it leaves", "damage keeps it"])
-def test_two_flights_bring_home_the_readings_of_both(tmp_path, monkeypatch, quicker, stays, flights=2):
+@pytest.mark.parametrize("flights", [1, 2])
+def test_the_readings_of_both_come_home(tmp_path, monkeypatch, quicker, stays, flights):
     def running():
         names = sorted(hosts, key=lambda name: name != quicker)
         return [name for name in names if not bindings[name].may_leave]

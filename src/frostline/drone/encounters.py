@@ -2,7 +2,8 @@
 
 The drone calls, verifies the answers, visits the motes that gave them, and calls again. A mote whose visit
 broke off is visited afresh when it next answers. One whose visit came to its end is left alone, unless
-its id goes on answering calls that excuse it, as a second board does.
+its id goes on answering calls that excuse it, as a second board does. An id that is known to have a board
+left is excused too, but is still probed and waited for.
 
 A radio that sleeps, and is short of credit, stays alert only for a moment after a call, and only if the next
 frame is for it (docs/porting.md). So there one mote is verified and visited before any other is probed.
@@ -44,6 +45,7 @@ class Encounters:
     awaits_a_board: Callable[[], bool] = lambda: (
         False
     )  # a second one, so that it waits even with every id met
+    lacks_a_board: Callable[[int], bool] = lambda _mote: False  # though a visit to that id has ended
     answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
     verified: set[int] = field(default_factory=set)  # of those
 
@@ -75,9 +77,9 @@ class Encounters:
                 or (is_guest is not None and (not ended or self.awaits_a_board()))
             )
 
-        def place_of(mote: int) -> tuple[int, int]:
+        def place_of(mote: int) -> tuple[bool, int, int]:
             """A mote that answers calls but fails its visits must not keep the drone from the others."""
-            return failures[mote], places.get(mote, len(places) + mote)
+            return mote in ended, failures[mote], places.get(mote, len(places) + mote)
 
         def in_reach(wanted: set[int]) -> Iterator[int]:
             present.clear()
@@ -91,12 +93,10 @@ class Encounters:
         while is_anyone_left() and waited_s < self.wait_s and not self.is_cut_short():
             called_s, has_news = self.now_s(), False
             heard = self.call(done)
-            for mote in sorted(ended.intersection(heard, done)):
+            for mote in sorted(ended.intersection(heard, done) - waiting):
                 objections[mote] += 1
                 if objections[mote] in _OBJECTIONS_HEEDED and not visit_again(mote):
-                    ended.discard(mote)
                     waiting.add(mote)
-                    done = deque((one for one in done if one != mote), EXCUSED_MAX)
             wanted = set(filter(is_wanted, heard))
             # Those that are not wanted are excused too, since each answer comes out of a mote's budget.
             done.extend(mote for mote in sorted(heard) if mote not in wanted and mote not in done)
@@ -104,13 +104,14 @@ class Encounters:
             for mote in in_reach(wanted):
                 has_ended = visit(mote)
                 yield mote
-                has_news |= has_ended or not failures[mote]
+                has_news |= mote not in ended and (has_ended or not failures[mote])
                 if not has_ended:
                     failures[mote] += 1
                     break  # the drone has probably moved on, so the other answers are stale too
-                waiting.discard(mote)
+                if is_guest is None or not self.lacks_a_board(mote):
+                    waiting.discard(mote)
                 ended.add(mote)
-                done.append(mote)
+                done.extend(() if mote in done else [mote])
                 if self.is_cut_short():
                     return
             waited_s = 0.0 if has_news else waited_s + min(self.now_s() - called_s, self.wait_s / _CALLS_MIN)

@@ -292,8 +292,11 @@ class Flight:
         self._replied = encounters.verified
         motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
         encounters.awaits_a_board = lambda: any(self.rosters.boards_of(mote).is_awaited for mote in motes)
+        encounters.lacks_a_board = self._lacks_a_board
         is_guest = partial(_is_an_id, self._survey)
-        for mote in encounters.meet(motes, self._visit_for_good, is_guest, self._visit_for_good):
+        for mote in encounters.meet(
+            motes, self._visit_for_good, is_guest, partial(self._visit, sealed_too=True)
+        ):
             if mote in self.visits:
                 yield self.visits[mote]
         if is_last_sortie() and not encounters.is_cut_short():
@@ -591,11 +594,17 @@ class Flight:
         return mote in briefed
 
     def _visit_for_good(self, mote: int) -> bool:
-        """Empty one more board under that id. Return whether none is left, as far as the flight can tell."""
+        """Empty one more board under that id, if one answers, and another if that shows it."""
+        is_first = not self._emptied.get(mote)
         has_ended = self._visit(mote, sealed_too=True)
+        if has_ended and is_first and self._lacks_a_board(mote):  # before the drone moves on
+            self._visit(mote, sealed_too=True)
         self._date_once_trusted()
-        lacks_its_own = mote in self._copies and mote not in self._counted
-        return has_ended and not lacks_its_own and mote not in self.twins
+        return has_ended
+
+    def _lacks_a_board(self, mote: int) -> bool:
+        """Nobody knows how many twins there are, and one that restarts passes for another."""
+        return mote in self.twins or (mote in self._copies and mote not in self._counted)
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
         result = run_dialogue(visit_mote(self._context, mote, work), partial(self._link.ask, mote))
