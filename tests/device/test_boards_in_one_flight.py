@@ -129,7 +129,10 @@ def test_a_copy_costs_its_original_neither_its_place_nor_the_new_key(tmp_path, m
     field = Doubled(tmp_path, monkeypatch, (FIRST, SECOND))
     facts = field.fly_over(*stops, orders=["--roll-call", "--new-key"])
     assert [one["eui64"] for one in facts["other_boards"]] == [SECOND] and field.bindings[1].may_leave
-    assert facts["roster"]["motes"] == 6 and field.record().given_epochs[0] == 1
+    assert (
+        facts["roster"]["motes"] == 6
+        and field.record().given_epochs[0] == field.record().newest_key_epoch > 0
+    )
     assert not facts["twins"] and not facts["replaced"], "either would advise erasing a sound flash"
 
 

@@ -262,6 +262,8 @@ class VisitClient:
             context.keep_news(rosters.note_missed_flight(visited_s, by_s, rosters.set_s.get(self.mote, 0)))
         yield from self._check_record(check)
         is_another = context.backup_check is not None and (yield from self._is_another_board())
+        if is_believed and rosters.lives.get(self.mote, self.report.life) != self.report.life:
+            self._note_replaced()
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
         must_wait = context.has_old_record or (check is not None and check.must_wait_for_key(self.mote))
@@ -314,7 +316,7 @@ class VisitClient:
         if not is_recorded:
             return
         if has_missed_a_visit := is_replaced or self._lacks_a_saved_visit(self.freshness.visited_s):
-            context.replaced.add(self.mote)
+            self._note_replaced()
         self.voids_last_visit = is_new or has_missed_a_visit or is_twin or is_another
         if self.was_told_time:
             self._note_setting(is_same_flash)
@@ -405,9 +407,14 @@ class VisitClient:
         now_s = self._context.trusted_now_s() or max(self.now_s(), self.report.wall_s)
         self._context.rosters.end_rivals(self.mote, eui64, self.report.life, now_s)
 
+    def _note_replaced(self) -> None:
+        """The operator is told to look for a second board, unless the radios have already shown it."""
+        if not self._are_boards_told_apart:
+            self._context.replaced.add(self.mote)
+
     def _note_another_device(self) -> None:
         context = self._context
-        context.replaced.add(self.mote)
+        self._note_replaced()
         now_s = context.trusted_now_s()
         context.keep_news(context.rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
 
@@ -471,8 +478,6 @@ class VisitClient:
         context, report = self._context, self.report
         if report.roster_version > context.rosters.standing.version and not context.backup_check:
             context.newer_rosters.add(self.mote)
-        if context.rosters.lives.get(self.mote, report.life) != report.life:
-            context.replaced.add(self.mote)
 
     def _compare_clocks(self) -> Dialogue[None]:
         """A record that was lost or restored does not know when the mote was last set. The mote does."""
