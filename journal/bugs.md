@@ -407,6 +407,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T39: a waypoint could have the altitude 0](bug-t39-altitude-zero.md)
 - [T39: terrain with no unit was taken for metres](bug-t39-terrain-without-a-unit.md)
 - [T40: ordinary input was refused, and vast input late](bug-t40-ordinary-input.md)
+- [T40: whole files were refused as cut](bug-t40-whole-files-called-cut.md)
 - [T41: a paused mote, many sensors or a full disk stopped the testbed](bug-t41-testbed-under-stress.md)
 - [T42: an export overlooked damage, and deleted the only copy](bug-t42-export-overlooks-damage.md)
 - [T43: one mistyped date picked the order of all](bug-t43-one-date-picks-the-order.md)

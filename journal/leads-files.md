@@ -24,3 +24,5 @@ Each came from reading, or had been seen once.
 | The daemon's index is made anew at each dropped segment | True by reading, and its first question read every sealed reading too. It now reads on segment by segment, and only the pending, unless an id has no known fate (`tests/device/test_own_index.py`) |
 | A cut time in the last column is taken; a column of zones headed `Offset` is ignored; `Time of max` becomes the time | Mended, with tests in `tests/inputs/test_other_columns.py` |
 | Terrain in single bytes passes if it is tagged as metres | Not tried. A file that states its unit is taken at its word, and bytes can be true heights |
+| A logger that pads, and writes fewer digits beyond some value, has its first whole numbers there called cut | True by reading, unless it keeps its count of digits. But `10` after `9.50` is also what a cut leaves of `10.25`, so it stays named |
+| A minus that follows its number is lost to a cut | Repeated for a last line without a line break, and [mended](bug-t40-whole-files-called-cut.md) once the file has had one such minus. Before a line break, `0.30` among values of either sign has a whole number's bytes |

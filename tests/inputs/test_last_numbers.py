@@ -1,7 +1,7 @@
 """Drawn series, in each way that a logger writes numbers: no whole one is named, and cut ones are."""
 
 from datetime import UTC, datetime, timedelta
-from itertools import accumulate
+from itertools import accumulate, product
 from random import Random
 
 import pytest
@@ -120,3 +120,35 @@ def test_error_codes_have_no_vote_but_show_a_cut_among_them(tmp_path) -> None:
     rows = (f"2025-08-01T{row:02}:00,{cell}\n" for row, cell in enumerate(cells))
     [fault] = read(tmp_path, "time,0\n" + "".join(rows)).faults
     assert "line 19" in fault
+
+
+@pytest.mark.parametrize("order", [(0, 2, 1), (1, 2, 0)])
+def test_a_long_table_that_is_cut_in_any_last_depth_or_time_misplaces_no_value(tmp_path, order) -> None:
+    times = [datetime(2025, 8, 1, 2, 30, tzinfo=UTC) + timedelta(hours=5 * row) for row in range(8)]
+    true = {(time, depth): -at / 4 for at, (time, depth) in enumerate(product(times, (0, 0.5, 1, 1.5, 10)))}
+    rows = [("time", "depth", "temperature"), *((f"{at:%F %R}", m, c) for (at, m), c in true.items())]
+    lines = [",".join(str(row[at]) for at in order) for row in rows]
+    for at, line in enumerate(lines[1:], 1):
+        for end in range(line.rindex(",") + 1, len(line)):
+            found = read(tmp_path, "\n".join([*lines[:at], line[:end], *lines[at + 1 :], ""]))
+            for time, _, values in found.rows:
+                for depth, value in zip(found.channels, values, strict=True):
+                    assert value in (None, true.get((time, depth))), (at, end)
+            assert len(found.faults) <= 2
+
+
+@pytest.mark.parametrize("hours", [4, 24, -4])
+def test_a_time_that_is_cut_to_its_date_does_not_pass_for_midnight(tmp_path, hours) -> None:
+    times = [
+        f"{datetime(2025, 8, 9, 12, tzinfo=UTC) + timedelta(hours=hours * row):%F %T}" for row in range(16)
+    ]
+    for at in (at for at, time in enumerate(times) if " 00" not in time):
+        rows = (f"1,{time[:10] if row == at else time}\n" for row, time in enumerate(times))
+        [fault] = read(tmp_path, "0,time\n" + "".join(rows)).faults
+        assert f"line {at + 2}:" in fault
+
+
+def test_a_last_line_waits_for_a_minus_that_may_follow_its_number(tmp_path) -> None:
+    text = "time,0\n2025-08-01,0.10\n2025-08-02,0.20-\n2025-08-03,1.30"
+    assert [row[2] for row in read(tmp_path, text).rows] == [[0.1], [-0.2]]
+    assert read(tmp_path, text + "-").rows[-1][2] == [-1.3]

@@ -1,13 +1,18 @@
-"""The signs that a line was cut, as by a power cut. Such a line is named, and costs no other line."""
+"""The signs that a line was cut, as by a power cut. Such a line is named, and costs no other line.
+
+A cut leaves the start of a cell, which may be a whole value too. So being short never condemns a last cell.
+It is named only if a longer one that begins with it would fit its place in the file, and change the result.
+"""
 
 import csv
 import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
-from itertools import groupby
+from itertools import groupby, pairwise
+from statistics import mode
 
-from frostline.inputs.loggers.times import begins_as_a_date
+from frostline.inputs.loggers.times import Written, begins_as_a_date
 
 RARE_ROWS = 3  # more that end alike were not cut
 _CELL_LINES_MAX = 50
@@ -52,16 +57,27 @@ def without_open_quotes(lines: Sequence[str], separator: str, broken: dict[int, 
     return kept
 
 
-def cut_times(cells: Mapping[int, str]) -> dict[int, str]:
-    """Of times that end their lines, by line: those few that are written as only the start of most."""
+def cut_times(cells: Mapping[int, str], read: Mapping[int, Written]) -> dict[int, str]:
+    """Of times that end their lines, by line: those few that are only the start of most, and out of step."""
+    in_step = _in_step(read) if cells else set()
     forms = {line: re.sub(r"\d", "0", cell).replace("P", "A") for line, cell in cells.items()}
     counts = Counter(forms.values())
     return {
         line: f"{cells[line]!r:.40} is shorter than the other times, so it may be cut; write it as they are"
         for line, form in forms.items()
         if counts[form] <= RARE_ROWS
+        and line not in in_step
         and any(one.startswith(form) and times > RARE_ROWS * counts[form] for one, times in counts.items())
     }
+
+
+def _in_step(read: Mapping[int, Written]) -> set[int]:
+    """The lines that are the usual interval from those beside them. That says nothing of a lost zone."""
+    if len(read) < 2 or any(one.time.tzinfo or one.zone_word for one in read.values()):
+        return set()
+    steps = {pair: read[pair[1]].time - read[pair[0]].time for pair in pairwise(read)}
+    usual = mode(steps.values())
+    return set(read).difference(*(pair for pair, step in steps.items() if step != usual))
 
 
 def _lines_of_a_row(lines: Sequence[str], separator: str) -> int:

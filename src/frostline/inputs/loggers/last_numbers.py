@@ -16,11 +16,13 @@ from statistics import median_low
 from typing import NamedTuple
 
 from frostline.formats.probe import MEASURED_C_MAX, is_error_code
+from frostline.inputs.loggers.columns import celsius
+from frostline.inputs.loggers.units import TEMPERATURES
 
 _VOTERS = 9  # with the number that is judged
 _HEARSAY_VOTES = 3  # of the logger's earlier file, or of its other columns
 _VALUES_MIN = 8  # in a table. Fewer show no habit, and are often typed
-_CODES_MAX = 3  # that differ, in one column
+_CODES_MAX = 3  # that differ, in a column that is not of temperatures
 _SAMPLED_ROWS = 200
 _STEADY_ROWS = 4  # on either side
 _LEAP_STEPS = 10
@@ -56,13 +58,14 @@ class LastNumbers:
         self._column: list[_Number] = []
         self._others: list[str] = []  # some cells of the other columns
         self._tails: set[int] = set()  # of all those numbers
-        self._pads = False
+        self._pads = self._signs_last = False
 
     def note(self, line: int, cells: Sequence[str], values: Sequence[float | None], last: int) -> None:
         """Of a row, in order. `line` is 0 if anything follows its `last`."""
         if (value := values[last]) is None:
             return
         self._column.append(_Number(0 if value in self._codes else line, cells[last], value))
+        self._signs_last = self._signs_last or (value < 0 and cells[last].endswith("-"))
         if self._is_a_code(value):
             return
         others = [
@@ -74,6 +77,7 @@ class LastNumbers:
         for cell in cells[last], *others:
             self._tails.add(_length_of(cell).tail)
             self._pads = self._pads or bool(_PADDED.search(cell))
+            self._signs_last = self._signs_last or cell.endswith("-")
 
     def _is_a_code(self, value: float) -> bool:
         """A sensor's true values may be as large as any."""
@@ -81,15 +85,14 @@ class LastNumbers:
 
     def is_whole(self, cell: str) -> bool:
         """Though nothing follows it. So it is if all before it have its decimals, and some are padded."""
+        if self._signs_last and not cell.endswith("-"):
+            return False
         return self._pads and self._tails == {tail := _length_of(cell).tail} and tail > len(".0")
 
-    def faults(self, habits: Habits, heading: str) -> dict[int, str]:
+    def faults(self, habits: Habits, heading: str, unit: str | None) -> dict[int, str]:
         """By line. This also brings the column's habit up to date."""
-        every, large = self._column, {one.value for one in self._column if self._is_a_code(one.value)}
-        usual = median_low(large) if len(large) > _CODES_MAX else inf  # so they are measured, as in kelvin
-        self._column = [
-            one for one in every if one.value not in large or abs(one.value - usual) <= MEASURED_C_MAX
-        ]
+        every, codes = self._column, self._codes_in(unit)
+        self._column = [one for one in every if one.value not in codes]
         lengths = [_length_of(one.cell) for one in self._column]
         stunted = {every[row] for row in self._stunted(every)}.intersection(self._column)
         why = dict.fromkeys(stunted, "is only the start of the number beside it")
@@ -100,6 +103,15 @@ class LastNumbers:
             for one, words in why.items()
             if one.line
         }
+
+    def _codes_in(self, unit: str | None) -> set[float]:
+        """A temperature's unit says which they are. In other units, many large values are measurements."""
+        large = {one.value for one in self._column if self._is_a_code(one.value)}
+        if unit and unit in TEMPERATURES:
+            in_c = {one: None if one in self._codes else celsius(one, unit) for one in large}
+            return {one for one, value_c in in_c.items() if value_c is None or is_error_code(value_c)}
+        usual = median_low(large) if len(large) > _CODES_MAX else inf
+        return {one for one in large if abs(one - usual) > MEASURED_C_MAX}
 
     @property
     def _is_large(self) -> bool:

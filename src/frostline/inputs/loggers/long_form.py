@@ -11,7 +11,7 @@ from frostline.inputs.loggers.cuts import RARE_ROWS
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.table import Table, is_cut_from
 from frostline.inputs.loggers.times import begins_as_a_date
-from frostline.inputs.loggers.units import said_of, without_units
+from frostline.inputs.loggers.units import said_of, temperature_units, without_units
 from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
@@ -25,7 +25,13 @@ def is_of_a_long_table(heading: str) -> bool:
 
 
 def widened(
-    table: Table, path: Path, has_depths: bool, notes: list[str], codes: Collection[float], habits: Habits
+    table: Table,
+    path: Path,
+    has_depths: bool,
+    notes: list[str],
+    codes: Collection[float],
+    habits: Habits,
+    told_unit: str | None,
 ) -> Table:
     """Any other is given back as it is, though it may log the depth of snow. The user `has_depths` for it."""
     depth, value = (
@@ -46,13 +52,14 @@ def widened(
             f"these columns are left out: {', '.join(f'`{one:.60}`' for one in others.values()):.600}"
         )
     table = table._replace(rows=_of_one_series(table, depth[0], others, path))
-    table = _uncut(table, depth[0], value[0], LastNumbers(True, codes), habits)
+    [said] = said_of([(table.headings[value[0]], table.units[value[0]])])
+    [unit], _ = temperature_units([table.headings[value[0]]], [said], told_unit)
+    table = _uncut(table, depth[0], value[0], LastNumbers(True, codes), habits, unit)
     rows, unended = _by_time(table, depth[0], value[0])
     depths = sorted({one for _, _, by_depth in rows for one in by_depth})
     if len(depths) > _DEPTHS_MAX:
         raise UserError(f"{path}: over {_DEPTHS_MAX} depths, which is the limit; give one borehole's")
     table.titles.append(" ".join(row[depth[0]] for row in (table.headings, *table.below)))
-    [said] = said_of([(table.headings[value[0]], table.units[value[0]])])
     table.titles.extend(f"{heading}, perhaps in {unit}" for unit, heading in said.hints_against("C").items())
     return Table(
         table.titles,
@@ -71,6 +78,7 @@ def widened(
         [],
         [[]] * len(times) + [list(said.stated.values())] * len(depths),
         table.broken,
+        ends_in_times=len(table.headings) - 1 in times,
     )
 
 
@@ -96,13 +104,14 @@ def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path)
         yield Record(line, cells)
 
 
-def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: Habits) -> Table:
+def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: Habits, unit: str) -> Table:
     """Every depth's numbers may end lines. They are judged as one column, a depth after another."""
     rows = list(table.rows)
     ending = (one for one in rows if len(one.cells) == value + 1 > depth and one.line != table.unended)
     for line, cells in sorted(ending, key=lambda one: one.cells[depth]):
         numbers.note(line, cells[value:], [value_in(cells[value])], 0)
-    table.broken.update(cut := numbers.faults(habits, table.headings[value]) | _cut_depths(rows, depth))
+    cut = numbers.faults(habits, table.headings[value], unit) | _cut_depths(rows, depth, table.time_columns)
+    table.broken.update(cut)
     is_whole = any(
         len(cells) == value + 1 > depth and numbers.is_whole(cells[value]) for _, cells in rows[-1:]
     )
@@ -110,16 +119,29 @@ def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: H
     return table._replace(rows=uncut, unended=0 if is_whole else table.unended)
 
 
-def _cut_depths(rows: list[Record], depth: int) -> dict[int, str]:
-    """By line. Such a one ends its line, is rare, and is the start of a common one."""
-    ends = {line: cells[depth] for line, cells in rows if len(cells) == depth + 1}
-    counts = Counter(ends.values())
+def _cut_depths(rows: list[Record], depth: int, times: tuple[int, ...]) -> dict[int, str]:
+    """By line. Such a one ends its line, and is the start of a common one that its time lacks.
+
+    It is out of place too: rare, or the only one that its time has twice.
+    """
+    ends = {
+        line: (cells[depth], tuple(cells[at] for at in times))
+        for line, cells in rows
+        if len(cells) - 1 == depth > max(times)
+    }
+    counts, present = Counter(cell for cell, _ in ends.values()), Counter(ends.values())
+    repeats = Counter(time for (_, time), count in present.items() if count > 1)
     common = counts.most_common(_DEPTHS_MAX)
     return {
         line: f"the depth {cell!r:.20} is only the start of another, so it may be cut; mend it"
-        for line, cell in ends.items()
-        if counts[cell] <= RARE_ROWS
-        and any(one.startswith(cell) and times > RARE_ROWS * counts[cell] for one, times in common)
+        for line, (cell, time) in ends.items()
+        if ((is_twice := present[cell, time] > 1 == repeats[time]) or counts[cell] <= RARE_ROWS)
+        and any(
+            one.startswith(cell)
+            and (one, time) not in present
+            and (is_twice or count > RARE_ROWS * counts[cell])
+            for one, count in common
+        )
     }
 
 

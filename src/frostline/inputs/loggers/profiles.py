@@ -170,20 +170,27 @@ class _Reader:
         self._events: list[int] = []
         self._beside_dates: dict[str, bool] = {}  # with no time of day: whether each may have hours
         self._cut = ""
+        self._last_times: dict[int, str] = {}  # by the lines that they end
         self._habits = {} if told.habits is None else told.habits
         table = read_table(path, text, told.time_column)
         if told.by_heading is None:
             table = table._replace(rows=self._with_whole_times(table))
             codes = {code for its in (told.codes or {}).values() for code in its}
-            table = widened(table, path, told.depths is not None, self._notes, codes, self._habits)
+            table = widened(table, path, told.depths is not None, self._notes, codes, self._habits, told.unit)
             columns = self._with_depths(self._columns_of(table), depths_m)
         else:
             table = table._replace(rows=self._with_whole_times(table))
             columns = self._columns_headed(table, told.by_heading)
-        lines = self._lines_of(table, columns)
+        final = max(columns, key=lambda one: one.place)
+        numbers = LastNumbers(not final.field, (told.codes or {}).get(final.field or _depth_of(final), ()))
+        lines = self._lines_of(table, columns, numbers)
         self._faults |= table.broken
         self._name_what_may_be_hours(lines, columns)
         columns = self._with_units(columns, table)
+        unit = max(columns, key=lambda one: one.place).unit or unit_spelt(
+            (told.field_units or {})[final.field]
+        )
+        self._faults |= numbers.faults(self._habits, table.headings[final.place], unit)
         if not columns[0].field:
             self._refuse_kelvin(lines, columns)
         self._columns, self._lines = columns, self._timed(lines, table)
@@ -370,17 +377,12 @@ class _Reader:
                 f"each row counts as of 00:00; if {named(others)} has its hour, add that to its date"
             )
 
-    def _lines_of(self, table: Table, columns: list[Column]) -> list[_Line]:
+    def _lines_of(self, table: Table, columns: list[Column], numbers: LastNumbers) -> list[_Line]:
         lines = []
-        last_times: dict[int, str] = {}
         times, width = table.time_columns, len(table.headings)
         places = [one.place for one in columns]
         needed = max(*times, *places) + 1
         last = places.index(needed - 1) if needed - 1 in places else None
-        final = columns[last or 0]
-        numbers = LastNumbers(
-            not final.field, (self._told.codes or {}).get(final.field or _depth_of(final), ())
-        )
         may_end = cache(partial(_may_end, table, needed))
         unheaded = [at for at in range(times[0], width) if not table.headings[at] and at not in times]
         grouping = table.grouping() if columns[0].field else ""  # no temperature has thousands
@@ -412,15 +414,14 @@ class _Reader:
                 )
             else:
                 values = headed.values_in(own)
-                if len(cells) - 1 in times:
-                    last_times[line] = cells[-1]
+                if len(cells) - 1 in times or table.ends_in_times:
+                    self._last_times[line] = cells[max(times)]
                 if last is not None:
                     numbers.note(line * (len(cells) == needed), own, values, last)
                 if grouping and self._may_have_thousands(line, own, values, columns, grouping):
                     continue
                 if None not in values or self._are_marks(line, own, values, columns):
                     lines.append(_Line(line, time_in(cells, times), values))
-        self._faults |= numbers.faults(self._habits, table.headings[needed - 1]) | cut_times(last_times)
         return lines
 
     def _may_have_thousands(
@@ -474,6 +475,11 @@ class _Reader:
                 self._faults[line.number] = (
                     f"{which} is no time, but {line.time!r:.40}{cause}; write it as 2026-08-01T14:00"
                 )
+        cut = cut_times(self._last_times, {line.number: time for time, line in read})
+        for number, _, values in lines if cut and table.ends_in_times else ():
+            if sum(one is not None for one in values) > 1:  # so several lines have this time
+                cut.pop(number, None)
+        self._faults |= cut
         zoneless = [
             (time.time, line.number) for time, line in read if not time.time.tzinfo and not time.zone_word
         ]

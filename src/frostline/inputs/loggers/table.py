@@ -56,6 +56,7 @@ class Table(NamedTuple):
     grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
     lengths: tuple[int, ...] = ()  # of its first rows, in cells
     filled: float = inf  # most of the full ones have nothing beyond so many cells
+    ends_in_times: bool = False  # as its lines did, before a long table was widened
 
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:
