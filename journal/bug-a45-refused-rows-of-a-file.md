@@ -19,7 +19,7 @@ A visit is told what is awaited, and the archive names it as refused until a lat
 | forgive a reading whenever it is taken | The readings between would have no mark, so their numbers would prove a time whole if the mote then died |
 
 **Cost.** Two writes of a register for each wait, 24 bytes of RAM, and four more numbers in one reply of a visit.
-If two files wait at one mote at once, or another sensor gets in between, the row that was overtaken is counted though it comes home later. So is a fifth that waits at once.
+If another sensor gets in between, the row that was overtaken is counted though it comes home later. So is a fifth that waits at once.
 The count is of rows that were offered, and not of those that were left in the file.
 
 **Tests.** `tests/device/test_awaited_readings.py` draws histories of refusals, retries, restarts and flights, and ends the command in each way.
@@ -28,3 +28,9 @@ The count is of rows that were offered, and not of those that were left in the f
 
 Another test ran two files at once, and met the cost above: all rows came home, and refusals stayed named. They did happen, and promise 4 has a source count them.
 I weighed a lock by which commands take turns. But one whose time ran out behind another would have been refused nothing, so its gap would again go unnamed.
+
+**Commands now take turns after all** (`cli/logger_turns.py`, `tests/device/test_files_take_turns.py`). One whose time runs out offers its row out of turn, which answers that objection. So does one behind a command that has been paused for two minutes.
+One that is killed while it waits for its turn has offered nothing, and is like one that was never started. The lock is in the user's folder of state, so another user's command, or a sensor's own program, can still overtake a row. That refusal happened, and stays counted.
+
+The other way was to mark the readings between, forgive later, and have the archive drop marks that a report explains. It needs a timeout for giving up, and makes the drone unsay evidence by the mote's clock.
+A needless `REFUSED` is the safer error.

@@ -18,8 +18,9 @@ And error codes were told from measurements by how many differed, because they w
 **One rule for all three** was the aim. It exists as an invariant, at the top of `cuts.py`, but not as one piece of code: a number fits by its neighbours, a depth by its profile, and a time by the interval.
 Having no sign at all would reopen T33.
 
-**Asking the other way round** showed three wrong values, which are mended too (`tests/inputs/test_last_numbers.py`).
+**Asking the other way round** showed four wrong values, which are mended too (`tests/inputs/test_last_numbers.py`).
 In a long table, a cut last time was never judged, and 10 cut to 1 passed if 1 was a common depth. And `1.30` was taken from an unended `1.30-`.
+If the other rows ended in a comma, nothing judged a cut time, or any cut cell of a long table.
 
 **What is left.** A whole file is still named if a cut one could have its bytes: a true `-9` beside `-999`, a rare depth at a time that lacks the longer one, or a date alone before a gap.
 So is a date alone after a gap, since a dying logger may wake for one cut row. That befell 1 of 15,000 drawn files. The message says how to write the cell.

@@ -122,14 +122,18 @@ def test_error_codes_have_no_vote_but_show_a_cut_among_them(tmp_path) -> None:
     assert "line 19" in fault
 
 
-@pytest.mark.parametrize("order", [(0, 2, 1), (1, 2, 0)])
-def test_a_long_table_that_is_cut_in_any_last_depth_or_time_misplaces_no_value(tmp_path, order) -> None:
+@pytest.mark.parametrize("comma", ["", ","])
+@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1), (1, 2, 0)])
+def test_a_long_table_that_is_cut_in_any_last_cell_misplaces_no_value(tmp_path, order, comma) -> None:
     times = [datetime(2025, 8, 1, 2, 30, tzinfo=UTC) + timedelta(hours=5 * row) for row in range(8)]
     true = {(time, depth): -at / 4 for at, (time, depth) in enumerate(product(times, (0, 0.5, 1, 1.5, 10)))}
-    rows = [("time", "depth", "temperature"), *((f"{at:%F %R}", m, c) for (at, m), c in true.items())]
-    lines = [",".join(str(row[at]) for at in order) for row in rows]
+    rows = [
+        ("time", "depth", "temperature"),
+        *((f"{at:%F %R}", m, f"{c:.2f}") for (at, m), c in true.items()),
+    ]
+    lines = [",".join(str(row[at]) for at in order) + comma for row in rows]
     for at, line in enumerate(lines[1:], 1):
-        for end in range(line.rindex(",") + 1, len(line)):
+        for end in range(line.rindex(",", 0, -1) + 1, len(line)):
             found = read(tmp_path, "\n".join([*lines[:at], line[:end], *lines[at + 1 :], ""]))
             for time, _, values in found.rows:
                 for depth, value in zip(found.channels, values, strict=True):
@@ -137,13 +141,14 @@ def test_a_long_table_that_is_cut_in_any_last_depth_or_time_misplaces_no_value(t
             assert len(found.faults) <= 2
 
 
+@pytest.mark.parametrize("comma", ["", ","])
 @pytest.mark.parametrize("hours", [4, 24, -4])
-def test_a_time_that_is_cut_to_its_date_does_not_pass_for_midnight(tmp_path, hours) -> None:
+def test_a_time_that_is_cut_to_its_date_does_not_pass_for_midnight(tmp_path, hours, comma) -> None:
     times = [
         f"{datetime(2025, 8, 9, 12, tzinfo=UTC) + timedelta(hours=hours * row):%F %T}" for row in range(16)
     ]
     for at in (at for at, time in enumerate(times) if " 00" not in time):
-        rows = (f"1,{time[:10] if row == at else time}\n" for row, time in enumerate(times))
+        rows = (f"1,{time[:10] if row == at else time + comma}\n" for row, time in enumerate(times))
         [fault] = read(tmp_path, "0,time\n" + "".join(rows)).faults
         assert f"line {at + 2}:" in fault
 

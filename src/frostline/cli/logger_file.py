@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import click
 
+from frostline.cli.logger_turns import NO_ROOM
 from frostline.cli.options import limit_s
 from frostline.cli.progress import status_line
 from frostline.errors import UserError
@@ -55,7 +56,7 @@ class Offers:
 
     @property
     def is_full(self) -> bool:
-        return "no room" in str(self.failure)
+        return NO_ROOM in str(self.failure)
 
     def offer(self, payload: bytes, timeout_s: float) -> None:
         try:

@@ -102,8 +102,10 @@ def _submit_profiles(
 ) -> None:
     from frostline.cli.logger_file import Source
     from frostline.cli.logger_follow import Follower
+    from frostline.cli.logger_turns import Turns
     from frostline.formats.reading import TICK_S, tick_of
     from frostline.formats.survey import HOUR_S
+    from frostline.inputs.loggers.taken import record_for
 
     def identity(found: dict[str, Any]) -> tuple[Any, ...]:
         return str(client.socket.resolve()), found.get("survey"), found.get("start_unix_s"), found["mote"]
@@ -134,8 +136,9 @@ def _submit_profiles(
         found = client.status(limit_s(timeout_s))
     mote = identity(found)
     file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
-    submit, failures = partial(client.submit, will_retry=True), (NotAccepted, NoReply)
-    source = Source(found["mote"], submit, wait, failures, stamp_s, require_the_same)
+    turns = Turns(record_for(mote[0], kind="turn"), partial(client.submit, will_retry=True))
+    click.get_current_context().call_on_close(turns.close)
+    source = Source(found["mote"], turns.submit, wait, (NotAccepted, NoReply), stamp_s, require_the_same)
     if of_csv["follow"]:
         follower = Follower(file, source, as_json)
         with _asking(lambda: f"; {follower.describe()}"):

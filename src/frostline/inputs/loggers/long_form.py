@@ -107,9 +107,11 @@ def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path)
 def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: Habits, unit: str) -> Table:
     """Every depth's numbers may end lines. They are judged as one column, a depth after another."""
     rows = list(table.rows)
-    ending = (one for one in rows if len(one.cells) == value + 1 > depth and one.line != table.unended)
+    ending = (
+        one for one in rows if _ends_at(one.cells, value) and value > depth and one.line != table.unended
+    )
     for line, cells in sorted(ending, key=lambda one: one.cells[depth]):
-        numbers.note(line, cells[value:], [value_in(cells[value])], 0)
+        numbers.note(line * (len(cells) == value + 1), cells[value:], [value_in(cells[value])], 0)
     cut = numbers.faults(habits, table.headings[value], unit) | _cut_depths(rows, depth, table.time_columns)
     table.broken.update(cut)
     is_whole = any(
@@ -117,6 +119,11 @@ def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: H
     )
     uncut = (one for one in rows if one.line not in cut)
     return table._replace(rows=uncut, unended=0 if is_whole else table.unended)
+
+
+def _ends_at(cells: list[str], place: int) -> bool:
+    """But for separators. Rows that have those are whole, and show how the others should be."""
+    return len(cells) > place and not any(cells[place + 1 :])
 
 
 def _cut_depths(rows: list[Record], depth: int, times: tuple[int, ...]) -> dict[int, str]:
@@ -127,15 +134,17 @@ def _cut_depths(rows: list[Record], depth: int, times: tuple[int, ...]) -> dict[
     ends = {
         line: (cells[depth], tuple(cells[at] for at in times))
         for line, cells in rows
-        if len(cells) - 1 == depth > max(times)
+        if _ends_at(cells, depth) and depth > max(times)
     }
     counts, present = Counter(cell for cell, _ in ends.values()), Counter(ends.values())
     repeats = Counter(time for (_, time), count in present.items() if count > 1)
+    may_be_cut = {line for line, cells in rows if len(cells) == depth + 1}
     common = counts.most_common(_DEPTHS_MAX)
     return {
         line: f"the depth {cell!r:.20} is only the start of another, so it may be cut; mend it"
         for line, (cell, time) in ends.items()
-        if ((is_twice := present[cell, time] > 1 == repeats[time]) or counts[cell] <= RARE_ROWS)
+        if line in may_be_cut
+        and ((is_twice := present[cell, time] > 1 == repeats[time]) or counts[cell] <= RARE_ROWS)
         and any(
             one.startswith(cell)
             and (one, time) not in present

@@ -170,7 +170,8 @@ class _Reader:
         self._events: list[int] = []
         self._beside_dates: dict[str, bool] = {}  # with no time of day: whether each may have hours
         self._cut = ""
-        self._last_times: dict[int, str] = {}  # by the lines that they end
+        self._last_times: dict[int, str] = {}  # by line, if nothing that is read follows them
+        self._open_times: set[int] = set()  # the lines of those that a cut may have shortened
         self._habits = {} if told.habits is None else told.habits
         table = read_table(path, text, told.time_column)
         if told.by_heading is None:
@@ -414,8 +415,11 @@ class _Reader:
                 )
             else:
                 values = headed.values_in(own)
-                if len(cells) - 1 in times or table.ends_in_times:
+                if table.ends_in_times or needed - 1 in times:
                     self._last_times[line] = cells[max(times)]
+                    # A cut spoils one line, which of a long table is one value.
+                    if sum(map(bool, own)) <= 1 if table.ends_in_times else len(cells) == needed:
+                        self._open_times.add(line)
                 if last is not None:
                     numbers.note(line * (len(cells) == needed), own, values, last)
                 if grouping and self._may_have_thousands(line, own, values, columns, grouping):
@@ -476,10 +480,7 @@ class _Reader:
                     f"{which} is no time, but {line.time!r:.40}{cause}; write it as 2026-08-01T14:00"
                 )
         cut = cut_times(self._last_times, {line.number: time for time, line in read})
-        for number, _, values in lines if cut and table.ends_in_times else ():
-            if sum(one is not None for one in values) > 1:  # so several lines have this time
-                cut.pop(number, None)
-        self._faults |= cut
+        self._faults |= {line: cut[line] for line in cut.keys() & self._open_times}
         zoneless = [
             (time.time, line.number) for time, line in read if not time.time.tzinfo and not time.zone_word
         ]
