@@ -26,8 +26,10 @@ A mote that can read none of its registers writes nothing, and refuses readings 
 If a number is given twice even so, the pending readings of the segment that loses it are moved before it is erased. Pages that lose theirs count as a lost block.
 Still open, and not tried: readings that cannot be read while their neighbours are spread pass for spread.
 
-**Still open: a misreading passes for lasting damage.** An independent test of the mote made one sector read wrong, with no error, while a backlog sealed. Seven readings then never sealed and had no fate, because `settled` stops only at a read that fails. `tests/store/test_misreads.py` shows it.
-To stop at any damage, and count the pending readings behind it again each hour, mended that history. It has yet to meet the long fault tests, and it fails where a boot misreads the stream's last sector, which looks like a torn write.
+**A misreading passed for lasting damage.** An independent test of the mote made one sector read wrong, with no error, while a backlog sealed. Seven readings then never sealed and had no fate, because `settled` stopped only at a read that failed.
+It now stops at any damage, and the mote counts the pending readings behind that again each hour. `tests/store/test_misreads.py` misreads each sector in three ways, with a boot during it, after it or never.
+Lasting damage therefore holds `settled` until its segment is erased, and each boot tells the seals since then again.
+The sweep found what is left: a boot that misreads the stream's last sector takes it for a torn write. To stop at those too would put that cost on every power cut, and would not help where the sector reads blank.
 
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. An unreadable block that 0.3.0 had used still stops the upgrade. At first it did not, and a review showed that a passing error then lost a pending reading for good.
 

@@ -1,4 +1,6 @@
-"""A sector that reads wrong for a while, with no error, must cost no pending reading (M35)."""
+"""A sector that reads wrong for a while, with no error, costs no pending reading (M35)."""
+
+import pytest
 
 from frostline.formats.limits import FLASH_BYTES
 from frostline.sim.flash import blank
@@ -52,9 +54,20 @@ def seal_while_misread(monkeypatch, logger, start, wrong, boots):
     logger.store.try_bad_blocks()
 
 
+@pytest.mark.parametrize("boots", ["never", "during", "after"])
+@pytest.mark.parametrize("wrong", WRONG)
+def test_readings_that_were_misread_while_the_others_sealed_are_pending_again(monkeypatch, wrong, boots):
+    full, sectors = backlog()
+    for start in sectors[:-1] if boots == "during" else sectors:
+        seal_while_misread(monkeypatch, logger := full.copy(), start, wrong, boots)
+        logger.check()
+        seal_and_settle(logger)
+        assert logger.store.readings.settled == logger.store.readings.stream.end
+
+
 @known_bug("M35")
-def test_readings_that_were_misread_while_the_others_sealed_are_pending_again(monkeypatch):
+def test_so_are_the_newest_if_a_boot_misread_them(monkeypatch):
     logger, sectors = backlog()
-    seal_while_misread(monkeypatch, logger, sectors[1], "noise", "never")
+    seal_while_misread(monkeypatch, logger, sectors[-1], "noise", "during")
     with promised():
         logger.check()

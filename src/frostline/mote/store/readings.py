@@ -2,7 +2,7 @@
 
 A record is the minute of its acceptance, and the reading without its payload's trailing zeros.
 RAM has only a count of the pending for each segment. Every reading before `settled` is final, and its sensor
-has been told, so a boot reads only those from there on.
+has been told, so a boot reads only those from there on. It never passes damage, which may be a misreading.
 
 A segment's pending readings are *moved* to the stream's end before it is dropped. One is left behind only if
 the same record has been read further on. So a move may be cut short and repeated at any point.
@@ -76,6 +76,7 @@ class Readings:
         self.settled = min(settled, stream.end)
         self.expired = min(expired, stream.start_of(stream.segments[-1]) if stream.segments else 0)
         self.fetched = min(fetched, stream.end)  # the drone has archived all before this
+        self._reached = self.settled  # where that would be, but for damage
         self._pending: dict[int, int] = {}  # by the number of a segment
         self._flagging = -1  # a position whose flag a try that failed may have set, unsynced
         self._all_pending: set[int] = set()  # segments that were found to have nothing sealed
@@ -210,9 +211,44 @@ class Readings:
                 break
         except BadBlock:
             return
-        self.settled = first
+        if self.settled >= self._reached:
+            self.settled = self._sound_until(first)
+        self._reached = max(self._reached, first)
         for number in [number for number in self._pending if first >= self.stream.end]:
             del self._pending[number]  # they were damaged
+
+    def _sound_until(self, stop: int) -> int:
+        """That position, or the last before it up to which nothing is missing but whole segments."""
+        stream, chip = self.stream, self._chip
+        was_damaged, chip.is_damaged = chip.is_damaged, False
+        try:
+            for segment in self._unsettled_before(stop):
+                sound = max(stream.start_of(segment), self.settled)
+                end = stream.start_of(segment) + stream.segment_bytes
+                for one in stream.entries(sound, end + BLOCK_BYTES):  # whose header vouches for the last
+                    if chip.is_damaged:
+                        return sound
+                    sound = one.position
+                    if sound >= min(stop, end):
+                        break
+            return stop
+        finally:
+            chip.is_damaged |= was_damaged
+
+    def _unsettled_before(self, stop: int) -> list[Segment]:
+        stream = self.stream
+        after = self.settled - stream.segment_bytes
+        return [one for one in stream.segments if self.settled < stop and after < stream.start_of(one) < stop]
+
+    def look_again(self) -> None:
+        """Now and then. Readings that seemed damaged are pending again if they can be read."""
+        for segment in self._unsettled_before(self._reached):
+            start = self.stream.start_of(segment)
+            if start >= self.expired:
+                found = sum(1 for _ in self._unflagged_in(segment.number, 0, True))
+                self._count(start, max(found - self.pending_in(segment), 0))
+        if self.settled < self._reached and self._sound_until(self._reached) == self._reached:
+            self._reached = self.settled
 
     def entries_of(self, segment: Segment, start: int = 0) -> Iterator[Entry]:
         first = self.stream.start_of(segment)

@@ -360,6 +360,7 @@ class Store:
         """Now and then."""
         self.chip.try_worn()
         self._take_back_expired()
+        self.readings.look_again()
 
     def _take_back_expired(self) -> bool:
         """A segment that was set aside, and can be read again. Its sensor is then told, and it is erased."""
