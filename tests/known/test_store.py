@@ -13,16 +13,18 @@ from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
 from tests.store.chips import Logger
 from tests.store.desk import Desk
 from tests.support.known import known_bug, promised
-from tests.support.stored import address_of, trust_clock
+from tests.support.stored import address_of, held, overwrite, trust_clock
+from tests.upgrade.test_full_flashes import boot
 from tests.upgrade.test_power_cuts import mote_of
 
 
 @known_bug("M31")
-def test_noise_in_a_flag_alone_makes_no_seal():
-    logger = Logger(blank(FLASH_BYTES))
-    logger.flash.overwrite(address_of(logger.store.readings.stream, logger.log()), b"\x10")
+def test_noise_in_the_flag_of_a_record_of_0_4_0_makes_no_seal(tmp_path):
+    host, fates = boot("young", tmp_path)
+    readings = host.mote.state.store.readings
+    overwrite(host.flash, address_of(readings.stream, next(readings.pending()).position), b"\0")
     with promised():
-        logger.check()
+        assert held(host) == {one: fate == "sealed" for one, fate in fates.items()}
 
 
 @known_bug("M33")

@@ -12,8 +12,7 @@ from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store import registers
 from frostline.mote.store.chip import Chip
-from frostline.mote.store.store import REGISTERS
-from frostline.mote.store.stream import Stream
+from frostline.mote.store.stream import REGISTERS, Stream
 
 
 def has_store(image: bytes) -> bool:

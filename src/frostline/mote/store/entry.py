@@ -3,6 +3,10 @@
 The checksum also covers a *seed*, which says where the entry belongs. So bytes that are left from an earlier
 use of a block, or are quoted inside another record, are never taken for an entry. It does not cover the flag,
 which is written blank and may be set later, to a value that neither zeros nor ones can give.
+
+Noise can, so a reading is sealed by a *mark*: the flag and 19 more bits, which must all be exact. Those take
+the place of its source's id, which is *common* to its segment, and is in that segment's headers instead.
+The checksum is of the record as it was given, and so holds whatever becomes of the mark.
 """
 
 from frostline.coding.primitives import crc32
@@ -13,6 +17,10 @@ ENTRY_BYTES_MAX = RECORD_BYTES_MAX + OVERHEAD_BYTES
 CHECK_BYTES = 4
 FLAG_SET = b"\x10"
 _KEPT_BIT = FLAG_SET[0]
+NOTHING_COMMON = -1
+_COMMON_BITS = 0x7FFFF0  # of the three bytes from here on, in an entry
+_COMMON_AT, _COMMON_END = 4, 7
+_MARK_ONES, _MARK_ZEROS = 0x010110, 0x020220  # so that none of its bytes is blank or zero
 
 _RESIDUE = 0x2144DF1C  # the CRC-32 of any message followed by its own CRC-32
 _POLYNOMIAL = 0xEDB88320  # of CRC-32, lowest power first. It is the syndrome of a flip in the very last bit
@@ -34,8 +42,37 @@ def is_set(flag: int) -> bool:
     return flag & _KEPT_BIT != 0 and is_cleared(flag ^ _KEPT_BIT)
 
 
-def unpack(data: bytes, seed: int) -> bytes | None:
+def common_in(record: bytes) -> int:
+    return _bits_in(bytes(2) + record[:_COMMON_END]) if len(record) >= _COMMON_END else NOTHING_COMMON
+
+
+def _bits_in(data: bytes) -> int:
+    return int.from_bytes(data[_COMMON_AT:_COMMON_END], "big") & _COMMON_BITS
+
+
+def with_common(data: bytes, bits: int = _COMMON_BITS) -> bytes:
+    """That entry, with these bits in their place."""
+    others = int.from_bytes(data[_COMMON_AT:_COMMON_END], "big") & ~_COMMON_BITS
+    return data[:_COMMON_AT] + (others | bits).to_bytes(_COMMON_END - _COMMON_AT, "big") + data[_COMMON_END:]
+
+
+def _mark_of(record: bytes, seed: int) -> int:
+    return (crc32(record, seed) | _MARK_ONES) & (_COMMON_BITS ^ _MARK_ZEROS)
+
+
+def marked(record: bytes, seed: int) -> bytes:
+    """How its entry then begins. To write that again finishes a torn mark."""
+    return with_common(FLAG_SET + bytes((len(record),)) + record, _mark_of(record, seed))[:_COMMON_END]
+
+
+def has_mark(data: bytes, record: bytes, seed: int) -> bool:
+    return data[0] == _KEPT_BIT and _bits_in(data) == _mark_of(record, seed)
+
+
+def unpack(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:
     """The record of the intact entry with which `data` begins."""
+    if common != NOTHING_COMMON:
+        return unpack(with_common(data, common), seed) or unpack(data, seed)
     length = data[1]
     end = length + OVERHEAD_BYTES
     if 0 < length <= RECORD_BYTES_MAX and end <= len(data) and crc32(data[1:end], seed) == _RESIDUE:
@@ -43,8 +80,10 @@ def unpack(data: bytes, seed: int) -> bytes | None:
     return None
 
 
-def mend(data: bytes, seed: int) -> bytes | None:
+def mend(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:
     """The same with one flipped bit put right. Noise passes for that 5 times in 10 million."""
+    if common != NOTHING_COMMON:
+        return mend(with_common(data, common), seed) or mend(data, seed)
     length = data[1]
     end = length + OVERHEAD_BYTES
     if 0 < length <= RECORD_BYTES_MAX and end <= len(data):

@@ -22,15 +22,14 @@ from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.readings import READING_FOOTPRINT, Readings, next_with, record_of
 from frostline.mote.store.registers import Registers
 from frostline.mote.store.room import DATA_SEGMENTS, READING_SEGMENTS_MIN, Room
-from frostline.mote.store.stream import Entry, Segment, Stream
+from frostline.mote.store.stream import COPIES, PAGES, READINGS, REGISTERS, ROSTER, Entry, Segment, Stream
 
 if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
-REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES = range(5)
 _MARKS = ">QQQIQBB"
 _MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
-PAGES_STREAM = _PAGES  # for those who read a flash from outside
+PAGES_STREAM = PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
 _FREE_MIN = 2  # before a stream of data may take one
 
@@ -51,10 +50,10 @@ def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"", place: int = 0)
 
 def streams_on(chip: Chip) -> list[Stream]:
     """The registers, pages, readings, roster and copies. Nothing is written."""
-    streams = [Stream(chip, kind) for kind in (REGISTERS, _PAGES, _READINGS, _ROSTER, _COPIES)]
+    streams = [Stream(chip, kind) for kind in (REGISTERS, PAGES, READINGS, ROSTER, COPIES)]
     _claim(chip, streams, False)
     lacks_any = any(stream.has_lost_newest for stream in streams) or chip.unread
-    if chip.blocks_each > 1 and (lacks_any or not all(stream.segments for stream in streams[:_ROSTER])):
+    if chip.blocks_each > 1 and (lacks_any or not all(stream.segments for stream in streams[:ROSTER])):
         # A young segment may have lost its first blocks, and have any of the others.
         streams = [Stream(chip, kind) for kind in range(len(streams))]
         _claim(chip, streams, True)
@@ -86,10 +85,10 @@ class Store:
         self.chip = chip = Chip(flash, room.flash_bytes, on_failure)
         streams = streams_on(chip)
         self.registers = Registers(chip, streams[REGISTERS])
-        self.pages = streams[_PAGES]
-        self.roster = streams[_ROSTER]
-        self.copies = streams[_COPIES]
-        own = streams[_READINGS]
+        self.pages = streams[PAGES]
+        self.roster = streams[ROSTER]
+        self.copies = streams[COPIES]
+        own = streams[READINGS]
         chip.free = [place for place in chip.free if place not in list(own.displaced)]
         settled, expired, fetched, note, self._last_reading, self._own_segments, untold = self._recall_marks()
         reached = max(settled, fetched, self._last_reading, own.end)
@@ -118,7 +117,7 @@ class Store:
         self._has_named_expired = True  # all of them, when it last tried
         self._copied_bytes = 0  # in a refill that has yet to end
         self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
-        self.has_data = any(stream.segments for stream in streams[_PAGES:])
+        self.has_data = any(stream.segments for stream in streams[PAGES:])
 
     def _recall_marks(self) -> tuple[int, ...]:
         """Marks that may be of another history than the readings would hide pending ones."""
@@ -314,7 +313,7 @@ class Store:
         """Such a segment is erased only once the stream has each of its pending readings."""
         stream = self.readings.stream
         while stream.displaced:
-            place, other = stream.displaced[0], Stream(self.chip, _READINGS)
+            place, other = stream.displaced[0], Stream(self.chip, READINGS)
             if header := self.chip.header_in(place, True):
                 other.claim(place, header)
                 other.find_head()
@@ -371,7 +370,7 @@ class Store:
                 header = chip.header_in(place)
             except BadBlock:
                 continue
-            if header and header.stream == _READINGS and header.block * BLOCK_BYTES < self.readings.expired:
+            if header and header.stream == READINGS and header.block * BLOCK_BYTES < self.readings.expired:
                 chip.unread.remove(place)
                 self.readings.stream.claim(place, header)
                 return True

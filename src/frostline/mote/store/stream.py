@@ -9,6 +9,7 @@ Numbers that are left out for unread segments in mid-boot are no such place, sin
 before the boot. The link across them is *inverted* to say so.
 
 No checksum covers a flag. So one that follows damage, which may have reached it, counts as not set.
+A mark needs no such care. A segment has marks if its note says so, and that has their common bits.
 """
 
 from collections.abc import Iterable, Iterator
@@ -21,12 +22,14 @@ from frostline.formats.page_log import FLAGGED, UNSURE
 from frostline.mote.ports import BadBlock
 from frostline.mote.store import entry
 from frostline.mote.store.chip import ROOM_END, ROOM_START, Chip, Header
-from frostline.mote.store.entry import CHECK_BYTES, ENTRY_BYTES_MAX, OVERHEAD_BYTES
+from frostline.mote.store.entry import CHECK_BYTES, ENTRY_BYTES_MAX, NOTHING_COMMON, OVERHEAD_BYTES
 
 # What stands before an entry, from best to worst.
 NOTHING = 0
 UNFLAGGED = 1  # unreadable bytes whose flag is not set, as a torn write leaves, or an entry that was mended
 LOSS = 2
+
+REGISTERS, PAGES, READINGS, ROSTER, COPIES = range(5)  # the kinds
 
 POSITION_BYTES = 5
 _SPAN = ">IHH4s"  # its block, the offsets of its first and last entries, and the checksum of the last
@@ -37,6 +40,7 @@ _GAP = b"\xff" * _GAP_BYTES
 _STRUCK = bytes(_GAP_BYTES)  # the end of a write that failed
 _READ_BYTES_MAX = 512
 _LAST_FORMAT_OF_ZEROS = 8  # in which those were a flag
+_HAS_MARKS = 1 << 24  # in a note of the readings
 _WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
 
 
@@ -261,23 +265,32 @@ class Stream:
     ) -> Entry | None:
         offset = position % BLOCK_BYTES
         data = chip.read(address + offset, min(ENTRY_BYTES_MAX, BLOCK_BYTES - offset))
-        seed = self._seed_of(position)
-        record = entry.unpack(data, seed)
+        seed, common = self._seed_of(position), self._common_at(position)
+        record = entry.unpack(data, seed, common)
         if record:
             one = Entry(position, record, False, NOTHING)
         else:
-            record = entry.mend(data, seed) if may_mend else None
+            record = entry.mend(data, seed, common) if may_mend else None
             if not record:
                 return None
             one = Entry(position, record, False, UNFLAGGED)
             one.is_sure = False
-        if data[0] != 0xFF:
+        if NOTHING_COMMON != common == entry.common_in(record):
+            one.is_flagged = entry.has_mark(data, record, seed)
+        elif data[0] != 0xFF:
             one.is_flagged = self._is_flag(chip, address, position, data[0], follows_entry)
         if self.flagged_elsewhere:
             one.is_flagged |= any(
                 first <= position <= last for first, last, _ in spans_in(self.flagged_elsewhere)
             )
         return one
+
+    def _common_at(self, position: int) -> int:
+        segment = self._segment(position // self.segment_bytes) if self._kind == READINGS else None
+        return segment.note - _HAS_MARKS if segment and segment.note // _HAS_MARKS == 1 else NOTHING_COMMON
+
+    def _takes_mark(self, position: int, record: bytes) -> bool:
+        return NOTHING_COMMON != self._common_at(position) == entry.common_in(record)
 
     def _is_flag(self, chip: Chip, address: int, position: int, flag: int, follows_entry: bool) -> bool:
         is_set, offset = entry.is_set(flag), position % BLOCK_BYTES
@@ -290,8 +303,9 @@ class Stream:
             return True
         for back in range(OVERHEAD_BYTES + 1, len(before) + 1):
             if entry.is_cleared(before[1 - back] ^ (back - OVERHEAD_BYTES)):  # its length, to a bit
-                data, seed = before[-back:], self._seed_of(position - back)
-                if len(entry.unpack(data, seed) or entry.mend(data, seed) or b"") == back - OVERHEAD_BYTES:
+                data, seed, common = before[-back:], self._seed_of(position - back), self._common_at(position)
+                record = entry.unpack(data, seed, common) or entry.mend(data, seed, common)
+                if record and len(record) == back - OVERHEAD_BYTES:
                     return True
         return False
 
@@ -435,12 +449,16 @@ class Stream:
         """
         if not 0 < len(record) <= entry.RECORD_BYTES_MAX:
             raise ValueError("a record of this size does not fit an entry")
+        if self._kind == READINGS:
+            self.note = _HAS_MARKS + entry.common_in(record)
         for _ in range(_WRITES_MAX):
             self.settle()
             if not self._can_take(len(record)):
                 self.open_block(now_s)
             position, address = self.end, self._address_of(self._block) + self._head
             packed = entry.pack(record, self._seed_of(position))
+            if self._takes_mark(position, record):
+                packed = entry.with_common(b"\xff" + packed)[1:]
             self._unsure_bytes = 1 + len(packed)
             try:
                 self._chip.write(address + 1, packed)
@@ -475,6 +493,8 @@ class Stream:
         header = Header(self._kind, block, self._link, now_s - self.lag_s, self.note)
         address = self._address_of(block)
         if address >= 0:
+            if self._kind == READINGS:  # any of a segment's headers may have to stand for all
+                header.note = self.segments[-1].note
             try:
                 if self.has_block(block) and self._written_in(chip, block) > ROOM_START:
                     raise BadBlock("the boot could not read this block, and it has entries")
@@ -495,9 +515,12 @@ class Stream:
 
     def set_flag(self, position: int) -> bool:
         """Return False if the entry is no longer there."""
-        if not self.entry_at(position):
+        one, flag = self.entry_at(position), entry.FLAG_SET
+        if not one:
             return False
-        self._chip.write(self._address_of(position // BLOCK_BYTES) + position % BLOCK_BYTES, entry.FLAG_SET)
+        if self._takes_mark(position, one.record):
+            flag = entry.marked(one.record, self._seed_of(position))
+        self._chip.write(self._address_of(position // BLOCK_BYTES) + position % BLOCK_BYTES, flag)
         return True
 
     def drop(self, segment: Segment) -> None:
