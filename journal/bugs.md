@@ -373,6 +373,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [M36: new settings dropped every radio's binding](bug-m36-binding-outlasts-settings.md)
 - [M37, A62: a flight passed over some of a source's own readings](bug-m37-two-readings-one-short-id.md)
 - [M38: Damage to the newest pending reading passed for a torn write](bug-m38-newest-reading.md)
+- [M35: an unreadable block stopped the upgrade](bug-m35-upgrade-past-a-bad-block.md)
 - [M4: a flight emptied only one board under an id](bug-m4-one-board-a-flight.md)
 - [M4: a dismissed board ran again if its disk was full](bug-m4-dismissal-on-a-full-disk.md)
 - [M42: the wrong motes said `wrong key`](bug-m42-wrong-key.md)

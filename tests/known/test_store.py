@@ -1,21 +1,16 @@
 """What is left of the store's bugs."""
 
-from contextlib import closing
-
-from frostline.device.flash import open_flash
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.mote.retry import succeeds
 from frostline.mote.store.room import RECORD_HEAD_BYTES
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import blank, deployed
-from tests.device.test_worn_flash import fail_at
 from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
 from tests.store.chips import Logger
 from tests.store.desk import Desk
 from tests.support.known import known_bug, promised
 from tests.support.stored import address_of, held, overwrite, trust_clock
 from tests.upgrade.test_full_flashes import boot
-from tests.upgrade.test_power_cuts import mote_of
 
 
 @known_bug("M31")
@@ -44,14 +39,6 @@ def test_readings_seal_at_nine_bad_places_behind_one_that_stays_pending():
         logger.flash.overwrite(address_of(readings.stream, position), b"\0")
     with promised():
         assert all(map(readings.seal, positions[1::2]))
-
-
-@known_bug("M35")
-def test_an_unreadable_block_that_is_in_use_stops_no_upgrade(tmp_path, monkeypatch):
-    with closing(open_flash(mote_of("0.3.0-coded", 3, tmp_path).flash)) as flash:
-        fail_at(monkeypatch, "pread", 20)
-        with promised():
-            assert succeeds(flash.skip_bad_blocks)
 
 
 @known_bug("M35")

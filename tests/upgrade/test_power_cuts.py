@@ -203,9 +203,9 @@ def test_a_full_disk_leaves_the_flash_as_it_was(tmp_path, monkeypatch) -> None:
     assert contents(folder).keys() == before.keys() and contents(folder)["flash"] == before["flash"]
 
 
-def test_a_block_that_cannot_be_read_is_named_with_the_way_on(tmp_path, monkeypatch) -> None:
+def test_nine_blocks_that_cannot_be_read_are_named_with_the_way_on(tmp_path, monkeypatch) -> None:
     def read(file: int, size: int, offset: int, real=os.pread) -> bytes:
-        if offset <= BLOCK_BYTES < offset + size:
+        if offset < 10 * BLOCK_BYTES and offset + size > BLOCK_BYTES:
             raise OSError(errno.EIO, "Input/output error")
         return real(file, size, offset)
 

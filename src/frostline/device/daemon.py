@@ -80,7 +80,7 @@ def run_daemon(
         check_battery(battery)
     socket_path = socket_path or folder.socket
     deleted = folder.first_image, folder.fates, folder.clock_setting, folder.radio_lead
-    if flash_path and flash_path.resolve() in map(Path.resolve, (*deleted, folder.upgrade)):
+    if flash_path and flash_path.resolve() in map(Path.resolve, (*deleted, folder.upgrade, folder.unread)):
         raise UserError(
             f"{flash_path} cannot be the flash, as the daemon deletes that file; leave --flash out"
         )
@@ -95,7 +95,7 @@ def run_daemon(
         listener = stack.enter_context(listen_at(socket_path))
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
-            flash.skip_bad_blocks(is_new=folder.first_image.exists())
+            flash.skip_bad_blocks(is_new=folder.first_image.exists() or folder.upgrade.exists())
             prepare_flash(flash, settings.config, folder.first_image)
             flash.check()
             daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, binding)

@@ -17,6 +17,7 @@ from frostline.device.flash_contents import has_store, newest_format, owner_of
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.device.randomness import BootRandom
+from frostline.device.unread_blocks import take_in_unread
 from frostline.device.upgrade import former_owner, is_former, upgrade_mote
 from frostline.errors import UserError
 from frostline.formats.records import RECORDS, OwnerRecord
@@ -62,6 +63,7 @@ def prepare_flash(flash: DeviceFlash, config: MoteConfig, image_path: Path) -> N
             f" {config.mote}. {_LEFT}"
         )
     held = upgrade_mote(MoteFolder(image_path.parent), config, flash, held)
+    take_in_unread(MoteFolder(image_path.parent), config, flash)
     if not image_path.exists():
         if not held.strip(ERASED):
             _log.warning("the flash is blank, so this mote is behind until it has caught up")

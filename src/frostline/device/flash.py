@@ -46,6 +46,7 @@ class _Device:
         self._device_bytes = size
         self.last_error = ""  # since the daemon started
         self.bad_blocks: frozenset[int] = frozenset()  # that could not be read at the start
+        self.kept_blocks: frozenset[int] = frozenset()  # that must not be erased (unread_blocks.py)
         self._descriptor = descriptor
         self._is_read_only = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
         self._complained_s = -inf
@@ -59,7 +60,7 @@ class _Device:
     def skip_bad_blocks(self, is_new: bool = False) -> None:
         """Find the blocks that cannot be read. The store goes on without them, and leaves them alone.
 
-        Unless the mote `is_new`, they may be all that it has.
+        Unless the flash `is_new`, or is being rewritten from a file, they may be all that it has.
         """
         blocks = self.size // BLOCK_BYTES
         self.bad_blocks = frozenset(block for block in range(blocks) if not self._can_read(block))
@@ -69,12 +70,13 @@ class _Device:
             if is_new and len(self.bad_blocks) <= BAD_BLOCKS_MAX:
                 return
             raise OSError(errno.EIO, self.last_error)
-        if min(self.bad_blocks) < unused_from(image):  # an upgrade would drop what may yet be read
+        if len(self.bad_blocks) > BAD_BLOCKS_MAX and min(self.bad_blocks) < unused_from(image):
             with self._doing("upgrade"):
                 raise OSError(
                     errno.EIO,
-                    f"block {min(self.bad_blocks)} cannot be read; to go on without it, give the daemon a"
-                    f" copy made by `dd bs={BLOCK_BYTES} count={blocks} conv=noerror,sync`",
+                    f"block {min(self.bad_blocks)} cannot be read, and nor can {len(self.bad_blocks) - 1}"
+                    " more; to go on without them, give the daemon a copy made by"
+                    f" `dd bs={BLOCK_BYTES} count={blocks} conv=noerror,sync`",
                 )
 
     def contents(self) -> bytes:
@@ -97,6 +99,10 @@ class _Device:
         if self._is_read_only:
             return succeeds(lambda: os.close(os.open(self.path, os.O_RDWR)), tries=1)
         return any(map(self._can_read, self.bad_blocks))
+
+    def _check_not_kept(self, block: int) -> None:
+        if block in self.kept_blocks:
+            raise OSError(errno.EIO, f"block {block} waits to be upgraded")
 
     def _can_read(self, block: int) -> bool:
         return succeeds(partial(self._read, block * BLOCK_BYTES, BLOCK_BYTES), _READS_MAX)
@@ -168,6 +174,7 @@ class MtdFlash(_Device):
 
     def erase(self, block: int) -> None:
         self.check()
+        self._check_not_kept(block)
         with self._doing("erase"):
             fcntl.ioctl(self._descriptor, _MEMERASE, struct.pack("II", block * BLOCK_BYTES, BLOCK_BYTES))
             self._verify(block * BLOCK_BYTES, ERASED * BLOCK_BYTES)
@@ -238,6 +245,7 @@ class FileFlash(_Device):
             self._unsynced[number] = blocks.read(place * BLOCK_BYTES, BLOCK_BYTES)
 
     def erase(self, block: int) -> None:
+        self._check_not_kept(block)
         self._unsynced[block] = ERASED * BLOCK_BYTES
 
     def sync(self) -> None:

@@ -13,6 +13,7 @@ class MoteFolder:
         self.first_image = path / "first-flash.img"  # the first start moves it onto the flash
         self.flash = path / "flash"  # unless the daemon is given another
         self.upgrade = path / "upgrade.img"  # only while a former release's flash is being rewritten
+        self.unread = path / "unread.img"  # only while blocks of that flash have yet to be read
         self.fates = path / "fates.txt"
         self.clock_setting = path / "clock.txt"  # only while the flash will not take it
         self.system_clock = path / "system-clock.txt"  # how it last stood to the system's uptime

@@ -15,6 +15,7 @@ from frostline.device.flash_contents import has_store, records_in
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.device.settings_file import read_settings, write_settings
+from frostline.device.unread_blocks import note_unread, recall_unread
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
 from frostline.formats.records import OwnerRecord
@@ -53,8 +54,10 @@ def upgrade_file(path: Path, config: MoteConfig) -> None:
 def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, held: bytes) -> bytes:
     """The flash has `held`, and is no other mote's. Return what it has afterwards."""
     old, new = _read_images(folder, config)
+    seen = recall_unread(folder, config, flash).hidden_in(held)
     # The former release may have run again since those were saved.
-    if is_former(held) and not (old and {*read_ring(held).records} <= {LOSS, *read_ring(old).records}):
+    if is_former(held) and not (old and {*read_ring(seen).records} <= {LOSS, *read_ring(old).records}):
+        note_unread(folder, config, flash, held)
         old, new = held, upgraded(held, config, flash.bad_blocks)
     first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
     if is_former(first):
@@ -117,7 +120,7 @@ def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int
     blocks, worn = range(FLASH_BYTES // BLOCK_BYTES), set()
     for block in blocks:
         try:
-            if _block_of(image, block) or block not in flash.bad_blocks:
+            if _block_of(image, block) or block not in {*flash.bad_blocks, *flash.kept_blocks}:
                 flash.erase(block)  # also one that reads as blank, since an erase that was cut short may
                 flash.sync()
         except OSError:
@@ -125,7 +128,7 @@ def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int
             if len(worn) > BAD_BLOCKS_MAX:
                 raise
     if any(_block_of(image, block) for block in worn):
-        image = without(flash.bad_blocks | worn)
+        image = without(flash.bad_blocks | flash.kept_blocks | worn)
     for block in blocks:
         if data := _block_of(image, block):
             flash.program(block * BLOCK_BYTES, data)

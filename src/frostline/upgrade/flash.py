@@ -24,6 +24,7 @@ from frostline.mote.store.stream import Stream
 from frostline.mote.time.clock import LAST_S, Clock
 from frostline.upgrade.codewords import records_of
 from frostline.upgrade.former_mote import EXPIRED, PENDING, SEALED, FormerMote
+from frostline.upgrade.ring import BLOCKS
 from frostline.upgrade.shape import readings_in
 
 _DISOWNED = 2 * LAST_S  # as its `lost_until`
@@ -46,7 +47,8 @@ def write_store(
 ) -> None:
     """The same mote always gives the same bytes. None of them are in the `bad_blocks`."""
     if former.is_unused:
-        deploy(blank, config.flash_bytes, RECORDS.pack(OwnerRecord(*former.owner)) if former.owner else b"")
+        owner = RECORDS.pack(OwnerRecord(*former.owner)) if former.owner else b""
+        deploy(blank, config.flash_bytes, owner, min({*range(BLOCKS)}.difference(bad_blocks)))
         return
     state = State(config, blank, room_of(config), 0, Telemetry())
     state.store.chip.free = [place for place in state.store.chip.free if place not in bad_blocks]

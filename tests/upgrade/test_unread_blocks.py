@@ -1,0 +1,114 @@
+"""An unreadable block stops no upgrade, and its readings come back when it does."""
+
+import errno
+import os
+import shutil
+from contextlib import closing, contextmanager, suppress
+from itertools import count
+
+import pytest
+
+from frostline.device.first_image import prepare_flash
+from frostline.device.flash import open_flash
+from frostline.device.folder import MoteFolder
+from frostline.device.settings_file import read_settings
+from frostline.errors import UserError
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.reading import reading_id, sign_reading
+from frostline.mote.store.store import NoRoom
+from frostline.upgrade.former_mote import SEALED, FormerMote
+from tests.support.mote_host import MoteHost
+from tests.support.stored import held
+from tests.upgrade.test_power_cuts import Power, PowerCut, cut_files, mote_of
+
+
+@contextmanager
+def started(folder, blocks=(), first_byte=0):
+    """As the daemon starts, while those blocks cannot be read from that byte on."""
+
+    def read(file, size, offset, real=os.pread):
+        if any(first_byte - size < offset - block * BLOCK_BYTES < BLOCK_BYTES for block in blocks):
+            raise OSError(errno.EIO, "Input/output error")
+        return real(file, size, offset)
+
+    config = read_settings(folder.settings).config
+    with closing(open_flash(folder.flash)) as flash, pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "pread", read)
+        flash.skip_bad_blocks(is_new=folder.upgrade.exists())
+        prepare_flash(flash, config, folder.first_image)
+        yield lambda: MoteHost(flash, 100_000, config)
+
+
+def fates_in(image):
+    return {reading_id(one.raw): one.fate == SEALED for one in FormerMote(image).readings.values()}
+
+
+def has_each_once_with_no_false_seal(host, fates):
+    given = [(reading_id(one.raw), one.sealed) for one in host.pull().readings]
+    return sorted(name for name, _ in given) == sorted(fates) and all(
+        fates[name] >= its for name, its in given
+    )
+
+
+@pytest.mark.parametrize("first_byte", [0, 1_000])
+@pytest.mark.parametrize(
+    ("name", "mote", "blocks"),
+    [*(("0.3.0-coded", 3, blocks) for blocks in ([0], [1], [1, 2])), ("0.2.0-one-full", 0, [4, 27, 63])],
+)
+def test_they_come_back_though_the_flash_was_filled_meanwhile(tmp_path, name, mote, blocks, first_byte):
+    folder = mote_of(name, mote, tmp_path)
+    fates = fates_in(old := folder.flash.read_bytes())
+    with started(folder, blocks, first_byte) as boot:
+        host = boot()
+        assert fates.keys() - held(host)
+        fates |= {host.offer(): False for _ in range(3)}
+        for block in host.mote.state.store.chip.free:  # as the store does in time
+            with suppress(OSError):
+                host.flash.erase(block)
+        host.flash.sync()
+    assert folder.unread.exists() and folder.flash.read_bytes() != old
+    for still_bad in blocks[1:], (), ():
+        with started(folder, still_bad, first_byte) as boot:
+            assert still_bad or has_each_once_with_no_false_seal(boot(), fates)
+    assert not folder.unread.exists()
+
+
+def test_they_wait_while_there_is_no_room(tmp_path):
+    folder = mote_of("0.2.0-one-full", 0, tmp_path)
+    fates, block = fates_in(old := folder.flash.read_bytes()), slice(27 * BLOCK_BYTES, 28 * BLOCK_BYTES)
+    with started(folder, [27], 1_000) as boot, suppress(NoRoom):
+        state = boot().mote.state
+        for salt in count():
+            state.store.add_reading(sign_reading(bytes(16), 0, salt, 0, b"x" * 64), state.now_s)
+    with started(folder) as boot:
+        assert fates.keys() - held(boot())
+    assert folder.unread.exists() and folder.flash.read_bytes()[block] == old[block]
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True], ids=["in the upgrade", "in taking them in"])
+def test_a_cut_at_every_write_loses_none(tmp_path, monkeypatch, is_upgraded):
+    kept = mote_of("0.3.0-coded", 3, tmp_path)
+    fates = fates_in(kept.flash.read_bytes())
+    if is_upgraded:
+        with started(kept, [0]) as boot:
+            assert fates.keys() - held(boot())
+    for writes in count():
+        folder, power = MoteFolder(shutil.copytree(kept.path, tmp_path / "cut")), Power(writes)
+        with monkeypatch.context() as patch, suppress(PowerCut):
+            cut_files(patch, power)
+            with started(folder, [] if is_upgraded else [0]):
+                pass
+        with started(folder) as boot:
+            assert has_each_once_with_no_false_seal(boot(), fates), writes
+        shutil.rmtree(folder.path)
+        if power.writes >= 0:
+            break
+    assert writes > 5
+
+
+def test_another_motes_flash_is_refused_though_its_name_is_unread(tmp_path):
+    folder = mote_of("0.3.0-coded", 3, tmp_path)
+    folder.flash.write_bytes(other := (folder.path.with_name("4") / "flash").read_bytes())
+    with pytest.raises(UserError, match="wrong key"), started(folder, [0]):
+        pass
+    assert folder.flash.read_bytes() == other
