@@ -15,7 +15,8 @@ Each flight notes the survey's quorum and flash in the record.
 
 **Options.** To spare every mote of a flight that called no roll would never show a death to a team that seldom calls one. Fresh seals alone say nothing of a mote that logs once a day.
 
-**What is left.** A visit to fewer motes than a quorum still counts all the others as silent. For seven hours it cannot be told from a flight over what a landslide has left, since a mote does not say how lately it heard a neighbour. Of the two wrong answers, the alarm was kept.
+**A short visit.** One to fewer motes than a quorum still counted all the others as silent. For some hours it cannot be told from a flight over what a landslide has left, so the alarm had been kept. But only the operator knows the route, and `--roll-call` is how they say that it was the whole basin.
+Now the same signs decide after any flight. Links are followed from the last quorum of motes to report, since one mote may know of none. A flight over few survivors with no roll call says that they are no quorum, and names the dead once readings have waited three hours.
 
 **Tests.** `tests/watch/test_routine_flights.py`.
 

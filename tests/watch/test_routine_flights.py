@@ -7,7 +7,6 @@ from frostline.mote.view import MoteView
 from tests.drone.teams import Teams
 from tests.support.bench import SIX
 from tests.support.commands import told_in_json
-from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import started
 
 ROUTE, OTHERS = range(6), range(6, 12)
@@ -29,12 +28,12 @@ def test_motes_off_a_routine_route_are_not_dead(teams):
         assert not said["troubles"] and not said["to_replace"] and said["motes"]["unvisited"] == 6
 
 
-@pytest.mark.parametrize("shown_by", ["their neighbours", "a roll call", "too few others"])
+@pytest.mark.parametrize("shown_by", ["their neighbours", "a roll call", "a roll call of too few others"])
 def test_but_dead_ones_are(teams, shown_by):
     teams.desk.kill(*OTHERS)
     teams.log(9 * (shown_by == "their neighbours"))
     teams.fly(
-        "a", *["--roll-call"] * (shown_by == "a roll call"), over=ROUTE[: 3 if "few" in shown_by else 6]
+        "a", *["--roll-call"] * (shown_by != "their neighbours"), over=ROUTE[: 3 if "few" in shown_by else 6]
     )
     said = told_in_json("status", teams.desk.survey.parent)
     assert set(map(int, said["to_replace"])) >= set(OTHERS) and "NOT SEALING" in str(said["troubles"])
@@ -74,9 +73,20 @@ def test_a_dead_mote_is_not_kept_alive_by_its_own_old_links(tmp_path, monkeypatc
     assert "7" in said["to_replace"] and said["motes"].get("silent") == 1
 
 
-@known_bug("A49")
-def test_a_visit_to_one_mote_shows_no_other_dead(teams):
-    teams.fly("a", over=[0])
-    said = told_in_json("status", teams.desk.survey.parent)
-    with promised():
-        assert not said["to_replace"]
+@pytest.mark.parametrize("is_the_first", [False, True])
+def test_a_visit_to_one_mote_shows_no_other_dead(tmp_path, monkeypatch, is_the_first):
+    teams = Teams(tmp_path, monkeypatch, 12, 4)
+    teams.log()
+    for route in [None, [0], [1, 2]][is_the_first:]:
+        teams.fly("a", over=route)
+        said = told_in_json("status", teams.desk.survey.parent)
+        assert not said["to_replace"] and "NOT SEALING" not in str(said["troubles"])
+
+
+def test_nor_does_it_revive_the_dead(teams):
+    teams.desk.kill(*OTHERS)
+    teams.log(9)
+    for route in ROUTE, [0]:
+        teams.fly("a", over=route)
+        said = told_in_json("status", teams.desk.survey.parent)
+        assert set(map(int, said["to_replace"])) >= set(OTHERS) and "NOT SEALING" in str(said["troubles"])

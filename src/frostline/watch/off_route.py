@@ -1,10 +1,12 @@
 """Which of the motes that a flight did not meet were only off its route.
 
 A routine flight passes a quorum and a few more, and the drone does not know its route. So a mote that it has
-not met counts as silent only if something else speaks against it.
+not met counts as silent only if something else speaks against it. A shorter visit shows little of the mesh,
+so its links are followed from the motes of the flights before it too, as far back as makes a quorum.
 """
 
 from collections import defaultdict
+from heapq import nlargest
 
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow
 
@@ -28,7 +30,7 @@ def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
     """They have missed no roll call, no neighbour has lost them, and links join them to the route."""
     rosters = archive.rosters()
     met = {row.mote for row in rows if row.state in ("current", "behind")}
-    if not rosters or not 0 < rosters.quorum <= len(met):
+    if not rosters or not rosters.quorum:
         return set()
     joined, heard, good = defaultdict[int, set[int]](set), set[int](), defaultdict[int, set[int]](set)
     flights = {mote: report.flight for mote, report in archive.last_health().items()}
@@ -48,7 +50,11 @@ def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
         and (row.health.heard_s + 1 if row.health else 0) >= rosters.called_s
         and (row.mote in heard or met.isdisjoint(good[row.mote]))
     }
-    reached, newest = set[int](), met
+    reached = set[int]()
+    if len(met) < rosters.quorum:
+        since = min(nlargest(rosters.quorum, (flights.get(row.mote, -1) for row in rows)))
+        reached = {mote for mote in may_live if flights.get(mote, -1) >= since}
+    newest = met | reached
     while newest := {other for mote in newest for other in joined[mote] if other in may_live} - reached:
         reached |= newest
     return reached
