@@ -23,8 +23,7 @@ An independent test, and `make history`, then broke this mend in plain use. It h
 A change of `life` is now the sign, whether or not a time was told, and `test_one_board_never_passes_for_two` draws such histories. A refusal that waited for room had rested on the same mistake.
 
 **Still open.** A copy with the same radio address, or none, whose original the drone never meets again. [All that it says](one-id-one-board.md#what-no-device-can-tell) a restarted mote says too. `tests/known/test_two_boards.py` shows it. Moves and dismissals that 0.4.0 recorded have no such row.
-A second independent test found more. Two are mended: a merge took a wipe and a broken visit for two boards, and a slow clock ended a silence too early. Four are in `tests/known/test_hidden_rivals.py`, with no mend tried yet: clones that always restart, a wipe that passes for the operator's cure, a flight with no date, and refusals that a copy's report makes count again.
-An unconfirmed fast clock can also end a silence too late. The likely mend of all is to keep each report with its `life`, radio and last visit, and to work the stretches out on reading.
+A second independent test found more. Two are mended: a merge took a wipe and a broken visit for two boards, and a slow clock ended a silence too early. The others are [mended too](bug-m4-sightings.md), which changes the ends in this table.
 
 **Test.** `tests/device/test_rival_boards.py`.
 

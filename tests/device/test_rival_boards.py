@@ -40,11 +40,12 @@ class Boards(Field):
         self.log(1, 0)
         self.away.wait(self.now_s - self.away.clock_s)
 
-    def is_accounted_for_from_now(self) -> bool:
+    def kinds_from_now(self) -> set[str]:
+        """Of the rows that name the time up to one more flight."""
         from_s = self.now_s + 60
         self.log(1, 0)
         self.fly()
-        return not any(row[1] < self.now_s - 60 and from_s < row[2] for row in self.accounts()[0].rows())
+        return {row[0] for row in self.accounts()[0].rows() if row[1] < self.now_s - 60 and from_s < row[2]}
 
 
 @pytest.mark.parametrize("is_said_to_move", [False, True])
@@ -59,7 +60,7 @@ def test_the_readings_of_a_board_with_another_radio_are_named(tmp_path, monkeypa
     if is_said_to_move:
         boards.swap()
         boards.fly("--trust-clock")
-    assert boards.is_accounted_for_from_now()
+    assert not boards.kinds_from_now()
 
 
 def test_boards_that_the_drone_has_met_in_turn_are_silent_until_one_is_erased(tmp_path, monkeypatch):
@@ -73,7 +74,7 @@ def test_boards_that_the_drone_has_met_in_turn_are_silent_until_one_is_erased(tm
         boards.hold()
     boards.restart(0, wipes=True)
     boards.fly("--trust-clock")
-    assert boards.is_accounted_for_from_now()
+    assert boards.kinds_from_now() == {"unchecked"}
 
 
 def with_two_lives(folder, patch, radios=("", "")) -> Boards:
@@ -126,7 +127,7 @@ def test_a_visit_that_tells_no_time_ends_a_second_board_too(tmp_path, monkeypatc
     assert boards.accounts()[0].shared
     boards.swap() if radios[0] else boards.restart(0, wipes=True)
     boards.fly(route=range(6))
-    assert boards.is_accounted_for_from_now()
+    assert boards.kinds_from_now() == (set() if radios[0] else {"unchecked"})
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -19,6 +19,7 @@ from frostline.drone.collector import Collector, HeardSoFar, VisitEnd
 from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
+from frostline.drone.rival_boards import Moment, Uptime, last_change
 from frostline.drone.rosters import RollCall, Rosters
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import (
@@ -35,6 +36,7 @@ from frostline.errors import Malformed, UserError
 from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import protocol_names
+from frostline.mote.time.clock import LAST_S
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
@@ -197,7 +199,7 @@ class Flight:
             take_off_s=date_of(self.at_s),
             flight=self.number,
             calls_roll=setup.calls_roll,
-            reported_s=self._reported_s,
+            last_report=self._last_report,
         )
         if paused:
             self._resume(paused)
@@ -469,13 +471,27 @@ class Flight:
         holders = set() if fetched_s >= self.at_s else rosters.holders or set()
         return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
 
-    def _reported_s(self, mote: int, by_s: float) -> float | None:
-        """When it last gave a report, by then. None if a clock beside that one has lost its dates."""
+    def _last_report(self, mote: int, by_s: float) -> tuple[Moment, float] | None:
+        """As in a `VisitContext`. If a clock beside it has lost its dates, an earlier one stands in."""
         reports = self._archive.health_of(mote)
-        earlier = [place for place, one in enumerate(reports) if one.heard_s <= by_s]
-        if not earlier or not all(one.is_dated for one in reports[max(earlier[-1] - (by_s < inf), 0) :]):
+        place = max((place for place, one in enumerate(reports) if one.heard_s <= by_s), default=-1)
+        while by_s < inf and not all(one.is_dated for one in reports[: place + 1][-2:]):
+            place -= 1
+        if place < 0:
             return None
-        return reports[earlier[-1]].heard_s
+        last = self._archive.last_visit_to(mote)
+        clock_s = last.heard_s + (last.clock_error_s or 0) if last and last.heard_s <= by_s else -LAST_S
+        return Moment(reports[place].flight, reports[place].heard_s), clock_s
+
+    def _note_uptime(self, report: HealthRow, life: int) -> None:
+        """The visit that first met this flash may have no date, so that its uptime shows too little."""
+        last = last_change(self.rosters.sightings.get(report.mote, []))
+        if not (last and last.uptime and last.lives[1] == life and last.at.flight < self.number):
+            return
+        # This flight may yet show the clock of that first visit to be wrong.
+        if last.kind != "later" or not self._archive.is_dated(last.at):
+            at, uptime = Moment(self.number, report.heard_s), Uptime(report.vitals.up_s, last.uptime.other)
+            self.rosters.note_sightings(report.mote, last._replace(at=at, kind="later", uptime=uptime))
 
     def _emptied_s(self) -> dict[int, float]:
         """Not of a mote whose last visit was to another board."""
@@ -740,6 +756,8 @@ class Flight:
         if client.mote in self.clock.last_set.keys() - self.clock.agreeing and self._is_steady(report):
             self.clock.steady.add(client.mote)
             self._keep_news(False)
+        if not client.is_another_board:
+            self._note_uptime(report, client.report.life)
         with self._archive.saving():
             self._archive.note_health(report, links)
         self._has_reported.add(client.mote)

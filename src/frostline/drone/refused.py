@@ -37,11 +37,14 @@ def refusals_of(
     marked: Sequence[Span],
     jumps: Sequence[Jump],
     unwatched: Sequence[Span],
+    may_be_of_two_boards: bool,
 ) -> list[Refusal]:
     """Readings have `marked` one in each of those spans. A boot that gave no report was `unwatched`."""
     told = list(starmap(Refusal, spells))
     # After a merge, a report that has no date may be out of its order.
-    counted = list(_counted([row for row in reports if row.is_dated or not told], jumps))
+    counted = list(
+        _counted([row for row in reports if row.is_dated or not told], jumps, may_be_of_two_boards)
+    )
     left = {one: one.readings for one in told}
     near = {
         one: [spell for lead_s in (*leads_s, 0) for spell in told if one.meets(spell, lead_s)]
@@ -79,12 +82,17 @@ def refusals_of(
     return sorted([*named, *(Refusal(*span, 1) for span in untold)])
 
 
-def _counted(reports: Sequence[HealthRow], jumps: Sequence[Jump]) -> Iterator[tuple[Refusal, list[int]]]:
+def _counted(
+    reports: Sequence[HealthRow], jumps: Sequence[Jump], may_be_of_two_boards: bool
+) -> Iterator[tuple[Refusal, list[int]]]:
     """Each with the leads of the mote's clock, if it was wrong, and 0 for one that nobody has measured.
 
     A report that has no date came at some time before the next that has one.
     """
-    for place, (before, row) in enumerate(with_the_one_before(reports)):
+    for place, (last, row) in enumerate(with_the_one_before(reports)):
+        # Any earlier report may be of the same boot, and what it told is not to be counted again.
+        earlier = filter(row.continues, reversed(reports[:place])) if may_be_of_two_boards else ()
+        before = max(earlier, key=lambda one: one.vitals.readings_refused, default=last)
         counted = before.vitals.readings_refused if before and row.continues(before) else 0
         if (readings := row.vitals.readings_refused - counted) and not row.is_bridged:
             # A lone gap between two visits of one boot was a stall, unless it has left the clock wrong.

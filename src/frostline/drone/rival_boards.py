@@ -5,25 +5,72 @@ both boards may have shared, until the other is known to have stopped, they acco
 
 Another flash than at the last visit is no sign by itself, since a wipe or a rollback leaves that too. But
 those take a restart. So there are two boards if this one was already running when the other was met.
+There may be two if a flash comes back. Only a dismissal shows that a board has stopped.
+
+The record keeps what the visits saw. The stretches follow from that and from the dates that stand when it is
+read, so a clock that proves wrong takes nothing with it.
 """
 
-from collections.abc import Iterable
-from math import inf
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator, Sequence
+from math import ceil, floor, inf
+from typing import Literal, NamedTuple, Protocol
 
 from frostline.drone.clock_check import allowed_s
 from frostline.mote.time.clock import LAST_S
+
+Kind = Literal["dismissed", "moved", "changed", "back", "later", "twin"]
+
+
+class Moment(NamedTuple):
+    """Of a visit."""
+
+    flight: int
+    clock_s: float  # the drone's, which may be no date
+
+
+class Uptime(NamedTuple):
+    """How long a board had run, and the last visit to the other flash."""
+
+    up_s: int
+    other: Moment
+    other_clock_s: float = LAST_S  # that mote's own, if it is known
+
+
+class Sighting(NamedTuple):
+    """A visit that found a twin, or not the board or the flash that the one before had left.
+
+    A `later` one is to the same flash. Such visits are noted until one has a date.
+    """
+
+    at: Moment
+    its_clock_s: float
+    kind: Kind
+    shared_s: int  # the last visit that both boards may have had, by that flight's clock
+    eui64: bytes | None = None  # of the one that is not the mote, if their radios tell them apart
+    lives: tuple[int, ...] = ()  # of the flash before, and of this one
+    visits_s: tuple[int, ...] = ()  # the last that each of those remembered
+    uptime: Uptime | None = None
 
 
 class Rival(NamedTuple):
     """One stretch in which an id may have had two boards."""
 
-    from_s: int
-    eui64: bytes | None  # of the one that is not the mote, if their radios tell them apart
-    is_sure: bool = True  # or else nothing has shown that it ran then, as after `--moved-to`
-    lives: tuple[int, ...] = ()  # of their flashes
-    visits_s: tuple[float, ...] = ()  # it counts only while these have dates
-    until_s: int = LAST_S
+    from_s: float
+    until_s: float
+    is_sure: bool  # or else nothing has shown that the second ran then
+    eui64: bytes | None
+
+
+class Dating(Protocol):
+    """The bounds that an archive can put on a visit's true time."""
+
+    def is_dated(self, visit: Moment) -> bool: ...
+
+    def earliest_s(self, visit: Moment) -> float: ...
+
+    def latest_s(self, visit: Moment, its_clock_s: float) -> float: ...
+
+    def earliest_setting_s(self, clock_s: float) -> float: ...
 
 
 def was_up_at(then_s: float, heard_s: float, up_s: float) -> bool:
@@ -31,20 +78,72 @@ def was_up_at(then_s: float, heard_s: float, up_s: float) -> bool:
     return 0 <= heard_s - then_s < up_s - allowed_s(up_s)
 
 
-def pooled(rivals: Iterable[Rival]) -> list[Rival]:
-    """Each once, with the end that any copy of it has."""
-    return sorted({one[:-1]: one for one in sorted(rivals, key=lambda one: -one.until_s)}.values(), key=repr)
+def pooled(sightings: Iterable[Sighting]) -> list[Sighting]:
+    """Each once, in the order in which they were made."""
+    return sorted(dict.fromkeys(sightings), key=lambda one: one.at.flight)
 
 
-def ended(rivals: Iterable[Rival], eui64: bytes | None, life: int, now_s: int) -> list[Rival]:
-    """That board is dismissed. Or the id has a third flash, as the operator leaves it with the other off."""
-    return [
-        one._replace(until_s=min(one.until_s, now_s)) if one.eui64 == eui64 and life not in one.lives else one
-        for one in rivals
-    ]
+def renumbered(one: Sighting, numbers: Sequence[int]) -> Sighting:
+    """`numbers` is by flight."""
+
+    def moved(visit: Moment) -> Moment:
+        return visit._replace(flight=[0, *numbers[: visit.flight + 1]][-1])
+
+    uptime = one.uptime and one.uptime._replace(other=moved(one.uptime.other))
+    return one._replace(at=moved(one.at), uptime=uptime)
+
+
+def last_change(sightings: Sequence[Sighting]) -> Sighting | None:
+    return next((one for one in reversed(sightings) if len(one.lives) > 1), None)
+
+
+def has_come_back(sightings: Iterable[Sighting], life: int, visited_s: int, within_s: float) -> bool:
+    """Whether another flash has been met in place of one with this life and this last visit."""
+    return any(
+        one.lives[0] == life and (one.lives[1] != life or abs(one.visits_s[0] - visited_s) <= within_s)
+        for one in sightings
+        if one.visits_s
+    )
+
+
+def rivals_of(sightings: Iterable[Sighting], dating: Dating) -> list[Rival]:
+    rivals: list[Rival] = []
+    known = set[int]()
+    for one in sightings:
+        shown = list(_shown_by(one, dating))
+        rivals += shown
+        # A third flash is how the operator leaves it, with the other board off. But so does any wipe.
+        may_be_cured = one.kind == "changed" and one.lives[1] not in known
+        if one.kind == "dismissed" or (may_be_cured and not any(rival.is_sure for rival in shown)):
+            rivals = list(_ended(rivals, one, dating.latest_s(one.at, one.its_clock_s)))
+        known.update(one.lives)
+    return rivals
+
+
+def _shown_by(one: Sighting, dating: Dating) -> Iterator[Rival]:
+    from_s = dating.earliest_setting_s(one.shared_s)
+    is_sure, is_possible = one.kind in ("dismissed", "twin"), one.kind in ("moved", "back")
+    if one.uptime:
+        up_s, other, other_clock_s = one.uptime
+        from_s = min(from_s, then_s := dating.earliest_s(other))
+        is_sure = dating.is_dated(one.at) and was_up_at(then_s, one.at.clock_s, up_s)
+        if not (dating.is_dated(one.at) and dating.is_dated(other)):
+            is_possible |= was_up_at(other_clock_s, one.its_clock_s, up_s)
+    if is_sure or is_possible:
+        yield Rival(floor(from_s), inf, is_sure, one.eui64)
+    if one.kind == "twin":
+        yield Rival(0, inf, False, None)
+
+
+def _ended(rivals: Iterable[Rival], by: Sighting, at_s: float) -> Iterator[Rival]:
+    for one in rivals:
+        if one.eui64 == by.eui64 and one.until_s == inf > at_s:
+            yield one._replace(until_s=ceil(at_s))
+            if by.kind != "dismissed":
+                yield Rival(floor(at_s) - 1, inf, False, None)
+        else:
+            yield one
 
 
 def stretches(rivals: Iterable[Rival], is_sure: bool) -> list[tuple[float, float]]:
-    return [
-        (one.from_s, one.until_s if one.until_s < LAST_S else inf) for one in rivals if one.is_sure == is_sure
-    ]
+    return [one[:2] for one in rivals if one.is_sure == is_sure]

@@ -25,7 +25,7 @@ from frostline.drone.clock_check import allowed_s
 from frostline.drone.clock_history import ClockHistory, Jump
 from frostline.drone.corrections import Correction, Doubt
 from frostline.drone.coverage import SURELY_LATER_S, date_of, whole_hour_s
-from frostline.drone.rival_boards import Rival, ended, pooled
+from frostline.drone.rival_boards import Sighting, pooled
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
@@ -128,7 +128,7 @@ class Rosters:
     reflashed: set[int] = field(default_factory=set)  # that flash is not the first that it was met with
     twins: set[int] = field(default_factory=set)  # at their last visit they only relayed
     boards: dict[int, Boards] | UnsetType = UNSET  # a testbed has none, and its record leaves this out
-    rivals: dict[int, list[Rival]] = field(default_factory=dict)
+    sightings: dict[int, list[Sighting]] = field(default_factory=dict)  # of other boards and flashes
     saved_s: dict[int, int] = field(default_factory=dict)  # an earlier visit that may be its flash's last
     steps: dict[int, tuple[int, int]] = field(default_factory=dict)  # its last large setting: when, and lead
     jumps: dict[int, list[Jump]] = field(default_factory=dict)  # beyond what its clock can drift
@@ -797,15 +797,8 @@ class Rosters:
             self.boards[mote] = after
         return is_another or after != before
 
-    def note_rivals(self, mote: int, *rivals: Rival) -> bool:
-        """Return whether it is news."""
-        before = self.rivals.get(mote, [])
-        self.rivals[mote] = pooled([*before, *rivals])
-        return self.rivals[mote] != before
-
-    def end_rivals(self, mote: int, eui64: bytes | None, life: int, now_s: float) -> None:
-        if mote in self.rivals:
-            self.rivals[mote] = ended(self.rivals[mote], eui64, life, date_of(now_s))
+    def note_sightings(self, mote: int, *sightings: Sighting) -> None:
+        self.sightings[mote] = pooled([*self.sightings.get(mote, []), *sightings])
 
     def note_board_read(self, mote: int, dismissal: bytes, stays: bool) -> None:
         if self.boards is not UNSET:

@@ -32,7 +32,7 @@ from frostline.drone.numbered import (
 )
 from frostline.drone.placing import Interval, intervals_of
 from frostline.drone.refused import Refusal, refusals_of
-from frostline.drone.rival_boards import Rival, stretches
+from frostline.drone.rival_boards import Rival, rivals_of, stretches
 from frostline.drone.rosters import Rosters, Spell
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.formats.dates import Calendar
@@ -110,23 +110,17 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
     ground = _Ground(archive.window_s(), archive.numbered_s(), damaged_s, max(landings_s.values(), default=0))
     ground = ground._replace(slow=rosters.clocks.doubts(rosters.in_the_air_s, only_of_the_dated=True))
     listed = (row.mote for row in archive.motes()) if archive.last_health() else ()
-    accounts = {
+    return {
         mote: _account_of(
             summaries.get(mote, Summary()),
             rosters.refusals.get(mote, ()),
             rosters.awaited.get(mote),
             rosters.jumps_of(mote),
             ground,
+            rivals_of(rosters.sightings.get(mote, ()), archive),
         )
         for mote in sorted({*summaries, *rosters.refusals, *rosters.awaited, *listed})
     }
-    for mote in rosters.rivals.keys() & accounts.keys():
-        dated = [
-            one for one in rosters.rivals[mote] if all(map(archive.dates().is_visit_dated, one.visits_s))
-        ]
-        dated = [one._replace(until_s=ceil(rosters.slow_clocks.latest_s(one.until_s))) for one in dated]
-        accounts[mote] = _with_rivals(accounts[mote], dated)
-    return accounts
 
 
 def _with_rivals(account: Account, rivals: Sequence[Rival]) -> Account:
@@ -139,7 +133,12 @@ def _with_rivals(account: Account, rivals: Sequence[Rival]) -> Account:
 
 
 def _account_of(
-    summary: Summary, spells: Sequence[Spell], awaited: Spell | None, jumps: Sequence[Jump], ground: _Ground
+    summary: Summary,
+    spells: Sequence[Spell],
+    awaited: Spell | None,
+    jumps: Sequence[Jump],
+    ground: _Ground,
+    rivals: Sequence[Rival] = (),
 ) -> Account:
     dated = [row for row in summary.reports if row.is_dated]
     boots = _boots_of(summary, dated, ground.numbered_s)
@@ -154,7 +153,7 @@ def _account_of(
                 beside_silences.append((interval.from_s, until_s))
     silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
     first_s = _first_s(summary, dated)
-    refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched)
+    refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched, bool(rivals))
     if awaited and awaited[2]:
         refusals = sorted([*refusals, Refusal(*awaited)])
     refusals = [one._replace(until_s=one.until_s + _lag_s(one.until_s, ground)) for one in refusals]
@@ -164,7 +163,8 @@ def _account_of(
     if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):
         proved = [*proved[:-1], (proved[-1][0], max(proved[-1][1], account.heard_s))]
     unchecked = [one for one in without(beside_silences, silences) if one[0] + RIGHT_TO_S < one[1]]
-    return account._replace(proved=proved, unchecked=unchecked)
+    account = account._replace(proved=proved, unchecked=unchecked)
+    return _with_rivals(account, rivals) if rivals else account
 
 
 def _boots_of(summary: Summary, dated: Sequence[HealthRow], since_s: float | None) -> list[Boot]:

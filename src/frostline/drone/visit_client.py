@@ -13,7 +13,7 @@ from frostline.drone.clock_check import ClockCheck
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
-from frostline.drone.rival_boards import Rival, was_up_at
+from frostline.drone.rival_boards import Kind, Moment, Sighting, Uptime, has_come_back, last_change
 from frostline.drone.rosters import Rosters, Spell
 from frostline.errors import Malformed
 from frostline.formats import visit
@@ -129,7 +129,8 @@ class VisitContext:
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
     calls_roll: bool = True  # as far as it knows yet
-    reported_s: Callable[[int, float], float | None] = lambda *_: None  # a mote's last report by that time
+    # A mote's last report by that time, and its own clock at its last visit:
+    last_report: Callable[[int, float], tuple[Moment, float] | None] = lambda *_: None
 
     @property
     def valid_s(self) -> float:
@@ -305,11 +306,8 @@ class VisitClient:
         speaks_for_its_id = not (is_another and self.mote in context.own_boards)
         if is_twin and speaks_for_its_id:
             context.twins.add(self.mote)
-            if self.mote not in rosters.twins and not is_another:  # which disowns itself
-                since_s, lives = rosters.set_s.get(self.mote, 0), (self.report.life,)
-                rosters.note_rivals(
-                    self.mote, Rival(since_s, None, True, lives), Rival(0, None, False, lives)
-                )
+            if not is_another:  # which disowns itself
+                self._note_twin()
         context.keep_news(speaks_for_its_id and rosters.note_twin(self.mote, is_twin))
         if self.was_told_time and self.report.life and self.report.has_health:
             rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
@@ -354,10 +352,9 @@ class VisitClient:
         own = rosters.boards_of(self.mote).own
         parted_s = min((yield from self._last_visit_s()), rosters.set_s.get(self.mote, 0))
         if is_another:  # which has stopped by now
-            rosters.note_rivals(self.mote, Rival(parted_s, told[1:]))
-            self._end_rivals(told[1:])
+            rosters.note_sightings(self.mote, self._sighting("dismissed", parted_s, told[1:]))
         elif own and told[1:] not in (b"", own):
-            rosters.note_rivals(self.mote, Rival(parted_s, own, is_sure=False))
+            rosters.note_sightings(self.mote, self._sighting("moved", parted_s, own))
         self._are_boards_told_apart = is_another or rosters.boards_of(self.mote).other is not None
         if not is_another and self.mote not in context.own_boards:
             context.own_boards.add(self.mote)
@@ -387,25 +384,41 @@ class VisitClient:
         context, rosters = self._context, self._context.rosters
         lacks_a_visit = self._lacks_a_saved_visit(visited_s := (yield from self._last_visit_s()))
         lives = rosters.lives.get(self.mote, self.report.life), self.report.life
-        is_new, is_explained = lives[0] != lives[1], self._is_of_another_flight(visited_s)
-        if self._are_boards_told_apart or not (is_new or (lacks_a_visit and not is_explained)):
+        seen, set_s = rosters.sightings.get(self.mote, []), rosters.set_s.get(self.mote, 0)
+        # A visit that told no time left nothing to remember, so the flash that it met still lacks that visit.
+        last = last_change(seen)
+        is_unset = last is not None and last.visits_s[:1] == (set_s,)
+        left_s = last.visits_s[1] if last and is_unset else set_s
+        is_new = lives[0] != lives[1]
+        differs = lacks_a_visit != self._lacks_a_saved_visit(left_s) and visited_s <= set_s + _PROMPT_S
+        if self._are_boards_told_apart or not (
+            is_new or (differs and not self._is_of_another_flight(visited_s))
+        ):
             return lacks_a_visit
-        # A visit that told it no time left it nothing to remember.
-        met_s = context.reported_s(self.mote, inf if is_new else rosters.set_s[self.mote] + _PROMPT_S)
-        vitals, _ = yield from self.fetch_health()
-        if met_s is not None and was_up_at(met_s, self.opened_s, vitals.up_s):
-            parted_s = min(visited_s, floor(met_s))
-            rosters.note_rivals(self.mote, Rival(parted_s, None, True, lives, (met_s, self.opened_s)))
-        elif is_new and visited_s and sortie_at(rosters.in_the_air_s, visited_s):  # a known flash is back
-            rosters.note_rivals(self.mote, Rival(visited_s, None, False, lives))
-        elif is_new:
-            self._end_rivals(None)
+        is_back = has_come_back(seen, lives[1], visited_s, _PROMPT_S)
+        is_back |= bool(is_new and visited_s and sortie_at(rosters.in_the_air_s, visited_s))
+        uptime = None
+        if met := context.last_report(self.mote, set_s + _PROMPT_S if lacks_a_visit and not is_new else inf):
+            vitals, _ = yield from self.fetch_health()
+            uptime = Uptime(vitals.up_s, *met)
+        shared_s = min(visited_s, last.shared_s) if last and is_back and not is_new else visited_s
+        found = self._sighting("back" if is_back else "changed", shared_s)
+        rosters.note_sightings(
+            self.mote, found._replace(lives=lives, visits_s=(left_s, visited_s), uptime=uptime)
+        )
+        context.keep_news(not (is_new or lacks_a_visit))  # or else it is saved with the new flash
         return lacks_a_visit
 
-    def _end_rivals(self, eui64: bytes | None) -> None:
-        """By the later of its clock and the drone's, unless that is trusted."""
-        now_s = self._context.trusted_now_s() or max(self.now_s(), self.report.wall_s)
-        self._context.rosters.end_rivals(self.mote, eui64, self.report.life, now_s)
+    def _note_twin(self) -> None:
+        rosters, lives = self._context.rosters, (self.report.life,)
+        if not any(one.lives == lives for one in rosters.sightings.get(self.mote, [])):
+            since_s = rosters.set_s.get(self.mote, 0)
+            rosters.note_sightings(self.mote, self._sighting("twin", since_s)._replace(lives=lives))
+
+    def _sighting(self, kind: Kind, shared_s: int, eui64: bytes | None = None) -> Sighting:
+        return Sighting(
+            Moment(self._context.flight, self.opened_s), self.report.wall_s, kind, shared_s, eui64
+        )
 
     def _note_replaced(self) -> None:
         """The operator is told to look for a second board, unless the radios have already shown it."""

@@ -26,6 +26,7 @@ from frostline.drone.archive.tables import Row
 from frostline.drone.archive.team_clocks import TeamClocks, may_be_after_parting
 from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import date_of
+from frostline.drone.rival_boards import renumbered
 from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, visit_that_gave
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
@@ -431,6 +432,9 @@ def _renumbered(branch: Branch, record: Rosters, numbers: Mapping[FlightKey, int
         numbers[key]: certain_s[at] for at, key in enumerate(branch.flights) if at in certain_s
     }
     record.set_in_ram_flight = {mote: since(flight) for mote, flight in record.set_in_ram_flight.items()}
+    flights = [numbers[key] for key in branch.flights]
+    for sightings in record.sightings.values():
+        sightings[:] = [renumbered(one, flights) for one in sightings]
     for doubts in record.doubts.values():
         doubts[:] = [one._replace(from_flight=since(one.from_flight)) for one in doubts]
     return record
@@ -459,8 +463,8 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
             merged.doubts[mote] = list(dict.fromkeys([*merged.doubts.get(mote, []), *doubts]))
         for mote, jumps in record.jumps.items():
             merged.jumps[mote] = sorted({*merged.jumps.get(mote, []), *jumps})
-        for mote, rivals in record.rivals.items():
-            merged.note_rivals(mote, *rivals)
+        for mote, sightings in record.sightings.items():
+            merged.note_sightings(mote, *sightings)
         for mote, spells in record.refusals.items():
             merged.note_refusals(mote, spells)
         for mote, spell in record.awaited.items():

@@ -115,6 +115,11 @@ class Dates:
         is_trusted = heard_s < self._noted_since_s or _is_within(self._rosters.in_the_air_s, heard_s)
         return is_trusted and not _is_within(self._void, heard_s)
 
+    def filed_if_wrong_s(self, clock_s: float) -> list[float]:
+        """When the flights are filed whose wrong clocks showed this."""
+        wrong = self.misdated & self._sorties.keys()
+        return [self.undated[flight] for flight in wrong if _is_within(self._sorties[flight], clock_s)]
+
     def fetched_s(self) -> float:
         """A time by which the record says that nothing was left behind, unless a wrong clock had a part."""
         unshown = {sortie: one.shown_s - 2 for sortie, one in self._wrong.items()}

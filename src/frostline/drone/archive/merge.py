@@ -32,7 +32,7 @@ from frostline.drone.archive.file import open_archive, replacing, sole_flight
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow, flight_rows, keys_of, one_flight
 from frostline.drone.archive.series import BATCH, FLIGHT, STATE
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, SUM_MASK, Row, select
-from frostline.drone.archive.team_boards import rivals_between
+from frostline.drone.archive.team_boards import sightings_between
 from frostline.drone.archive.updates import Archive
 from frostline.drone.haul import Haul
 from frostline.formats.batch import BatchName
@@ -194,8 +194,8 @@ class _Merge:
             last = self.numbers[self.tips[0].flights[-1]]
             tables["paused"] = [(last, record) for (record,) in self.tips[0].paused]
         if rosters := self.orders.rosters:
-            for mote, rival in rivals_between(self.tips, self._reports_of):
-                rosters.note_rivals(mote, rival)
+            for mote, sighting in sightings_between(self.tips, self._reports_of):
+                rosters.note_sightings(mote, sighting)
             saved = saves.pooled(one.saves for one in self.tips)
             tables["rosters"] = [(saves.text_of(in_order(rosters), saved),)]
         missing = {self._due(one, row) for one in (*self.tips, *healers) for row in one.missing}

@@ -219,7 +219,8 @@ class Queries(Record):
                 one = KeptSummary()
             summaries[mote] = one.summary
             if one.totals != its_totals:
-                kept[mote], summaries[mote] = self._brought_up(mote, one, basis, its_totals)
+                its_basis = basis._replace(breaks=[*basis.breaks, *self._after_sightings(mote)])
+                kept[mote], summaries[mote] = self._brought_up(mote, one, its_basis, its_totals)
         return summaries
 
     def _kept_summaries(self) -> dict[int, KeptSummary]:
@@ -234,11 +235,17 @@ class Queries(Record):
         has_numbers = numbered_s is not None and numbered_s <= kept.summary.last_s
         undated = [pair for pair in self.undated_flights().items() if pair[0] < kept.flights]
         damaged = [flight for flight in self._after_damage() if flight < kept.flights]
+        damaged += [flight for flight in self._after_sightings(mote) if flight < kept.flights]
         basis = VERSION, has_numbers and [numbered_s], undated, damaged, self._corrections().get(mote)
         return checksum("summaries", basis)
 
     def _after_damage(self) -> list[int]:
         return sorted({flight for flight, *_ in self.damaged_times_s()})
+
+    def _after_sightings(self, mote: int) -> list[int]:
+        """A flight may meet another board before it has the mote's report, or after."""
+        seen = (one.at.flight for one in self._rosters().sightings.get(mote, ()) if one.kind != "later")
+        return sorted({flight + later for flight in seen for later in (0, 1)})
 
     def _brought_up(
         self, mote: int, kept: KeptSummary, basis: Basis, totals: tuple[int, ...]

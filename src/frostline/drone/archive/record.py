@@ -16,6 +16,7 @@ from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, Mi
 from frostline.drone.archive.series import period_of
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
 from frostline.drone.coverage import SURELY_LATER_S, Cover, CoverChain, date_of, name_spans, spans_of
+from frostline.drone.rival_boards import Moment
 from frostline.drone.rosters import Rosters
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
@@ -337,6 +338,29 @@ class Record:
         for flight, at_s in self._run("SELECT flight, at_s FROM flights ORDER BY 1 DESC"):
             by_s = landings_s[flight] = by_s if flight in undated else max(at_s, last_reports_s.get(at_s, 0))
         return landings_s
+
+    def is_dated(self, visit: Moment) -> bool:
+        return self.dates().is_report_dated(*visit)
+
+    def earliest_s(self, visit: Moment) -> float:
+        """Its true time, or a bound on that."""
+        filed = self.dates().covers[visit.flight : visit.flight + 1]  # unless damage has taken its row
+        return visit.clock_s if self.is_dated(visit) else sum(one.at_s for one in filed)
+
+    def latest_s(self, visit: Moment, its_clock_s: float) -> float:
+        """A merge files a flight with no date too early, so one of the two clocks must allow the bound."""
+        later_s = (at_s for flight, at_s in self.landings_s().items() if flight > visit.flight)
+        by_s = min((at_s for at_s in later_s if at_s >= min(visit.clock_s, its_clock_s)), default=inf)
+        at_s = visit.clock_s if self.is_dated(visit) else by_s
+        return max(at_s, self._rosters().slow_clocks.latest_s(date_of(at_s))) if at_s < inf else inf
+
+    def earliest_setting_s(self, clock_s: float) -> float:
+        """Of a visit that is known only by the time that it told."""
+        return min([clock_s, *self.dates().filed_if_wrong_s(clock_s)])
+
+    def last_visit_to(self, mote: int) -> Health | None:
+        query = f"SELECT {', '.join(Health._fields)} FROM motes WHERE mote = ? AND heard_s NOTNULL"
+        return next(map(Health._make, self._run(query, (mote,)).fetchall()), None)
 
     def batches(self, period: int | None = None) -> dict[BatchName, bool]:
         """Those that were rebuilt, of one `period_of` or of all, and whether each is known to have sealed."""

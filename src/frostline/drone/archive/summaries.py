@@ -54,7 +54,9 @@ class Basis(NamedTuple):
     numbered_s: float | None
     landings_s: Mapping[int, float]  # by flight
     finished: Container[int]  # flights
-    after_damage: Iterable[int] = ()  # the first flight after each that may have cost readings
+    breaks: Iterable[
+        int
+    ] = ()  # the first flight after each damage, or change of board, that may have cost any
 
 
 class Summary(NamedTuple):
@@ -114,6 +116,6 @@ def _is_uneventful(before: HealthRow, report: HealthRow, basis: Basis) -> bool:
         and report.flight in basis.finished
         and report.heard_s - basis.window_s <= before.heard_s
         and report.continues(before)
-        and not any(before.flight < flight <= report.flight for flight in basis.after_damage)
+        and not any(before.flight < flight <= report.flight for flight in basis.breaks)
         and all(getattr(report.vitals, event) == getattr(before.vitals, event) for event in _EVENTS)
     )

@@ -6,15 +6,15 @@ from itertools import permutations
 from frostline.drone.archive.branches import Branch
 from frostline.drone.archive.tables import COLUMNS, Row
 from frostline.drone.clock_history import sortie_at
-from frostline.drone.rival_boards import Rival, was_up_at
+from frostline.drone.rival_boards import Moment, Sighting, Uptime, was_up_at
 from frostline.drone.rosters import Rosters
 
-_HEARD, _UP = map(COLUMNS["health"].index, ("heard_s", "up_s"))
+_FLIGHT, _HEARD, _UP = map(COLUMNS["health"].index, ("flight", "heard_s", "up_s"))
 
 
-def rivals_between(
+def sightings_between(
     tips: Sequence[Branch], reports_of: Callable[[int], Iterable[Row]]
-) -> Iterator[tuple[int, Rival]]:
+) -> Iterator[tuple[int, Sighting]]:
     """Each with its mote. Nothing tells when the boards parted."""
     for one, other in permutations(tips, 2):
         if not ((earlier := one.rosters) and (later := other.rosters)):
@@ -24,15 +24,19 @@ def rivals_between(
                 continue
             radio, boards = earlier.boards_of(mote).own, later.boards_of(mote)
             if radio and boards.own and radio not in (boards.own, *boards.left):
-                yield mote, Rival(0, radio, is_sure=False)
+                flight = max((row[_FLIGHT] for row in reports_of(mote)), default=0)
+                yield mote, Sighting(Moment(flight, last_s), last_s, "moved", 0, radio)
             elif (
                 not radio
                 and len({*(lives := (earlier.lives[mote], later.lives.get(mote, earlier.lives[mote])))}) > 1
             ):
                 are_reported = _has_reported(earlier, mote, then_s) and _has_reported(later, mote, last_s)
-                for row in reports_of(mote) if are_reported else ():
+                rows = sorted(reports_of(mote), key=lambda row: row[_FLIGHT]) if are_reported else []
+                met = [Moment(row[_FLIGHT], row[_HEARD]) for row in rows if row[_HEARD] <= then_s]
+                for row in rows if met else ():
                     if row[_HEARD] == last_s and was_up_at(then_s, last_s, row[_UP]):
-                        yield mote, Rival(0, None, True, lives, (then_s, last_s))
+                        at, uptime = Moment(row[_FLIGHT], last_s), Uptime(row[_UP], met[-1])
+                        yield mote, Sighting(at, last_s, "later", 0, None, lives, uptime=uptime)
 
 
 def _has_reported(record: Rosters, mote: int, heard_s: float) -> bool:

@@ -1,0 +1,25 @@
+# M4: second boards that the drone had met went unnamed
+
+**Found by** an independent test of the drone, on daemons.
+
+**How it showed.** Readings of a second board were in no row of `missing.csv` if clones restarted before each visit, if one board was wiped, or if the flight that met the second had no date. An unconfirmed clock that was 2,000 hours fast left a sound mote `silent` for that long. After a visit to a copy, the true board's refusals counted twice.
+
+**Cause.** A visit drew its conclusion at once, by whatever clock it had, and only that was kept.
+
+**Mend.** The record keeps a *sighting* of each visit that finds another flash or radio: its flight, both clocks, both lives and last visits, and the uptime. `drone/rival_boards.py` works the stretches out on reading.
+
+- Two boards are sure only by dates that stand. The next dated visit to the same flash stands in for one with none. If only the motes' clocks show it, the time is `unchecked`.
+- A flash is known by its life and its last visit, so a clone that comes back shows too.
+- A silence that an undated flight ends lasts to the next dated one.
+- A third flash leaves the id `unchecked`. The operator's cure and a chance wipe send the drone the same bytes, and only that answer is true of both.
+- Where an id has had two boards, a report's refusals are counted from the earlier report that it can continue with the most.
+
+**An option that lost.** Three more columns in every health report would change the table and its closed blocks, for figures that almost never change.
+
+**Wrong guess.** That the next dated flight bounds an undated one. After a merge that flight may be the other team's, and earlier. Four of the twelve drawn histories of one board then showed two.
+
+**What is left.** A board that has restarted since the other was met, and is the only one to be met from then on, passes for a wipe or a rollback.
+
+**Tests.** `tests/device/test_hidden_rivals.py`, with drawn turns, wipes and clocks.
+
+**Cost.** Two sightings in the record for each wipe or rollback. An id that has had two boards with no addresses keeps an `unchecked` row for good, which raises no warning.
