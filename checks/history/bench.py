@@ -16,12 +16,13 @@ from pathlib import Path
 
 from checks.history.board import Board
 from checks.history.record import EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
-from checks.history.relays import Air, Lines, emulator_hour
+from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
 from checks.program import PROGRAM, call
 
 SPARES = 3  # motes that may be added
 _PARENT = rb"RoundJoined: round \d+, parent (\d+)\n"
 _REFUSED, _DISMISSED = 2, "frostline: another board"  # an exit status, and its reason
+_STALL_S = 100  # of survey time. A mote that wakes up to 120 late must see no gap
 _EMULATOR_SLOWER = 5  # times than the survey's speed, on a busy machine
 
 
@@ -39,6 +40,13 @@ def _waits_of(process):
         _, waited_ns, wakings = Path(f"/proc/{process.pid}/schedstat").read_text().split()
         return {"waited_s": int(waited_ns) / 1e9, "wakings": int(wakings)}
     return {}
+
+
+def _is_asleep(process):
+    """Of its own will, and not for a core, a disk or a signal."""
+    with suppress(OSError):
+        return Path(f"/proc/{process.pid}/stat").read_text().rpartition(") ")[2].startswith("S")
+    return False
 
 
 class Bench(ExitStack):
@@ -126,6 +134,17 @@ class Bench(ExitStack):
             time.sleep(0.005)
         return None
 
+    def watch_for_stalls(self, is_over):
+        """Note each long time in which a daemon was never seen asleep, as on a busy machine."""
+        seen, least_s = {}, _STALL_S / self.options.speed
+        while not is_over.wait(least_s / 8):
+            for board in self.boards:
+                before = time.time()
+                if (process := board.process) and _is_asleep(process):
+                    if time.time() - (since := seen.get(process, before)) > least_s:
+                        self.note("stall", (since, self.hour()), mote=board.mote)
+                    seen[process] = before
+
     def draw(self, kinds, rng):
         """An endless series of them."""
         return itertools.cycle(kinds) if self.options.in_order else iter(lambda: rng.choice(kinds), None)
@@ -193,9 +212,9 @@ class Bench(ExitStack):
             self.emulator = self.spawn(*words, stdout=log, stderr=log)
         wait_until(lambda: self.hour() > before, "the emulator", 30)
 
-    def launch(self, board, *options):
+    def launch(self, board, *options, is_twin=False):
         words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board), *options
-        shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs)}
+        shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
         with board.log.open("a") as log:
             if board.mote < self.options.micro:
                 words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"

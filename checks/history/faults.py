@@ -188,7 +188,7 @@ class Faults:
         """
         twin = boards[0].copy_to(self._bench.new_path("twin"))
         twin.radio_serial += _TWIN_SERIALS
-        process = self._bench.launch(twin, "--moved-to", twin.eui64())
+        process = self._bench.launch(twin, "--moved-to", twin.eui64(), is_twin=True)
         self._bench.sleep(hours + 3)
         process.kill()
         self._bench.kill(*boards, may_have_left=True)

@@ -2,6 +2,7 @@
 
 import random
 from contextlib import suppress
+from threading import Event
 
 from checks.history.bench import Bench, wait_until
 from checks.history.changes import raise_the_rate, upgrade
@@ -21,6 +22,9 @@ def play(root, options):
         sensors = Sensors(bench, faults.living)
         faults.connect()
         bench.start(*bench.boards)
+        bench.callback((is_over := Event()).set)
+        watcher = bench.go(bench.watch_for_stalls, is_over)
+        bench.threads.remove(watcher)  # it outlasts the others
         drone.fly()  # no mote vouches for the time before this
         for board in bench.boards:
             bench.go(sensors.follow_fates, board)
@@ -49,6 +53,8 @@ def play(root, options):
             thread.join(30)
         sensors.ask_once_more()
         drone.fly()
+        is_over.set()
+        watcher.join()
         flashes = [board.flash.stat().st_size for board in faults.living()]
         bench.note("end", flashes=flashes, air_lag_s=bench.air.lag_s.value if bench.air else 0)
         bench.kill(*bench.boards)

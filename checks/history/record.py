@@ -14,6 +14,7 @@ from checks.program import read_table
 EVENTS_FILE = "record.jsonl"
 FRAMES_FILE = "frames.bin"
 FRAME = struct.Struct("<dH")  # its real time, and the mote that sent it
+OF_A_TWIN = 1 << 15  # is added to that
 FLASH_BYTES = 262_144
 
 

@@ -15,8 +15,9 @@ import msgspec
 from cobs import cobs
 
 from checks.bench.air import DRONE, EVERYONE, HEADER, bind_port
-from checks.history.record import FRAME
+from checks.history.record import FRAME, OF_A_TWIN
 
+TWIN_TOS = 4  # in the IP header of a twin's datagrams (shim.c)
 _FORK = multiprocessing.get_context("fork")
 _COPROCESSOR_VERSION = 3
 _SIOCGSTAMP = 0x8906  # when the last datagram arrived, however late this process reads it
@@ -72,16 +73,17 @@ class Air(_Relay):
 
     def _relay(self, address):
         link, self._rng = self._sockets[address], random.Random(f"{self._seed} {address}")
+        link.setsockopt(socket.IPPROTO_IP, socket.IP_RECVTOS, 1)
         with self._log.open("ab", buffering=0) as log:
             while True:
-                frame = link.recv(2048)
+                frame, ((*_, tos),), *_ = link.recvmsg(2048, socket.CMSG_SPACE(1))
                 sender, to = HEADER.unpack_from(frame)
                 seconds, microseconds = struct.unpack("ll", fcntl.ioctl(link, _SIOCGSTAMP, bytes(16)))
                 sent_s = seconds + microseconds / 1e6
                 self.lag_s.value = max(self.lag_s.value, time.time() - sent_s)
                 self._deliver(frame, sender, to)
                 if DRONE not in (sender, to):
-                    log.write(FRAME.pack(sent_s, sender))
+                    log.write(FRAME.pack(sent_s, sender + OF_A_TWIN * (tos[0] == TWIN_TOS)))
 
     def _deliver(self, frame, sender, to):
         for receiver, link in self._sockets.items():

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -23,6 +24,14 @@ __attribute__((constructor)) static void begin(void) {
 
 #define NEXT(name) static typeof(name) *next; if (!next) next = dlsym(RTLD_NEXT, #name)
 #define FAIL_IF(kind) if (knobs->failing & kind && !(random() % knobs->one_in)) { errno = EIO; return -1; }
+
+/* With TOS, the air can tell a twin's datagrams from those of its original. */
+int socket(int family, int type, int protocol) {
+    NEXT(socket);
+    int made = next(family, type, protocol), mark = getenv("TOS") ? atoi(getenv("TOS")) : 0;
+    if (made >= 0 && family == AF_INET && mark) setsockopt(made, IPPROTO_IP, IP_TOS, &mark, sizeof mark);
+    return made;
+}
 
 int clock_gettime(clockid_t id, struct timespec *now) {
     NEXT(clock_gettime);

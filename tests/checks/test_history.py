@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from checks.history.judge import judge
-from checks.history.record import EVENTS_FILE, read_record
+from checks.history.record import EVENTS_FILE, FRAME, FRAMES_FILE, OF_A_TWIN, read_record
 from checks.program import write_table
 
 ROOT = Path(__file__).parents[2]
@@ -153,6 +153,23 @@ def test_no_jump_lets_a_reading_be_named_by_its_stamp(tmp_path: Path) -> None:
 
     assert is_named((0, "unchecked", 0.1, 0.45, "")) and not is_named()
     assert not is_named((0, "unchecked", 0.1, 0.45, ""), jumps=1)
+
+
+@pytest.mark.parametrize("sent", [(1_500, 1_500), (1_501, 0), (0, 1_501)])
+def test_each_twin_is_held_to_its_own_budget(tmp_path: Path, sent: tuple[int, int]) -> None:
+    (tmp_path / FRAMES_FILE).write_bytes(FRAME.pack(6, 1) * sent[0] + FRAME.pack(6, 1 + OF_A_TWIN) * sent[1])
+    found = breaches(tmp_path, more=[event(1, "fault", fault="twin", motes=[1])])
+    assert ("C11 frames" in found) == (max(sent) > 1_500)
+
+
+@pytest.mark.parametrize("was_seen", [False, True])
+def test_a_daemons_word_of_a_stall_excuses_no_silence(tmp_path: Path, was_seen: bool) -> None:
+    (tmp_path / "0.log").write_text("hour 0.60: ClockGap")
+    facts = LANDED | {"at": 0.05, "next_flight": {"due_at": 12.05, "flash_until": 99}}
+    flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": facts}
+    more = [event(0.05, "flight", visits={0: "current"}, **flight), *[event(0.6, "stall", mote=0)] * was_seen]
+    found = breaches(tmp_path, more=more, sources=[(0, "silent", 0.1, 0.8, "")])
+    assert ("D29 a sound source is not silent" in found) != was_seen
 
 
 def test_the_load_and_the_checker_import_nothing_of_the_vault() -> None:

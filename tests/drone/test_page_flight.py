@@ -389,7 +389,7 @@ def test_waits_are_about_a_third_of_a_lossy_flight():
     """A tenth of the basin, over the drone's own radio code. The benchmark checks every reading."""
     link = thin_flight.fly(thin_flight.Basin(300, 80, 40), 0.1, is_real=True)
     waited_s = sum(seconds for what, seconds in link.spent_s.items() if what.startswith("wait"))
-    assert waited_s < 0.35 * link.at_s
+    assert waited_s < link.at_s / 3
 
 
 def test_check_judges_the_archive_of_a_run_with_faults(tmp_path):

@@ -2,20 +2,22 @@
 
 from bisect import bisect_left
 
+from checks.history.record import OF_A_TWIN
+
 FRAMES_AN_HOUR = 1_500
 
 
 def budgets_hold(history):
     """Frames are counted on UDP only. An hour in which a mote lost data, or its clock jumped, is excused.
 
-    The air cannot tell a twin's frames from its original's, so it allows for both.
+    A twin has a budget of its own.
     """
     hour_s = 3600 / history.survey.speed
-    for mote, times in history.record.frames.items():
+    for board, times in history.record.frames.items():
+        mote = board % OF_A_TWIN
         resets = [event["t0"] for event in history.at("loss", mote) + history.at("jump", mote)]
-        twins = history.faults("twin", mote)
         counts = [
-            ((bisect_left(times, at + hour_s) - place) / _boards(twins, at, at + hour_s), at)
+            (bisect_left(times, at + hour_s) - place, at)
             for place, at in enumerate(times)
             if not any(at <= reset <= at + hour_s for reset in resets)
         ]
@@ -23,10 +25,6 @@ def budgets_hold(history):
         yield "C11 frames", most <= FRAMES_AN_HOUR, f"mote {mote} sent {most} from hour {history.hour_at(at)}"
     for end in history.of["end"]:
         yield "C11 flash", max(end["flashes"]) <= history.survey.flash_bytes, end["flashes"]
-
-
-def _boards(twins, since, until):
-    return 1 + any(since <= fault["t1"] and fault["t0"] <= until for fault in twins)
 
 
 def nothing_crashes(history):

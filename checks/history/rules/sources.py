@@ -158,7 +158,8 @@ def _was_sound(history, mote, before, flight):
     losses = [loss["how"] for loss in history.at("loss", mote, until=flight.t1)]
     stalls = re.findall(r"hour ([\d.]+): ClockGap", history.record.logs.get(f"{mote}.log", ""))
     lead = sum(jump["hours"] for jump in history.at("jump", mote, until=before.t0))  # of the log's clock
-    has_stalled = any(before.h0 <= float(hour) - lead <= flight.h1 for hour in stalls)  # on a busy machine
+    has_stalled = any(before.h0 <= float(hour) - lead <= flight.h1 for hour in stalls)
+    has_stalled &= bool(history.at("stall", mote, before.t0, flight.t1))  # its own word is not enough
     return (
         troubles <= {"cut", "split", "lossy", "copy"}
         and not {"flip", "blocks"} & {*losses}
@@ -187,12 +188,13 @@ def numbers_account_for_a_boot(history):
         for (mote, _), readings in boots.items():
             home = [(place, one) for place, one in enumerate(readings) if one.id in flight.rows]
             known[mote] += home[-1][0] - home[0][0] + 1 - len(home) if home else 0
+            may_go_back = not _has_true_time(history, mote, flight.t1)
             stamps = (float(flight.rows[one.id]["at"]) for _, one in reversed(home[1:]))
             least = reversed([*accumulate(stamps, min)])  # so a clock that is set back undoes a proof
             for ((first, a), (last, b)), stamp in zip(pairwise(home), least, strict=True):
                 near = readings[max(first - 1, 0) : last + 2]  # offers that overlap may be taken in any order
                 is_in_order = last == first + 1 and all(x.t1 < y.t0 for x, y in pairwise(near))
-                is_in_order &= stamp == float(flight.rows[b.id]["at"])
+                is_in_order &= stamp == float(flight.rows[b.id]["at"]) or not may_go_back
                 has_refused = any(a.t0 <= one["t1"] and one["t0"] <= b.t1 for one in refusals[mote])
                 if is_in_order and not has_refused and _is_dated_well(history, flight, a, b):
                     whole[mote].append((a.h1, b.h0))
