@@ -26,3 +26,5 @@ A line with an open quote is one bad row.
 **A fourth such test** showed that I had put the burden of proof on the wrong side. One wider row after a second header made that a bad row, and all under it were read by the first.
 Now any line that could be a header refuses the file, unless the next row has no time under its word for one, or it is too narrow and is cut or has no depth, zone or heading. So does a header behind `#` or with no heading for its times, one that lacks the row of units that the first had, and a title that names another zone.
 A message as wide as the table that begins with a word for time therefore still stops a file, aloud.
+
+**A later test of the clients** found that one stale handle, as on a network's share, failed every look for the new file. Such a handle is now passed over, or opened again (`test_a_handle_that_has_gone_stale_stops_no_later_row`).

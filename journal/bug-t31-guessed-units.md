@@ -22,3 +22,5 @@ At first a lone letter did not count towards a row of units, and the drawn files
 A hint converts nothing, and makes the command ask. I also took `(F)` anywhere in a title for one, and undid that, since `Hole (F)` is a name. The tests are in `tests/inputs/test_other_columns.py`.
 
 **A fourth such test** found a column that turns from `C` to `F`, which now refuses the file, and `depth_uom`, which is now heeded like any column that speaks of depth and holds a unit of length.
+
+**A later test of the clients** joined downloads titled `# Units: °C` and `# Units: °F`. One `--unit` silenced both hints. A later part whose titles hint at another unit now refuses the file (`tests/inputs/test_what_a_file_says.py`).

@@ -32,3 +32,6 @@ Reading the sample files of `tsp` before and after these mends showed one step b
 **A fifth such test** found a named date joined to any lone clock, and a second zone in a remark passed over. Both now refuse the file. Daily rows over a change of summer time, milliseconds, and narrow remarks with a digit no longer do.
 
 **Two more, from a test of the last mends.** One unclear title hid the zone that another stated, so a different `--zone` won unsaid. And a named date took any clock that stood next to it. Both exceptions are gone, and the command asks (the last two tests of `tests/inputs/test_other_columns.py`).
+
+**A later test of the clients** found that one unknown word, as in `Fecha Tiempo, GMT-03:00`, let the site file's zone overrule the file's. An unclear text still names no zone, but the given one must now be among those that it mentions.
+A file whose label is wrong has to be edited. A zone that only a later part names is asked for too (`tests/inputs/test_what_a_file_says.py`).

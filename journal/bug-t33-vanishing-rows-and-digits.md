@@ -36,3 +36,5 @@ What still passes cannot be told from a whole number: a small or unsteady change
 It also found no cut seen among values that could be error codes, as 78 °F or a column of -6999. Those now count if most of their column are like them. A rare depth that ends its line and begins a common one is named, and an unended first row waits for its unit.
 
 **A fifth such test** found that codes and true values then judged each other. Codes now never vote, unless so many differ that they are measurements, but they count as neighbours of a stunted number.
+
+**A sixth** changed the decimals of a logger that writes one row a file. The last file's three votes renewed themselves, so every later row was called cut. Each file that breaks the habit now costs it a vote, so two rows are named at most, and none if all columns changed alike.

@@ -13,3 +13,5 @@
 **Cost.** A site file is parsed twice.
 
 **Tests.** `tests/geo/test_gis_paths.py`, `tests/cli/test_odd_paths.py` and `tests/sites/test_own_rows.py`.
+
+**A later test** ran `load` and `export` from within the drone's folder, whose name a relative path lacks, so the site file was passed over. The path is now resolved too (`tests/sites/test_turns.py`).

@@ -11,3 +11,6 @@
 **Cost.** Such a code is not kept among the raw values.
 
 **Tests.** `tests/plan/test_ordinary_input.py`, `tests/inputs/test_drawn_files.py`, `tests/sites/test_own_rows.py` and `tests/sites/test_every_format_agrees.py`.
+
+**A later test of the clients** found three more. An unread column of `hours`, or of the flags V, C and F, refused a table whatever was given; `--time-column` and `--unit` now settle those (`tests/inputs/test_what_a_file_says.py`).
+And of 200 callers at once the daemon hung up on most, since each pushed out the oldest of 32. It now lets the others queue for a second first, which is what idle callers can cost (`tests/device/test_busy_socket.py`).

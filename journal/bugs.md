@@ -424,6 +424,8 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T53: a curve was drawn across missing profiles](bug-t53-curve-across-holes.md)
 - [T55: a failure left a half-made survey](bug-t55-half-made-survey.md)
 - [T56: a site was sized for fewer digits than its records keep](bug-t56-site-sized-too-small.md)
+- [T57: a mend missed its rows if the mote's clock had been ahead](bug-t57-mends-under-a-fast-clock.md)
+- [T58: a long table was stored upside down, and excluded ground got motes](bug-t58-turned-depths-and-excluded-ground.md)
 - [Leads on the archive, the upgrade and the opening of visits](leads-archive.md)
 - [T54: one bad block stopped a logger's file for good](bug-t54-untold-fate-stops-a-file.md)
 - [Leads on the clients and the files](leads-files.md)

@@ -65,6 +65,11 @@ def glims(shape, line_type: str, date: str = "2015-08-26T00:00:00"):
         ([(ICE, {"class": "ice"}), (LAKE, {"class": "lake"})], 99),
         ([(ICE, {"name": "Toolik Lake"}), (LAKE, {"name": "rock"})], 102),
         ([(shapely.MultiPolygon([ICE, ROCK, ISLAND]), {})], 81),
+        ([(ICE - ROCK, {"use": "ice"}), (ISLAND, {"use": "ice"}), (ROCK, {"use": "exclude"})], 80),
+        *(
+            ([(ICE, {"line_type": "glac_bound", "use": ""}), (ROCK, {"line_type": "", "use": use})], 80)
+            for use in ("exclude", "hole")
+        ),
     ],
 )
 def test_holes_are_no_ground(tmp_path: Path, features, hectares: int, suffix: str) -> None:

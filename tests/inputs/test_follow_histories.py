@@ -1,5 +1,6 @@
 """Drawn histories of a logger, `--follow` and a mote: each row comes home once, or is named."""
 
+import errno
 import os
 import random
 from collections import Counter
@@ -317,3 +318,29 @@ def test_a_row_whose_fate_a_working_mote_cannot_tell_is_offered_again(field, tro
     with suppress(Untold):
         field.follow(iter(())) if is_followed else field.submit()
     assert field.having("pending") == ([0, 1, 2][: 2 + is_followed] if troubles else [0, 1, 0, 2])
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_handle_that_has_gone_stale_stops_no_later_row(tmp_path, monkeypatch, is_replaced) -> None:
+    field, opened, stale = Field(tmp_path, monkeypatch), set(), set()
+
+    def open_one(*given):
+        opened.add(one := os.open(*given))
+        stale.discard(one)
+        return one
+
+    def fstat(one):
+        if one in stale:
+            raise OSError(errno.ESTALE, "Stale file handle")
+        return os.fstat(one)
+
+    def steps():
+        for _ in range(3):
+            yield field.write(2)
+            stale.update(opened)
+            yield is_replaced and field.rotate("delete")
+        yield from field.calm()
+
+    monkeypatch.setattr(followed, "os", SimpleNamespace(**vars(os) | {"open": open_one, "fstat": fstat}))
+    field.follow(steps())
+    assert field.having("sealed") == field.written and "Stale" in field.said

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from frostline.inputs.loggers.profiles import line_of
+from frostline.inputs.loggers.profiles import Told, line_of
 from tests.inputs.test_drawn_files import read
 from tests.sites.camp import ONE, Camp, table
 
@@ -157,3 +157,15 @@ def test_a_last_line_waits_for_a_minus_that_may_follow_its_number(tmp_path) -> N
     text = "time,0\n2025-08-01,0.10\n2025-08-02,0.20-\n2025-08-03,1.30"
     assert [row[2] for row in read(tmp_path, text).rows] == [[0.1], [-0.2]]
     assert read(tmp_path, text + "-").rows[-1][2] == [-1.3]
+
+
+@pytest.mark.parametrize(("columns", "lost"), [(1, 2), (8, 0)])
+def test_a_habit_of_earlier_files_ends_once_later_ones_do_not_keep_it(tmp_path, columns, lost) -> None:
+    def faults(days, cell):
+        rows = (f"2025-08-{day:02}{f',{cell}' * columns}\n" for day in days)
+        return len(read(tmp_path, f"time,{','.join(map(str, range(columns)))}\n{''.join(rows)}", told).faults)
+
+    told = Told(UTC, habits={})
+    assert not faults(range(1, 9), "-1.250")
+    for files, day in enumerate(range(9, 20)):  # each is read twice, as while it grows
+        assert faults([day], "-1.25") == faults([day], "-1.25") == (files < lost)

@@ -216,6 +216,14 @@ def test_a_zone_that_is_named_is_heeded(tmp_path: Path, above: str, utc: str) ->
     assert at_two(tmp_path, above) == utc
 
 
+MENTIONS = {  # of an offset: a zone that fits it, and the time in UTC
+    **dict.fromkeys(["time (UTC+1/+2)", "time (UTC+1 with DST)"], ("Europe/Oslo", "12:00")),
+    **dict.fromkeys(["UTC offset,-9\ntime", "# utc_offset=-09:00\ntime"], ("UTC-9", "23:00")),
+    "time (UTC-09:00) Alaska": ("America/Anchorage", "22:00"),
+    "UTC+1\nUTC+2\ntime": None,
+}
+
+
 @pytest.mark.parametrize(
     "above",
     [
@@ -233,7 +241,11 @@ def test_a_zone_that_is_named_is_heeded(tmp_path: Path, above: str, utc: str) ->
 def test_one_that_is_not_understood_is_never_taken_for_utc(tmp_path: Path, above: str) -> None:
     with pytest.raises(UserError, match="may name a time zone, which is not understood, so give --zone"):
         at_two(tmp_path, above)
-    assert at_two(tmp_path, above, "UTC+3") == "11:00"
+    if above in MENTIONS:
+        with pytest.raises(UserError, match="so give that zone instead"):
+            at_two(tmp_path, above, "UTC+3")
+    if fitting := MENTIONS.get(above, ("UTC+3", "11:00")):
+        assert at_two(tmp_path, above, fitting[0]) == fitting[1]
     assert read(tmp_path, f"{above},0\n2026-07-04T14:00-08:00,1\n", Told(), [0]) == [("2026-07-04 22:00", 1)]
 
 

@@ -17,6 +17,7 @@ from frostline.errors import UserError
 Answer = Callable[[dict[str, Any]], dict[str, Any]]
 
 _CLIENTS_MAX = 32  # that have yet to finish their request; the oldest is dropped for one more
+_BURST_REAL_S = 1.0  # but not until so long after they first were that many
 _REQUEST_BYTES_MAX = 1_024
 _NO_LINE = {"error": f"a request is one line of up to {_REQUEST_BYTES_MAX} bytes, with its newline"}
 _OWNER_AND_GROUP = 0o660
@@ -75,7 +76,9 @@ class SensorServer:
         # Nothing tells when a request was written, but it was after its socket was last found idle.
         self._idle_s = {listener: listening_s}
         self._request_s = listening_s  # that time, for the request in hand
-        host.watch(listener.fileno(), self._accept)
+        self._burst_until_s: float | None = None
+        self._is_accepting = False
+        self._accept_again()
         host.later(0, self._look)
 
     def waited_real_s(self, told_uptime_s: float | None) -> float:
@@ -107,10 +110,24 @@ class SensorServer:
 
     def _accept(self) -> None:
         """Several at once, so that a busy listener is still found idle."""
+        if len(self._received) >= _CLIENTS_MAX:
+            if self._burst_until_s is None:
+                self._burst_until_s = uptime_s() + _BURST_REAL_S
+            if (left_s := self._burst_until_s - uptime_s()) > 0:
+                self._is_accepting = False
+                self._host.unwatch(self._listener.fileno())
+                self._host.later(left_s, self._accept_again)
+                return
+            self._read(next(iter(self._received)))
         self._accept_one()
         while len(self._received) < _CLIENTS_MAX // 2 and self._accept_one():
             pass
         self._look()
+
+    def _accept_again(self) -> None:
+        if not self._is_accepting:
+            self._is_accepting = True
+            self._host.watch(self._listener.fileno(), self._accept)
 
     def _accept_one(self) -> bool:
         try:
@@ -152,5 +169,7 @@ class SensorServer:
         self._host.unwatch(client.fileno())
         del self._received[client], self._idle_s[client]
         self._read_s.pop(client, None)
+        self._burst_until_s = self._burst_until_s if len(self._received) >= _CLIENTS_MAX // 2 else None
+        self._accept_again()
         with client, suppress(OSError):  # it has gone. Any reply fits an empty socket's buffer
             client.send(json.dumps(reply).encode() + b"\n")

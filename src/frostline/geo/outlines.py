@@ -24,7 +24,9 @@ from frostline.geo.geojson import require_numbers
 _GLACIER = "glac_bound"
 _GLIMS_HOLES = {"intrnl_rock", "pro_lake", "supra_lake"}
 _GLIMS_OTHERS = {"debris_cov", "basin_bound", "snow_line", "snowline", "centerline"}
-_NO_GROUND = {"hole", "exclude", "lake", "water"}  # as the whole of a field, wherever the polygon lies
+_EXCLUDE = "exclude"
+_AS_HOLES = "holes by their fields, and get no motes"
+_NO_GROUND = {"hole", _EXCLUDE, "lake", "water"}  # as the whole of a field, wherever the polygon lies
 # As a word in any field, of a polygon that lies within another. A rock glacier is ground.
 _HOLES = {*_NO_GROUND, "inner", "nunatak", "rock", "bedrock", "outcrop"}
 _TICKED = True, "1", "yes", "true"  # in a field that is named so
@@ -73,8 +75,14 @@ def kinds_in(path: Path) -> set[str]:
 def outline_of(features: Sequence[Feature], path: Path) -> Outline:
     """Their shapes are in degrees."""
     features = [one for one in _simplified(features, path) if gdal.polygons_in(one.shape)]
-    grounds, holes = _grounds_and_holes([one._replace(shape=_valid(one.shape)) for one in features], path)
+    features = [one._replace(shape=_valid(one.shape)) for one in features]
+    kept = [one for one in features if _EXCLUDE not in _said_by(one)] or features
+    grounds, holes = _grounds_and_holes(kept, path)
     polygons = [polygon for one in grounds for polygon in gdal.polygons_in(_less(one, holes))]
+    if count := len(features) - len(kept):  # unlike a lake, these have no islands
+        _warn(f"{path}: {count:,} of its {len(features):,} polygons count as {_AS_HOLES}")
+        excluded = shapely.union_all([one.shape for one in features if _EXCLUDE in _said_by(one)])
+        polygons = [part for one in polygons for part in gdal.polygons_in(one.difference(excluded))]
     if not polygons:
         raise UserError(f"{path}: holds no polygon with an area; give the site's outline as a polygon")
     origin = origin_of(shapely.get_coordinates(polygons).tolist(), path)
@@ -169,6 +177,10 @@ def _grounds_and_holes(
     kinds = [_word(one.attributes.get("line_type")) for one in features]
     if _GLACIER not in kinds:
         return _by_their_fields(features, path)
+    kinds = [  # one that the user has added has none
+        kind or min(_GLIMS_HOLES) * bool(_said_by(one) & _HOLES)
+        for one, kind in zip(features, kinds, strict=True)
+    ]
     if unknown := set(kinds) - {_GLACIER, "", *_GLIMS_HOLES, *_GLIMS_OTHERS}:
         raise UserError(
             f"{path}: a polygon's line_type is {min(unknown)!r:.40}, which may be ground or a hole; make it"
@@ -193,15 +205,14 @@ def _by_their_fields(
     inner = {one for one, other in pairs if rims[one].area < rims[other].area}
     is_hole = []
     for number, one in enumerate(features):
-        said = {_word(value) for value in one.attributes.values()}
-        said |= {key.lower() for key, value in one.attributes.items() if (_word(value) or value) in _TICKED}
+        said = _said_by(one)
         named = {word for text in said if "glacier" not in text for word in re.findall("[a-z]+", text)}
         is_hole.append(bool(said & _NO_GROUND or (number in inner and named & _HOLES)))
     if all(is_hole):
         return shapes, []
     holes = [one for one, its in zip(shapes, is_hole, strict=True) if its]
     for numbers, what in (
-        ([one for one, its in enumerate(is_hole) if its], "holes by their fields, and get no motes"),
+        ([one for one, its in enumerate(is_hole) if its], _AS_HOLES),
         (
             [one for one in inner if not is_hole[one]],
             "ground, though within others, as no field says `hole`",
@@ -210,6 +221,12 @@ def _by_their_fields(
         if numbers:
             _warn(f"{path}: {len(numbers):,} of its {len(shapes):,} polygons count as {what}")
     return [one for one, its in zip(shapes, is_hole, strict=True) if not its], holes
+
+
+def _said_by(feature: Feature) -> set[str]:
+    fields = feature.attributes.items()
+    ticked = {key.lower() for key, value in fields if (_word(value) or value) in _TICKED}
+    return ticked | {_word(value) for _, value in fields}
 
 
 def _word(value: object) -> str:

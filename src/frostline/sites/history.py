@@ -25,6 +25,7 @@ from frostline.sites import records
 from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
 from frostline.sites.series import Flag, Raw, Series, has_a_slot, series_of
 from frostline.sites.stations import Channel, Deployment, Site, Station
+from frostline.sites.turns import taken_by_s, turns_of
 
 
 class Holdings(NamedTuple):
@@ -36,12 +37,19 @@ class Holdings(NamedTuple):
     flown_s: float  # the last take-off
     metadata: SurveyMetadata
     layouts: dict[int, NDArray[np.uint32]] | None = None  # of each reading, by mote that has been read
+    landings_s: Mapping[int, float] | None = None  # by flight
 
     @classmethod
     def of(cls, archive: Archive, metadata: SurveyMetadata) -> "Holdings":
         flown_s = max((flight.at_s for flight in archive.flights()), default=0)
         return cls(
-            archive.columns_of, sorted(archive.reading_counts()), accounts_of(archive), flown_s, metadata, {}
+            archive.columns_of,
+            sorted(archive.reading_counts()),
+            accounts_of(archive),
+            flown_s,
+            metadata,
+            {},
+            archive.landings_s(),
         )
 
     def layouts_of(self, mote: int, readings: Readings | None = None) -> NDArray[np.uint32]:
@@ -108,7 +116,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     """Every step is on columns, since a station may have a million readings."""
     each = [holdings.columns_of(mote) for mote in station.motes]
     readings = Readings._make(reduce(iadd, parts, []) for parts in zip(*each, strict=True))
-    ats_s = np.array(readings.at_s, float)
+    ats_s, by_s = np.array(readings.at_s, float), taken_by_s(readings, holdings.landings_s or {})
     found = np.concatenate(list(map(holdings.layouts_of, station.motes, each)))
     layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
     others = np.flatnonzero(~np.isin(found, list(layouts)))
@@ -123,14 +131,17 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
         blocks.append(_records(station, channels, readings, places, holdings.metadata))
     arrivals, values = map(np.concatenate, zip(*blocks, strict=True))
     whole = np.flatnonzero(arrivals["fault"] == 0)
-    order = _as_taken(readings, ats_s, arrivals["first"][whole])
+    every_turn = turns_of(readings, by_s)
+    order = np.argsort(every_turn[arrivals["first"][whole]])
     whole, values = whole[order], values[order]
     times_s, deployments, in_doubt, firsts, lasts = (
         arrivals[key][whole] for key in ("time_s", "deployment", "in_doubt", "first", "last")
     )
-    taken_s = ats_s[lasts] + _start_s(holdings.metadata)
-    turns = np.argsort(_as_taken(readings, ats_s, lasts))
-    raw = Raw(times_s, np.array(readings.mote, int)[firsts], deployments, in_doubt, taken_s, turns, values)
+    turns = np.argsort(np.argsort(every_turn[lasts]))
+    taken_s, latest_s = (one[lasts] + _start_s(holdings.metadata) for one in (ats_s, by_s))
+    raw = Raw(
+        times_s, np.array(readings.mote, int)[firsts], deployments, in_doubt, taken_s, latest_s, turns, values
+    )
     series, flags = series_of(station, raw)
     arrivals["fault"][whole[(flags != Flag.good).all(axis=1)]] = FAULTS.index("flagged")
     have_slots = ~arrivals["in_doubt"] & (arrivals["deployment"] >= 0)
@@ -179,15 +190,6 @@ def _records(
     values = np.full((len(whole), len(station.fields)), np.nan)
     values[:, list(map(list(station.fields).index, channels))] = unpack(whole, len(channels))
     return found, values
-
-
-def _as_taken(readings: Readings, ats_s: NDArray[np.float64], places: NDArray[np.intp]) -> NDArray[np.intp]:
-    """The order of these. Within a tick, a boot's ids go by their numbers."""
-    order = np.argsort(ats_s[places])
-    if np.diff(ats_s[places[order]]).all():
-        return order
-    ids = np.array([readings.reading[place] for place in places.tolist()], bytes)
-    return np.lexsort((ids, ats_s[places]))
 
 
 def _start_s(metadata: SurveyMetadata) -> float:

@@ -14,6 +14,7 @@ from frostline.sites.stations import Channel, Station
 _CORRECTED_DECIMALS = 10  # of values from 1 up, and more of smaller ones. It hides the arithmetic's noise
 # A profile at the survey's depths is rounded more than a record, so one row can differ from itself by this.
 _ROUNDING_C = 0.51 / STEPS_PER_DEGREE
+_AGAIN_WITHIN_S = 900  # of a `taken_until` that was read from a mote
 
 
 class Flag(IntEnum):
@@ -38,6 +39,7 @@ class Raw(NamedTuple):
     deployments: NDArray[np.int64]  # its place among the station's, or -1 if none has that time
     in_doubt: NDArray[np.bool_]
     taken_s: NDArray[np.float64]  # when a mote last took it. NaN in a survey without dates
+    taken_by_s: NDArray[np.float64]  # the same, unless a flight had brought it home before that stamp
     last_turns: NDArray[np.intp]  # its place in the order in which they were last taken
     values: NDArray[np.float64]  # a column for each of the station's fields
 
@@ -111,7 +113,8 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     )
     spans = [(one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for one in station.corrections]
     for one, rows in zip(station.corrections, spans, strict=True):
-        rows &= (raw.taken_s < one.taken_until_s) | (one.taken_until_s == np.inf)
+        if one.taken_until_s < np.inf:
+            rows &= _taken_before(raw, one.taken_until_s)
     for column, (channel, field) in enumerate(station.fields.items()):
         given = raw.values[:, column].copy()
         values, in_doubt = given.copy(), raw.in_doubt.copy()
@@ -135,6 +138,9 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
                 its_own = raw.deployments == place  # whose codes are in the logger's unit
                 is_code[its_own] = np.isin(given[its_own], _in_celsius(field.error_codes, deployment.unit))
         if station.kind == "borehole":
+            is_code |= np.isin(
+                given, _from_fahrenheit([*field.error_codes, *_in_celsius(field.error_codes, "F")])
+            )
             is_code |= np.abs(given) > MEASURED_C_MAX
         reasons = {
             Flag.missing: np.isnan(given),
@@ -150,6 +156,23 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     return judged
 
 
+def _taken_before(raw: Raw, until_s: float) -> NDArray[np.bool_]:
+    """A clock that is set back passes a time twice. The first is meant if rows were given again then."""
+    before = raw.taken_by_s < until_s
+    for mote in np.unique(raw.motes):
+        rows = np.flatnonzero(raw.motes == mote)
+        rows = rows[np.argsort(raw.last_turns[rows])]
+        times_s, after_s = raw.times_s[rows], raw.taken_s[rows] - until_s
+        is_again = np.append(False, times_s[1:] <= times_s[:-1])
+        first = int(np.argmax(after_s >= 0))
+        end = first + int(
+            np.argmin(np.append((after_s[first:] >= 0) & (after_s[first:] < _AGAIN_WITHIN_S), False))
+        )
+        if first and is_again[first:end].any():
+            before[rows[first:]] = False
+    return before
+
+
 def _corrected(values: NDArray[np.float64], gain: float, offset: float) -> NDArray[np.float64]:
     sizes = np.fmax(np.abs(gain * values), abs(offset))
     scales = 10.0 ** (_CORRECTED_DECIMALS - np.floor(np.log10(np.clip(sizes, 1e-200, 1))))
@@ -159,6 +182,25 @@ def _corrected(values: NDArray[np.float64], gain: float, offset: float) -> NDArr
 def _in_celsius(codes: Sequence[float], unit: str) -> list[float]:
     """As a record has them."""
     return [round(one, CONVERTED_DECIMALS) for code in codes if (one := celsius(code, unit)) is not None]
+
+
+def _from_fahrenheit(codes_c: Sequence[float]) -> list[float]:
+    """Those that have as many decimals as only a conversion gives. They are codes whatever `unit` says."""
+    return [one for one in codes_c if round(one, CONVERTED_DECIMALS - 1) != one]
+
+
+def doubts_of_codes(station: Station, raw: Raw) -> list[str]:
+    """A record does not say in which unit it was written, and a code may be declared after it was taken."""
+    codes = [code for field in station.fields.values() for code in field.error_codes]
+    if station.kind != "borehole" or not codes:
+        return []
+    places = raw.deployments[np.isin(raw.values, _from_fahrenheit(_in_celsius(codes, "F"))).any(axis=1)]
+    return [
+        f"{station.name} has error codes in °F on mote {one.mote}, and true values in °C may pass for them;"
+        ' add `unit = "F"` to that deployment'
+        for place, one in enumerate(station.deployments)
+        if not one.unit and place in places
+    ]
 
 
 def _chosen(

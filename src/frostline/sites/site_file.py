@@ -38,7 +38,8 @@ def find_site(source: Path, archive: Path) -> Path | None:
     from frostline.drone.whereabouts import DRONE_FOLDER  # which a sensor's command need not load
 
     folders = [source if source.is_dir() else source.parent, archive.parent]
-    for folder in folders + [archive.parent.parent] * (archive.parent.name == DRONE_FOLDER):
+    folders += (one.parent for one in (archive.parent, archive.resolve().parent) if one.name == DRONE_FOLDER)
+    for folder in folders:
         found = folder / SITE_FILE
         if found.is_file() and not _is_a_scenario(found):
             return found

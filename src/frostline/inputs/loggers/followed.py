@@ -126,7 +126,11 @@ class Followed:
             return None
 
     def _held_as(self, status: os.stat_result) -> Part | None:
-        return next((one for one in self._held if os.path.samestat(os.fstat(one.opened), status)), None)
+        for one in self._held:
+            with suppress(OSError):  # a network's share lets no deleted file be held
+                if os.path.samestat(os.fstat(one.opened), status):
+                    return one
+        return None
 
     def _part_at(self, path: Path) -> Part:
         if not (part := self._held_as(path.stat())):
@@ -135,7 +139,8 @@ class Followed:
 
     def _drop(self, part: Part) -> None:
         self._held.remove(part)
-        os.close(part.opened)
+        with suppress(OSError):
+            os.close(part.opened)
 
     def _resume(self) -> None:
         for mark in self._inherited:
@@ -193,6 +198,8 @@ class Followed:
             lines = lines_in(self._path, part.opened)
         except (OSError, UserError) as error:
             self._cannot_read(part, error)
+            if part is self._current:
+                self._open_again(part)
             return
         before, mark = part.lines if part.is_read else [], part.mark
         if mark and not _goes_on(part.lines, lines):
@@ -209,6 +216,13 @@ class Followed:
         if part is not self._current:
             self._end(part)
         yield from ((part, row) for row in rows)
+
+    def _open_again(self, part: Part) -> None:
+        """Its handle may be dead for good, as once a card has been out."""
+        with suppress(OSError):
+            opened = os.open(self._path, os.O_RDONLY | os.O_NONBLOCK)
+            part.opened, dead = opened, part.opened
+            os.close(dead)
 
     def _after_a_rewrite(self, part: Part, mark: _Mark, lines: list[str]) -> Iterator[tuple[Part, LoggedRow]]:
         """What it had last is gone, unless it was copied first, or the new text has its last line too."""

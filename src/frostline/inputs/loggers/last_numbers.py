@@ -41,7 +41,14 @@ class Length(NamedTuple):
         return self.tail < other.tail and self.digits < other.digits
 
 
-Habits = dict[str, Length]  # by heading: to which the earlier files of a followed logger were padded
+class Habit(NamedTuple):
+    """To which the earlier files of a followed logger were padded. Each that has not kept it costs a vote."""
+
+    length: Length | None = None
+    broken_by: frozenset[str] = frozenset()  # the first rows of those files
+
+
+Habits = dict[str, Habit]  # by heading
 
 
 class _Number(NamedTuple):
@@ -89,14 +96,14 @@ class LastNumbers:
             return False
         return self._pads and self._tails == {tail := _length_of(cell).tail} and tail > len(".0")
 
-    def faults(self, habits: Habits, heading: str, unit: str | None) -> dict[int, str]:
+    def faults(self, habits: Habits, heading: str, unit: str | None, first_row: str) -> dict[int, str]:
         """By line. This also brings the column's habit up to date."""
         every, codes = self._column, self._codes_in(unit)
         self._column = [one for one in every if one.value not in codes]
         lengths = [_length_of(one.cell) for one in self._column]
         stunted = {every[row] for row in self._stunted(every)}.intersection(self._column)
         why = dict.fromkeys(stunted, "is only the start of the number beside it")
-        for row in self._unpadded(lengths, habits, heading):
+        for row in self._unpadded(lengths, habits, heading, first_row):
             why[self._column[row]] = "has fewer decimals than the others"
         return {
             one.line: f"{one.cell!r:.20} {words}, so it may be cut; if it is whole, add zeros"
@@ -117,12 +124,18 @@ class LastNumbers:
     def _is_large(self) -> bool:
         return len(self._column) + len(self._others) >= _VALUES_MIN
 
-    def _unpadded(self, lengths: list[Length], habits: Habits, heading: str) -> Iterator[int]:
+    def _unpadded(self, lengths: list[Length], habits: Habits, heading: str, first_row: str) -> Iterator[int]:
         is_large = self._is_large
         padded = {row for row, one in enumerate(self._column) if is_large and _PADDED.search(one.cell)}
-        heard = {habits.pop(heading, None), self._habit_of_the_others(lengths) if is_large else None}
-        for length in sorted(filter(None, heard | {lengths[row] for row in padded})):
-            voters = [(-1, False)] * _HEARSAY_VOTES * (length in heard)  # each row, and whether it is short
+        habit = habits.pop(heading, Habit())
+        if len(self._others) > len(lengths) and len(self._tails) == 1 and min(self._tails) > len("."):
+            habit = (
+                habit if habit.length and habit.length.tail in self._tails else Habit()
+            )  # no cut is in every column
+        heard = Counter({habit.length: _HEARSAY_VOTES - len(habit.broken_by - {first_row})})
+        heard[self._habit_of_the_others(lengths) if is_large else None] = _HEARSAY_VOTES
+        for length in sorted(filter(None, heard.keys() | {lengths[row] for row in padded})):
+            voters = [(-1, False)] * heard[length]  # each row, and whether it is short
             voters += (
                 (row, its != length)
                 for row, its in enumerate(lengths)
@@ -133,7 +146,9 @@ class LastNumbers:
                 if is_short and _are_mostly_padded(voters[first : first + _VOTERS]):
                     yield row
             if _are_mostly_padded([*voters[1 - _VOTERS :], (-1, True)]):
-                habits[heading] = length
+                is_kept = length != habit.length or not all(one.is_under(length) for one in lengths)
+                broken_by = habit.broken_by | {first_row for _ in lengths[:1]}
+                habits[heading] = Habit(length) if is_kept else Habit(length, broken_by)
 
     def _habit_of_the_others(self, lengths: list[Length]) -> Length | None:
         """If all are written as most of this column's are."""

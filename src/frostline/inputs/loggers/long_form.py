@@ -2,7 +2,8 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
+from math import isclose
 from pathlib import Path
 
 from frostline.errors import UserError
@@ -16,7 +17,7 @@ from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
-_OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
+OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
 
 
@@ -27,19 +28,19 @@ def is_of_a_long_table(heading: str) -> bool:
 def widened(
     table: Table,
     path: Path,
-    has_depths: bool,
+    told_depths: Sequence[float | None] | None,
     notes: list[str],
     codes: Collection[float],
     habits: Habits,
     told_unit: str | None,
 ) -> Table:
-    """Any other is given back as it is, though it may log the depth of snow. The user `has_depths` for it."""
+    """Any other is given back as it is, though it may log the depth of snow."""
     depth, value = (
         [place for place, heading in enumerate(table.headings) if is_one(heading)]
         for is_one in (_DEPTH.fullmatch, _TEMPERATURE.match)
     )
     has_own = any(depth_in(without_units(heading)) is not None for heading in table.headings)
-    if not depth or table.is_toa5 or has_own or (has_depths and len(value) != 1):
+    if not depth or table.is_toa5 or has_own or (told_depths is not None and len(value) != 1):
         return table
     if len(depth) != 1 or len(value) != 1:
         raise UserError(
@@ -59,6 +60,9 @@ def widened(
     depths = sorted({one for _, _, by_depth in rows for one in by_depth})
     if len(depths) > _DEPTHS_MAX:
         raise UserError(f"{path}: over {_DEPTHS_MAX} depths, which is the limit; give one borehole's")
+    if told_depths and len(told_depths) == len(depths):
+        fullest = max(rows, key=lambda one: len(one[2]))[2]
+        depths = _in_turn(list(fullest), depths, told_depths, path)
     table.titles.append(" ".join(row[depth[0]] for row in (table.headings, *table.below)))
     table.titles.extend(f"{heading}, perhaps in {unit}" for unit, heading in said.hints_against("C").items())
     return Table(
@@ -82,11 +86,33 @@ def widened(
     )
 
 
+def _in_turn(
+    written: list[float], rising: list[float], told: Sequence[float | None], path: Path
+) -> list[float]:
+    """The depths in the order of those `told`. If they are `written` falling, only their ratios show it."""
+    if len(written) < 2 or written != sorted(written, reverse=True):
+        return rising
+
+    def fits(depths: list[float]) -> bool:
+        pairs = [(abs(one), abs(its)) for one, its in zip(depths, told, strict=True) if its is not None]
+        most, its_most = max(pairs, default=(0, 0))
+        return bool(most) == bool(its_most) and all(
+            isclose(one * its_most, its * most, rel_tol=0.1) for one, its in pairs
+        )
+
+    if len(fitting := list(filter(fits, (rising, rising[::-1])))) != 1:
+        raise UserError(
+            f"{path}: its depths fall from {written[0]:g} to {written[-1]:g}, so those that you give could"
+            " be in either order; write each in its column as metres below the surface"
+        )
+    return fitting[0]
+
+
 def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path) -> Iterator[Record]:
     """Words that change at one depth, and are no flag or note, may tell boreholes or quantities apart."""
     firsts: dict[tuple[int, str], str] = {}
     telling = [
-        at for at, heading in others.items() if not (is_optional(heading) or _OF_QUALITY.search(heading))
+        at for at, heading in others.items() if not (is_optional(heading) or OF_QUALITY.search(heading))
     ]
     for line, cells in table.rows:
         for at in telling if len(cells) >= len(table.headings) else ():
@@ -112,7 +138,9 @@ def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: H
     )
     for line, cells in sorted(ending, key=lambda one: one.cells[depth]):
         numbers.note(line * (len(cells) == value + 1), cells[value:], [value_in(cells[value])], 0)
-    cut = numbers.faults(habits, table.headings[value], unit) | _cut_depths(rows, depth, table.time_columns)
+    cut = numbers.faults(habits, table.headings[value], unit, str(rows[:1])) | _cut_depths(
+        rows, depth, table.time_columns
+    )
     table.broken.update(cut)
     is_whole = any(
         len(cells) == value + 1 > depth and numbers.is_whole(cells[value]) for _, cells in rows[-1:]

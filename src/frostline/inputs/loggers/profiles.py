@@ -27,7 +27,7 @@ from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.cuts import cut_times, name_lines
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
-from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
+from frostline.inputs.loggers.long_form import OF_QUALITY, is_of_a_long_table, widened
 from frostline.inputs.loggers.table import HEADER, Table, bare, named, place_headed, read_table
 from frostline.inputs.loggers.time_columns import (
     CLOCK,
@@ -55,7 +55,7 @@ from frostline.inputs.loggers.units import (
     unit_spelt,
     without_units,
 )
-from frostline.inputs.loggers.zones import ZONE_EXAMPLES, abbreviation_against, stated_in
+from frostline.inputs.loggers.zones import ZONE_EXAMPLES, abbreviation_against, against, stated_in
 from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
@@ -177,7 +177,7 @@ class _Reader:
         if told.by_heading is None:
             table = table._replace(rows=self._with_whole_times(table))
             codes = {code for its in (told.codes or {}).values() for code in its}
-            table = widened(table, path, told.depths is not None, self._notes, codes, self._habits, told.unit)
+            table = widened(table, path, told.depths, self._notes, codes, self._habits, told.unit)
             columns = self._with_depths(self._columns_of(table), depths_m)
         else:
             table = table._replace(rows=self._with_whole_times(table))
@@ -191,7 +191,7 @@ class _Reader:
         unit = max(columns, key=lambda one: one.place).unit or unit_spelt(
             (told.field_units or {})[final.field]
         )
-        self._faults |= numbers.faults(self._habits, table.headings[final.place], unit)
+        self._faults |= numbers.faults(self._habits, table.headings[final.place], unit, str(lines[:1]))
         if not columns[0].field:
             self._refuse_kelvin(lines, columns)
         self._columns, self._lines = columns, self._timed(lines, table)
@@ -330,12 +330,16 @@ class _Reader:
                 are_whole = is_past_midnight(time)
                 for at in may_be_hours:
                     may_be_hours[at] &= all(map(_HOUR.fullmatch, row.cells[at : at + 1]))
-                if not need and (place := passed_over(table.headings, row.cells, time, read)) is not None:
+                while not need and (place := passed_over(table.headings, row.cells, time, read)) is not None:
+                    is_only_headed_so = passed_over([""], [row.cells[place]], time, ()) is None
+                    if is_only_headed_so and is_settled:
+                        read.add(place)  # and it is still named below
+                        continue
                     need = (
                         f"`{table.headings[place]:.50}` may hold the time of day, as"
                         f" {row.cells[place]!r:.30} in"
                         f" line {row.line}, so write each time as 2026-08-01T14:00, or take that column out"
-                    )
+                    ) + "; if the dates need none, give --time-column with their heading" * is_only_headed_so
             yield row
         if halves and has_rows:
             self._needs.append(
@@ -343,6 +347,8 @@ class _Reader:
                 " take it out"
             )
         for at in self._unit_cells.mixed():
+            if headed.is_optional(table.headings[at]) or OF_QUALITY.search(table.headings[at]):
+                continue  # its letters are flags, and only hint
             self._needs.append(
                 f"`{table.headings[at]:.50}` has several units, so give each a file of its own"
             )
@@ -355,7 +361,9 @@ class _Reader:
             self._needs.append(need)
         elif not are_whole:
             self._beside_dates = {
-                table.headings[at]: may for at, may in may_be_hours.items() if table.headings[at]
+                table.headings[at]: may or at in read
+                for at, may in may_be_hours.items()
+                if table.headings[at]
             }
 
     def _name_what_may_be_hours(self, lines: list[_Line], columns: list[Column]) -> None:
@@ -500,10 +508,15 @@ class _Reader:
     def _zone_of(self, table: Table, times: Sequence[datetime] = (), line: int = 0) -> tzinfo:
         """Of the `times` that have none of their own. `line` is the first such, if others have one."""
         told = self._told.zone
-        stated, unclear = stated_in(without_units(_heading_of_times(table)), table.titles)
+        heading, titles = without_units(_heading_of_times(table)), dict.fromkeys(table.titles)
+        stated, unclear = stated_in(heading, titles)
         give = f"give --zone, such as {ZONE_EXAMPLES}"
         if told and stated and told != stated:
             self._needs.append(f"it says that its times are in {stated}, so leave out --zone, or mend that")
+        elif told and unclear and (words := against(told, heading, titles, times)):
+            self._needs.append(
+                f"it says {words!r:.80}, which is not {told}, so give that zone instead, or mend the file"
+            )
         elif told and (word := abbreviation_against(unclear, (one.replace(tzinfo=told) for one in times))):
             self._needs.append(
                 f"it says {word}, which {told} does not keep at all of its times, so give --zone with the"

@@ -19,7 +19,14 @@ from frostline.inputs.loggers.columns import depth_in, is_missing
 from frostline.inputs.loggers.cuts import without_open_quotes, without_zeros
 from frostline.inputs.loggers.time_columns import CLOCK, OF_TIME, time_columns
 from frostline.inputs.loggers.times import begins_as_a_date
-from frostline.inputs.loggers.units import LENGTHS, is_a_unit, unit_spelt
+from frostline.inputs.loggers.units import (
+    LENGTHS,
+    TEMPERATURES,
+    has_another_unit,
+    is_a_unit,
+    said_of,
+    unit_spelt,
+)
 from frostline.inputs.loggers.zones import stated_in, zone_named
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
 from frostline.inputs.text import read_lines, read_text
@@ -342,7 +349,7 @@ def _rows(
     headings, titles = above[header], {_key_of(cells) for cells in above[:header]}
     zone = stated_in("", map(_text_of, above[:header])).zone
     needs_units = any(is_a_unit(one) and unit_spelt(one) != "C" for row in above[header + 1 :] for one in row)
-    for record in records:
+    for record in _with_titles_alike(records, above, header, remarks, path):
         cells = record.cells
         if (doubtful or last == headings) and any(map(begins_as_a_date, cells)) and _numbers_in(cells):
             if last == headings and needs_units:
@@ -376,6 +383,43 @@ def _rows(
                 doubtful.append(record)
             yield record
         last = cells
+
+
+def _with_titles_alike(
+    records: Iterator[Record], above: list[list[str]], header: int, remarks: list[str], path: Path
+) -> Iterator[Record]:
+    """A later part's titles are those that begin as one of the first's, or stand above its header."""
+    firsts, since, has_begun = above[:header], list[Record](), False
+    columns = [
+        (one, [cell for row in above[header + 1 :] for cell in row[at : at + 1]])
+        for at, one in enumerate(above[header])
+    ]
+    states_units = any(TEMPERATURES & one.stated.keys() for one in said_of(columns))
+    for record in records:
+        cells, later = record.cells, []
+        if cells[0][:1].isdecimal() or (any(map(begins_as_a_date, cells)) and _numbers_in(cells)):
+            since, has_begun = [], True
+        elif not has_begun:
+            firsts.append(cells)
+        elif cells == above[header]:
+            later = since
+        elif _key_of(cells) in map(_key_of, firsts[:TITLE_ROWS_MAX]):
+            later = [record]
+        else:
+            since.append(record)
+        for line, its in later:
+            title, titles = _text_of(its), list(map(_text_of, firsts[:TITLE_ROWS_MAX]))
+            if title in titles:
+                continue
+            if not states_units and has_another_unit(title, titles):
+                raise _another_header(path, line)
+            if any(
+                stated_in("", [title])
+            ):  # which leaves the zone of the first part open, if that names none
+                remarks.append(
+                    title if any(stated_in("", titles)) else f"{title}, as a later part's time zone"
+                )
+        yield record
 
 
 def _key_of(title: list[str]) -> str:

@@ -135,6 +135,13 @@ def said_of(columns: Sequence[tuple[str, Sequence[str]]], titles: Iterable[str] 
     ]
 
 
+def has_another_unit(later: str, titles: Iterable[str]) -> bool:
+    """Whether the title of a later part of a file hints at another than those of its first part do."""
+    first = {unit for title in titles for unit in _hints_in_a_title(title)}
+    first |= set() if first & TEMPERATURES else {"C"}
+    return any(_OF_ITS_QUANTITY.get(unit, set()) & first for unit in _hints_in_a_title(later) - first)
+
+
 def _set_apart(heading: str) -> list[str]:
     """Brackets with a colon hold a serial number or a label, as HOBO's do. GeoPrecision writes #1:oC."""
     inside = (one for found in _BRACKETS.findall(heading) if ":" not in found for one in _phrases(found))

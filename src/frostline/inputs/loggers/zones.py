@@ -5,7 +5,7 @@ and CET is often written for summer time too. A heading may hold only words that
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
 from functools import cache
 from typing import NamedTuple
@@ -27,6 +27,12 @@ _PLAIN_WORDS = re.compile(
     r"|sampled?|obs(erved|ervation)?|y+|m+|d+|h+|s+|ddthh|am|pm"
 )
 _BESIDE_A_ZONE = "local", "offset"
+_FROM_UTC = re.compile(r"\d|local|offset|\b(not|from|behind|ahead|minus|plus)\b", re.IGNORECASE)
+# Windows names a place with its winter's offset, as in (UTC-09:00) Alaska.
+_MAY_CHANGE = re.compile(r"dst|daylight|summer|sommer|\d/[-+]\d|:\d\d\) [a-z]{3}", re.IGNORECASE)
+_BARE_OFFSET = re.compile(
+    r"(?:(?:utc|gmt|tz)[ _]?offset|time[ _]?zone|\btz)\D{0,12}?([-+−–]?\d+(?:\.\d+)?)(?![\d:])", re.IGNORECASE
+)
 _CLOCK = re.compile(r"\d:\d\d|\d[-/.]\d+[-/.]\d")
 _OF_A_ZONE = re.compile(
     r"(?<![A-Za-z])(?!MA[AG]S?T|GS?T\b)([A-Z]{1,4}T|MES?Z|MS[KD]|МСК)(?![A-Za-z])"
@@ -67,6 +73,37 @@ def stated_in(heading: str, titles: Iterable[str]) -> Stated:
     return Stated(zones.pop() if len(zones) == 1 else None, unclear)
 
 
+def against(told: tzinfo, heading: str, titles: Iterable[str], times: Sequence[datetime]) -> str:
+    """A heading or title that mentions zones or offsets, however unclearly, but not the `told` one."""
+    for text in (heading, *(one for one in titles if _may_name_a_zone(one) and not _zones_in(heading)[0])):
+        zones, rest = _zones_in(text)
+        if _CLOCK.search(rest):  # so it is of some date in a title
+            continue
+        if not zones - {UTC} and (found := _BARE_OFFSET.search(text)):
+            zones = _offsets_meant_by(found[1])
+        elif _FROM_UTC.search(rest):
+            zones -= {UTC}
+        if _MAY_CHANGE.search(text):
+            zones |= {told for time in times[:1] if timezone(_standard_offset(told, time)) in zones}
+        if zones and any(
+            told.utcoffset(time) not in {one.utcoffset(time) for one in zones} for time in times
+        ):
+            return text
+    return ""
+
+
+def _standard_offset(zone: tzinfo, time: datetime) -> timedelta:
+    return (zone.utcoffset(time) or timedelta()) - (zone.dst(time) or timedelta())
+
+
+def _offsets_meant_by(number: str) -> set[tzinfo]:
+    """Hours, minutes or seconds. Only hours with a sign surely count eastwards."""
+    size = float(re.sub("[−–]", "-", number))
+    hours = [size] if number[0] in "-+−–" else [size, -size]
+    hours += (sign * size / each for sign in (1, -1) for each in (60, 3_600))
+    return {timezone(timedelta(hours=one)) for one in hours if abs(one) <= 14 and one % 0.25 == 0}
+
+
 def abbreviation_against(words: str, times: Iterable[datetime]) -> str:
     """One in these words that is of the zone of these times, though some fall in its other season."""
     found = set() if _CLOCK.search(words) else set(re.findall("[A-Z]+", words.upper()))
@@ -77,9 +114,15 @@ def abbreviation_against(words: str, times: Iterable[datetime]) -> str:
     return ""
 
 
+def _may_name_a_zone(title: str) -> bool:
+    return bool(
+        re.search("utc|gmt|zone|/", title, re.I) or _OF_TIMES.search(title) or _OF_A_ZONE.search(title)
+    )
+
+
 def _zones_in_a_title(title: str) -> set[tzinfo] | None:
     """None if it is unclear. The UTC of a date in a title, as of the download, is not said of the rows."""
-    if not (re.search("utc|gmt|zone|/", title, re.I) or _OF_TIMES.search(title) or _OF_A_ZONE.search(title)):
+    if not _may_name_a_zone(title):
         return set()  # so its Z or +1200 may be a height
     named, rest = _zones_in(title)
     if _CLOCK.search(rest):

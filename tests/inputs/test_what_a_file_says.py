@@ -1,0 +1,97 @@
+"""No option overrules what a file says, in whatever words or part it says it."""
+
+import pytest
+
+from frostline.errors import UserError
+from frostline.inputs.loggers.profiles import Told
+from frostline.inputs.loggers.zones import zone_named
+from tests.inputs.test_drawn_files import read
+
+ROW = "2025-01-01 06:00,1"
+
+
+@pytest.mark.parametrize(
+    ("text", "zones"),
+    [
+        (f'"Fecha Tiempo, GMT-03:00",0\n{ROW}', ["UTC-3", "America/Santiago"]),
+        (f"Reading time (UTC),0\n{ROW}", ["UTC", "Atlantic/Reykjavik"]),
+        (f"# utc_offset=UTC-03:00\ntime,0\n{ROW}", ["UTC-3"]),
+        (f"# Time zone: AKST (UTC-9)\ntime,0\n{ROW}", ["UTC-9", "America/Anchorage"]),
+        (f"# clock: UTC+1 in winter and UTC+2 in summer\ntime,0\n{ROW}", ["Europe/Oslo"]),
+        (f"UTC offset,5.5\ntime,0\n{ROW}", ["UTC+05:30"]),
+        *((f"time,0,utc_offset\n{ROW},{cell}", ["UTC-3"]) for cell in (-3, -3.0, 3, -180, -10800)),
+        (f"time,0\n{ROW}\n# Time zone: UTC-9\ntime,0\n{ROW}", ["UTC-9"]),
+    ],
+)
+def test_a_zone_in_unclear_words_is_asked_for_and_only_that_one_is_taken(tmp_path, text, zones) -> None:
+    for wrong in None, zone_named("UTC-4"):
+        with pytest.raises(UserError, match="give that zone|leave out --zone" if wrong else "give --zone"):
+            read(tmp_path, text + "\n", Told(wrong))
+    for zone in zones:
+        assert read(tmp_path, text + "\n", Told(zone_named(zone))).rows
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "# local time (not UTC)\ntime",
+        "# the clock is 4 hours behind GMT\ntime",
+        "# read out 2025-08-01 12:00 UTC+2\ntime",
+        "# UTM zone 33\ntime",
+        "# time base 60 s\nlocal time",
+    ],
+)
+def test_words_that_name_no_zone_of_the_rows_leave_it_to_the_user(tmp_path, head) -> None:
+    assert read(tmp_path, f"{head},0\n{ROW}\n", Told(zone_named("UTC-4"))).rows
+
+
+@pytest.mark.parametrize(
+    ("first", "later", "differs"),
+    [
+        ("# Units: °C", "# Units: °F\ntime,0", True),
+        ("# Units: °C", "# Units: °F", True),
+        ("Units: C", "Units: F\ntime,0", True),
+        ("# all in Celsius", "# all in Fahrenheit\ntime,0", True),
+        ("", "# Units: °F\ntime,0", True),
+        ("# Units: °C", "# Units: deg C\ntime,0", False),
+        ("", "# Units: °C\ntime,0", False),
+        ("# Units: °C", "# the air had 30 °F at this visit", False),
+        ("# note: cable of 12 m", "# note: snow in cm is in the diary\ntime,0", False),
+    ],
+)
+def test_no_one_unit_is_taken_for_parts_whose_titles_differ_in_it(tmp_path, first, later, differs) -> None:
+    text, told = f"{first}\ntime,0\n{ROW}\n{later}\n{ROW}\n", Told(zone_named("UTC"), unit="C")
+    if differs:
+        with pytest.raises(UserError, match="line 4 is another header"):
+            read(tmp_path, text, told)
+    else:
+        assert len(read(tmp_path, text, told).rows) == 2
+
+
+@pytest.mark.parametrize("told", [[0, 0.5, 2], [2, 0.5, 0]])
+@pytest.mark.parametrize(
+    "cells", [{0: 0, -0.5: 0.5, -2: 2}, {200: 2, 50: 0.5, 0: 0}, {902: 0, 901.5: 0.5, 900: 2}]
+)
+def test_a_long_tables_falling_depths_are_never_turned_over(tmp_path, told, cells) -> None:
+    text = "time,depth,temperature\n" + "".join(f"2025-01-01T06:00Z,{one},{m}\n" for one, m in cells.items())
+    if 900 in cells:
+        with pytest.raises(UserError, match="either order"):
+            read(tmp_path, text, Told(depths=told))
+    else:
+        found = read(tmp_path, text, Told(depths=told))
+        assert found.rows[0][2] == found.channels
+
+
+@pytest.mark.parametrize(("heading", "cells"), [("hours", [24] * 5), ("uptime", range(5)), ("qc", "VVVCF")])
+def test_options_settle_what_an_unread_column_only_suggests(tmp_path, heading, cells) -> None:
+    text = f"date,T,{heading}\n" + "".join(f"2025-01-1{day},1,{cell}\n" for day, cell in enumerate(cells))
+    told = Told(zone_named("UTC"), by_heading={"T": 0})
+    with pytest.raises(UserError, match="--unit" if heading == "qc" else "--time-column"):
+        read(tmp_path, text, told)
+    assert len(read(tmp_path, text, told._replace(unit="C", time_column="date")).rows) == 5
+
+
+def test_but_rows_that_share_a_date_still_need_their_times(tmp_path) -> None:
+    told = Told(zone_named("UTC"), by_heading={"T": 0}, time_column="date")
+    with pytest.raises(UserError, match="rows share a date"):
+        read(tmp_path, "date,T,time\n2025-01-10,1,063000\n2025-01-10,2,183000\n", told)
