@@ -26,3 +26,5 @@ Each came from reading, or had been seen once.
 | Terrain in single bytes passes if it is tagged as metres | Not tried. A file that states its unit is taken at its word, and bytes can be true heights |
 | A logger that pads, and writes fewer digits beyond some value, has its first whole numbers there called cut | True by reading, unless it keeps its count of digits. But `10` after `9.50` is also what a cut leaves of `10.25`, so it stays named |
 | A minus that follows its number is lost to a cut | Repeated for a last line without a line break, and [mended](bug-t40-whole-files-called-cut.md) once the file has had one such minus. Before a line break, `0.30` among values of either sign has a whole number's bytes |
+| A second part of a file names a zone where the first names none | Repeated: it was taken for the whole file's. [Mended](bug-t32-guessed-times.md) |
+| `--time-column` for a time of an extreme | Tried. One with a date is taken as told. One with only a time of day has each row named, and none is taken |

@@ -145,10 +145,11 @@ class LastNumbers:
                 first = max(min(place - _VOTERS // 2, len(voters) - _VOTERS), 0)
                 if is_short and _are_mostly_padded(voters[first : first + _VOTERS]):
                     yield row
-            if _are_mostly_padded([*voters[1 - _VOTERS :], (-1, True)]):
-                is_kept = length != habit.length or not all(one.is_under(length) for one in lengths)
-                broken_by = habit.broken_by | {first_row for _ in lengths[:1]}
-                habits[heading] = Habit(length) if is_kept else Habit(length, broken_by)
+            if length == habit.length and all(one.is_under(length) for one in lengths):
+                if _are_mostly_padded(voters):
+                    habits[heading] = Habit(length, habit.broken_by | {first_row}) if lengths else habit
+            elif _are_mostly_padded([*voters[1 - _VOTERS :], (-1, True)]):
+                habits[heading] = Habit(length)
 
     def _habit_of_the_others(self, lengths: list[Length]) -> Length | None:
         """If all are written as most of this column's are."""
