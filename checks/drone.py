@@ -13,6 +13,10 @@ from checks.program import PATIENCE_S, call, read_as_of, read_table, read_verdic
 from checks.record import ROUNDING
 
 LAST_FLIGHT = "SELECT coalesce(max(at_s) / 3600, -1) FROM flights"
+FOUND_BY_A_LANDING = """
+    SELECT state, count(*) FROM motes, (SELECT at_s, finished FROM flights ORDER BY flight DESC LIMIT 1)
+    WHERE finished AND (state = 'silent' OR heard_s >= at_s) GROUP BY state
+"""
 
 
 @dataclass
@@ -29,6 +33,7 @@ class Archive:
     as_of: dict = field(default_factory=dict)  # by hour that is complete
     take_offs: list = field(default_factory=list)
     says_gap: bool = False
+    motes: dict | None = None  # how many its last flight found in each state, if that has landed
 
     @property
     def complete(self):
@@ -38,6 +43,12 @@ class Archive:
     def fresh(self):
         """The hours that are complete as of its last flight."""
         return {hour for hour in self.complete if self.as_of.get(hour, -1) >= self.at - ROUNDING}
+
+
+def motes_of_a_landing(database):
+    """A flight that is killed after landing prints no report, but leaves this. A silence may be older."""
+    states = dict(database.execute(FOUND_BY_A_LANDING))
+    return {state: states.get(state, 0) for state in ("current", "behind", "silent")}
 
 
 class Drone:
@@ -108,6 +119,7 @@ class Drone:
             if database.execute("SELECT 1 FROM sqlite_master").fetchone():
                 archive.at = database.execute(LAST_FLIGHT).fetchone()[0]
                 archive.take_offs = [at for (at,) in database.execute("SELECT at_s / 3600 FROM flights")]
+                archive.motes = motes_of_a_landing(database)
                 rows = database.execute("SELECT reading, mote, payload, state FROM readings")
                 self.stored = {name: (mote, value.hex(), state) for name, mote, value, state in rows}
                 self.count = database.execute("SELECT total(readings) FROM landings").fetchone()[0]

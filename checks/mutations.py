@@ -152,6 +152,12 @@ def overspend(record):
     record.radio[0]["peak_frames"] = "1501"
 
 
+@caught_by(testbed.at_most_1500_frames, seasons=["clocks"])
+def overspend_by_a_fast_clock(record):
+    """It runs eleven hours in one, and a step more if both ends of the hour fall on one."""
+    next(row for row in record.radio if (row["hour"], row["mote"]) == ("8", "18"))["peak_frames"] = "18001"
+
+
 @caught_by(testbed.on_for_at_most_72_s, seasons=["asleep"])
 def stay_awake(record):
     record.radio[0]["peak_on_s"] = "72.1"
@@ -240,7 +246,7 @@ def repeat_an_old_gap(record, silent, exit_code):
     export.at += record.plan.window + 2
     export.verdicts = [(0, "unconfirmed")] + [(hour + 1, "complete") for hour in range(math.floor(export.at))]
     export.outcome = {"motes": {"current": record.plan.quorum, "behind": 0, "silent": silent}}
-    export.says_gap, export.exit = True, 1
+    export.says_gap, export.exit, export.motes = True, 1, export.outcome["motes"]
     record.archives = [export, copy.deepcopy(export)]
     record.archives[1].exit = exit_code
     for flight in record.flights:
@@ -255,6 +261,12 @@ def give_up_without_calling_all(record):
 @caught_by(archive.gaps_are_said_aloud)
 def fail_for_ever(record):
     repeat_an_old_gap(record, silent=len(record.plan.motes) - record.plan.quorum, exit_code=1)
+
+
+@caught_by(archive.gaps_are_said_aloud)
+def give_up_after_a_flight_that_never_landed(record):
+    repeat_an_old_gap(record, silent=len(record.plan.motes) - record.plan.quorum, exit_code=0)
+    record.archives[0].outcome, record.archives[0].exit, record.archives[0].motes = {}, None, None
 
 
 @caught_by(archive.complete_stays_complete)

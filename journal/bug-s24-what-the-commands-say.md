@@ -21,3 +21,5 @@ The limit on k still rests on one seed (K26), and `plan` still simulates an even
 **With a neighbour.** An independent test of this mend, on real daemons, cut a mote off together with one idle neighbour. On the flash that `survey new` had picked without a warning, it refused from hour 45 or 46 of 48. Alone it refused nothing.
 `_shortfalls` allowed for the mote's own readings only, while a pair also stores thick shares of them. On a desk those took 22 of its segments, and it took 1,794 of 1,920.
 A flash is now sized for both, with the thickest shares that any small group makes (`tests/plan/test_cut_off.py`). So some surveys with a busy mote are given the next larger chip. One that is already in the field keeps its flash, and `plan` says when such a mote would refuse.
+
+**With only `-k`.** `survey change` spread the rate over all motes unsaid. With one borehole among 30 motes, a cut-off mote would have refused after 32 hours of 893. A survey does not record how many log, so the command now gives both cases.

@@ -432,6 +432,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [K3: a clock that jumped unseen put a silence in the wrong place](bug-k3-unchecked-times.md)
 - [M4: one board's report accounted for another's readings](bug-m4-accounts-of-two-boards.md)
 - [M4: second boards that the drone had met went unnamed](bug-m4-sightings.md)
+- [M50: a request that had waited was stamped over a minute late](bug-m50-held-request-over-a-minute-late.md)
 - [A61: a short flight after a restore withdrew verdicts](bug-a61-short-flight-after-a-restore.md)
 - [A63: a visit that a flash did not take passed for another flash](bug-a63-unsaved-visit.md)
 - [A40, again: drawn histories, and merges of wrong clocks](bug-a40-drawn-clocks.md)

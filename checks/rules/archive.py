@@ -53,7 +53,7 @@ def _gaps(archive):
 
 def _gaps_left(record, archive, states):
     """The gaps before its window, if the flight called every mote and found a quorum in these states."""
-    motes = archive.outcome.get("motes", {})
+    motes = archive.outcome.get("motes") or archive.motes or {}
     called_all = sum(motes.values()) >= len(record.serving(archive.at))
     if called_all and sum(motes.get(state, 0) for state in states) >= record.plan.quorum:
         return _gaps(archive) - record.window_hours(archive.at)
@@ -74,9 +74,16 @@ def gaps_are_said_aloud(record):
         is_said = archive.says_gap == bool(gaps) and archive.exit in exits
         yield is_said, f"{archive.label}: {gaps=}, but exit {archive.exit} and {archive.says_gap=}"
         may_pass = may_pass & gaps | _gaps_left(record, archive, ("current", "behind"))
-        must_pass = must_pass & gaps | _gaps_left(record, archive, ("current",))
+        must_pass = must_pass & gaps | (
+            _gaps_left(record, archive, ("current",)) if archive.outcome else set()
+        )
         told = {(hour["hour"], hour["verdict"]) for hour in archive.outcome.get("hours", ())}
         yield told <= set(archive.verdicts), f"{archive.label}: the flight and the export differ"
+        for state in ("current", "behind") if archive.motes and archive.outcome else ():
+            yield (
+                archive.motes[state] <= archive.outcome["motes"][state],
+                f"{archive.label}: too many are {state}",
+            )
 
 
 def complete_stays_complete(record):

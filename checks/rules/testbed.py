@@ -56,8 +56,21 @@ def only_the_down_refuse(record):
 
 
 def at_most_1500_frames(record):
-    frames = max(int(row[column]) for row in record.radio for column in ("tx_frames", "peak_frames"))
-    yield frames <= 1500, f"at most {frames} in 60 minutes"
+    """In 60 minutes of the mote's own clock. The meters go by true ones, which may hold several of those."""
+    for row in record.radio:
+        frames, mote, hour = (
+            max(int(row["tx_frames"]), int(row["peak_frames"])),
+            int(row["mote"]),
+            int(row["hour"]),
+        )
+        holds = frames <= 1500 or frames <= 1500 * math.ceil(1 + _most_gained(record, mote, hour))
+        yield holds, f"mote {mote} sent {frames} in 60 minutes that end in hour {hour}"
+
+
+def _most_gained(record, mote, hour):
+    """Hours, by its clock, within any 60 minutes that end in that hour."""
+    jumps = [one for one in record.hit(mote, {"skew"}, hour - 1, hour + 1) if one.hours > 0]
+    return max((sum(one.hours for one in jumps if 0 <= one.at - first.at < 1) for first in jumps), default=0)
 
 
 def on_for_at_most_72_s(record):

@@ -63,3 +63,12 @@ def test_a_burst_of_callers_is_served_and_idle_ones_hold_it_up_for_a_second(tmp_
             chore()
         serve()
         assert {caller.recv(99, socket.MSG_DONTWAIT) for caller in callers[idle:]} == {b"{}\n"}
+
+
+@pytest.mark.parametrize("speed", [1, 60])
+@pytest.mark.parametrize(("blind_s", "back_s"), [(10, 0), (40, 0), (48, 8), (50, 10)])
+def test_an_undated_request_is_stamped_at_most_40_s_late(listener, monkeypatch, speed, blind_s, back_s):
+    monkeypatch.setattr(sensor_server, "uptime_s", lambda: blind_s / speed)
+    host = SimpleNamespace(watch=lambda *_: None, later=lambda *_: None)
+    server = sensor_server.SensorServer(host, listener, dict, 0, speed)
+    assert server.waited_real_s(None) * speed == pytest.approx(back_s)

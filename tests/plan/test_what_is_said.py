@@ -58,3 +58,10 @@ def test_a_plan_does_not_pass_a_loss_that_it_could_not_try(tmp_path):
     options = *SITE, "--visited", "monthly", "--range-m", 300, "--jobs", 1, "--tries", 0
     planned = frostline("plan", tmp_path / "places.csv", *options, "--out", tmp_path / "plan")
     assert planned.exit_code == 1 and "not tried" in planned.output
+
+
+def test_a_rate_alone_is_not_silently_spread_over_all_motes(tmp_path) -> None:
+    logs = "--boreholes", 1, "--every", "1h", "--thermistors", 4, "--visited", "monthly"
+    frostline("survey", "new", tmp_path / "s", "--motes", 30, *logs)
+    said = frostline("survey", "change", tmp_path / "s", "-k", 12, "--thermistors", 4).stdout
+    assert "give --boreholes" in said and "cut off refuses readings after" in said

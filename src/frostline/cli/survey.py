@@ -267,6 +267,12 @@ def change(survey_file: Path, readings_per_hour: int | None, **given: Any) -> No
         if after != before:
             write_private(path.resolve(), pack_survey(after))
     click.echo("\n".join([*describe_size(after), *describe_shortfalls(after, sampling)]))
+    if readings_per_hour and not words.boreholes:
+        at_one = sampling._replace(busiest_mote_per_hour=readings_per_hour)
+        for line in set(describe_shortfalls(after, at_one)) - set(describe_shortfalls(after, sampling)):
+            click.echo(
+                f"That is if all motes log alike; if not, give --boreholes. If one logs it all: {line}"
+            )
     caution_about(after)
     click.echo(
         f"That is enough for {sampling.k:,} of {sampling.record_bytes} bytes, so nothing was changed."

@@ -23,6 +23,7 @@ _NO_LINE = {"error": f"a request is one line of up to {_REQUEST_BYTES_MAX} bytes
 _OWNER_AND_GROUP = 0o660
 _LOOK_EVERY_REAL_S = 10.0
 _WAIT_S_MAX = 50.0  # a reading's time must be right to a minute
+_LATE_S_MAX = 40.0  # since a visit leaves a clock 20 s ahead. What may have waited longer is dated back
 _ROUNDING_S = 1.0  # by which a sensor's uptime may be ahead
 _LOOKS_PER_WAIT = 5
 _LOOK_EVERY_REAL_S_MIN = 0.005  # however fast a bench is
@@ -90,7 +91,7 @@ class SensorServer:
         blind_s = now_s - self._request_s  # the longest that it can have lain at the socket
         if told_uptime_s is None:
             if blind_s <= self._wait_real_s_max:
-                return 0.0
+                return max(blind_s - self._wait_real_s_max * _LATE_S_MAX / _WAIT_S_MAX, 0.0)
         elif now_s - _WAIT_S_MAX <= told_uptime_s <= now_s + _ROUNDING_S:
             return max(now_s - told_uptime_s, 0.0)
         elif not self._request_s - _ROUNDING_S <= told_uptime_s <= now_s:
