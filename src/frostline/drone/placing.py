@@ -10,6 +10,7 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive import HealthRow, with_the_one_before
+from frostline.drone.clock_check import DRIFT_MAX
 from frostline.drone.clock_history import Jump
 from frostline.drone.numbered import RIGHT_TO_S, Boot, Span, surely
 
@@ -40,6 +41,14 @@ class Interval(NamedTuple):
             for row in (self.report, self.before)
         )
         return now - then * self.is_one_boot
+
+    def gain_s(self, lead_max_s: float = inf) -> float:
+        """By which its last boot may be later than it seems. An uptime counts drift, and short steps."""
+        if not self.report or self.is_one_boot:
+            return 0
+        up_s, lead_s = self.report.vitals.up_s, max([0, *leads_within(self.jumps, self.from_s, self.until_s)])
+        gain_s = min(max(DRIFT_MAX * up_s, min(lead_s, lead_max_s + DRIFT_MAX * up_s)), up_s)
+        return gain_s if gain_s > RIGHT_TO_S / 2 else 0
 
     def surely_whole(self, boots: Sequence[Boot]) -> list[Span]:
         """True times of it that the numbers prove, in order."""

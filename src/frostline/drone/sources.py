@@ -37,6 +37,7 @@ from frostline.drone.rosters import Rosters, Spell
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
+from frostline.mote.time.clock import GAP_S
 
 _NAMED_MAX = 8
 # Each may have cost a reading at some unknown time. A mote that is frozen sees a gap of its clock.
@@ -151,6 +152,8 @@ def _account_of(
             silences += (left := without([(interval.from_s, until_s)], interval.surely_whole(boots)))
             if left or not interval.is_one_boot:
                 beside_silences.append((interval.from_s, until_s))
+        if (report := interval.report) and not report.is_bridged and (gain_s := interval.gain_s()):
+            beside_silences.append((interval.from_s, report.booted_s + gain_s))  # it may have crept
     silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
     first_s = _first_s(summary, dated)
     refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched, bool(rivals))
@@ -162,7 +165,7 @@ def _account_of(
     # The source has told its last visit of no later number, so its last run reaches to there.
     if proved and account.heard_s and account.is_whole(proved[-1][1], account.heard_s):
         proved = [*proved[:-1], (proved[-1][0], max(proved[-1][1], account.heard_s))]
-    unchecked = [one for one in without(beside_silences, silences) if one[0] + RIGHT_TO_S < one[1]]
+    unchecked = [one for one in without(united(beside_silences), silences) if one[0] + RIGHT_TO_S < one[1]]
     account = account._replace(proved=proved, unchecked=unchecked)
     return _with_rivals(account, rivals) if rivals else account
 
@@ -190,7 +193,8 @@ def _vouched_from_s(interval: Interval, window_s: float) -> float:
         return interval.from_s
     if interval.new(*_FAULTS):
         return report.heard_s
-    return max(report.heard_s - window_s, interval.from_s if interval.is_one_boot else report.booted_s)
+    booted_s = report.booted_s + interval.gain_s(GAP_S) * bool(interval.before)
+    return max(report.heard_s - window_s, interval.from_s if interval.is_one_boot else booted_s)
 
 
 def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:

@@ -114,8 +114,9 @@ class MoteView:
                 self._state.store.save_marks()
         count = self._telemetry.count
         up_s = int(self._clock.monotonic_s - self._state.booted_s)
-        if count(events.ClockGap):  # only a second clock can tell a stall from a step
-            up_s = max(up_s, self._state.store.ages.held_for_s())
+        held_s = self._state.store.ages.held_for_s()  # only a second clock can tell a stall from a step
+        if held_s and (held_s < up_s or count(events.ClockGap)):
+            up_s = held_s
         vitals = Vitals(
             blocks_written=self._state.store.blocks_written,
             up_s=up_s,

@@ -5,12 +5,14 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from typing import Literal, NamedTuple
 
+from frostline.drone.clock_check import DRIFT_MAX, allowed_s
 from frostline.drone.decode import Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.reading import is_marked_in_doubt
 from frostline.formats.survey import BLOCK_BYTES
+from frostline.mote.time.clock import GAP_S
 
 
 class Readings(NamedTuple):
@@ -102,7 +104,10 @@ class HealthRow(NamedTuple):
     def continues(self, before: "HealthRow") -> bool:
         """Whether both are of one boot of one mote, so that their counts can be compared."""
         has_counted_on = all(now >= then for now, then in zip(self.vitals, before.vitals, strict=True))
-        was_up = self.booted_s <= before.heard_s + 1 or not (self.is_dated and before.is_dated)
+        # A clock that has gained can put a boot just after that visit before it, but hardly at the same boot.
+        drift_s = DRIFT_MAX * self.vitals.up_s
+        by_s = max(before.heard_s - GAP_S - drift_s, before.booted_s + allowed_s(self.vitals.up_s))
+        was_up = self.booted_s <= min(before.heard_s + 1, by_s) or not (self.is_dated and before.is_dated)
         may_have_stalled = self.vitals.clock_gaps > before.vitals.clock_gaps
         return self.mote == before.mote and has_counted_on and (was_up or may_have_stalled)
 
