@@ -39,3 +39,7 @@ A survey with little flash to spare copies more in compaction, and so wears it f
 
 **A split mesh.** An independent scenario had 85 `current` motes on one side of a partition, of which `fly` counted 3, and three hours stayed `unconfirmed`. Each side had pages of its own. The flight's chain followed the other side, which had only just rejoined the roster, and so missed the frontier at which the first side's indexes began.
 Any chain is sound. So where motes joined the roster at different times, the chain of the quorum that joined first is tried too, and the better stands. All 73 hours are then `complete`, on both radios. It costs a second chain in such flights. The test is `tests/drone/test_split_chains.py`.
+
+**A restart, and a flight that sets few clocks.** A routine flight tells no time to the motes that it meets before most have agreed with its clock. Nothing then dated their runs, so an independent test found that a restart of all cost the hours up to the second flight.
+Once its clock is trusted, a flight now notes when it met each such boot, by the boot's mark. A later visit that finds the same mark dates the boot's run by that. A rollback takes a restart, and so another mark. The uptime would have done too, but no mote's clock may date a loss.
+It costs about 25 bytes of the record for each such mote. The tests are in `tests/drone/test_untold_time.py`.

@@ -72,6 +72,7 @@ class _Read(NamedTuple):
     at_s: int
     is_from_birth: bool  # it is all that the mote has written, and the mote has booted only once
     is_partial: bool = False  # it begins a little before the mote's last visit
+    met_s: float = inf  # its present boot, by a visit that told it no time
 
 
 class Collector:
@@ -82,6 +83,7 @@ class Collector:
         self.reaching: set[int] = set()  # the motes that the rosters let count for all that is needed
         self.window_start_s = window_start_s(survey, at_s)
         self.certain_frontier: list[bytes] = []  # as of `certain_since_s`
+        self.untold_boots: dict[int, tuple[bytes, int]] = {}  # for the record, once the clock is trusted
         self._survey = survey
         self._rosters = rosters
         self._archive = archive
@@ -131,7 +133,13 @@ class Collector:
             tick or index.items[0] & BEFORE_BITS
         )
         if counts:
-            self._indexes[mote], self._logs[mote] = _Read(index.items, read_s, is_from_birth, bool(tick)), log
+            mark, met_s = self._rosters.untold_boots.get(mote, (None, inf))
+            read = _Read(
+                index.items, read_s, is_from_birth, bool(tick), met_s if mark == client.mark else inf
+            )
+            self._indexes[mote], self._logs[mote] = read, log
+            if client.mark not in (b"", mark) and not client.was_told_time and log.runs[-1].since_s >= read_s:
+                self.untold_boots[mote] = client.mark, read_s
             self._date_birth(mote)
         wanted: list[list[int]] = []
         if index.listings:
@@ -149,7 +157,8 @@ class Collector:
         return len(pages), sum(map(len, wanted))
 
     def _date_birth(self, mote: int) -> None:
-        """A first flight tells no time to the motes that it meets before it trusts its clock."""
+        """A flight tells no time to the motes that it meets before it trusts its clock."""
+        self._logs[mote].date_boot(self._indexes[mote].met_s)
         if (index := self._indexes[mote]).is_from_birth:
             self._logs[mote].date_birth(index.items, self._rosters.replaced_s.get(mote, inf))
 

@@ -312,6 +312,10 @@ class Flight:
         self.clock.conclude()
         self._date_once_trusted()
         if self._context.tells_time:  # those that it met before it knew that are owed the time too
+            untold = self.decoder.untold_boots
+            self.rosters.untold_boots |= {
+                mote: untold[mote] for mote in sorted(untold.keys() & self.clock.agreeing)
+            }
             for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
                 yield self.visits[mote]
 

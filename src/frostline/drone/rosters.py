@@ -115,6 +115,7 @@ class Rosters:
     doubts: dict[int, list[Doubt]] = field(default_factory=dict)  # of its readings' times
     lives: dict[int, int] = field(default_factory=dict)  # the `life` of the flash that it was last met with
     replaced_s: dict[int, int] = field(default_factory=dict)  # when that was first met
+    untold_boots: dict[int, tuple[bytes, int]] = field(default_factory=dict)  # a mark, and when it was met
     unwatched_s: int | None = None  # the start of the first hour after the survey's first flight
     refusals: dict[int, list[Spell]] = field(default_factory=dict)  # in order
     awaited: dict[int, Spell] = field(default_factory=dict)  # refusals that a retry may undo; 0 once it has

@@ -42,6 +42,7 @@ class MoteLog:
     dates_s: dict[bytes, float] = field(default_factory=dict)  # by page: it was assigned by then
     unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
     is_witness: bool = True  # of the order of pages, for other motes
+    boot: int | None = None  # the last run that begins with the first record of a boot
 
     @classmethod
     def of(
@@ -65,6 +66,8 @@ class MoteLog:
             kind, name = marks & KIND_BITS, page_log.name_in(record)
             if is_unsure:
                 continue
+            if marks & AFTER_BOOT:
+                log.boot = len(log.runs) - 1
             if kind == page_log.VISIT:
                 at_s = page_log.time_in(record) if record else visited_s
                 if (run := log.runs[-1]).since_s == inf or at_s < window_start_s:
@@ -87,6 +90,11 @@ class MoteLog:
         for record, marks in islice(page_log.parse_items(items), 1):
             if record and record[0] & AFTER_BOOT and not marks & page_log.UNSURE:
                 self.runs[1].since_s = min(self.runs[1].since_s, met_s)
+
+    def date_boot(self, met_s: float) -> None:
+        """Its present boot had begun by then, which dates the run that the last boot opened."""
+        if self.boot is not None:
+            self.runs[self.boot].since_s = min(self.runs[self.boot].since_s, met_s)
 
 
 class Frontier(NamedTuple):
