@@ -149,7 +149,7 @@ def a_sound_source_is_not_silent(history):
                 if (before := visits.get(mote)) and _was_sound(history, mote, before, flight):
                     sound[mote].append((max(before.h1, flight.h1 - history.survey.window), flight.h0))
                 visits[mote] = flight
-        yield from _not_silent("D29 a sound source is not silent", flight, sound)
+        yield from _not_silent(history, "D29 a sound source is not silent", flight, sound)
 
 
 def _was_sound(history, mote, before, flight):
@@ -158,8 +158,12 @@ def _was_sound(history, mote, before, flight):
     losses = [loss["how"] for loss in history.at("loss", mote, until=flight.t1)]
     stalls = re.findall(r"hour ([\d.]+): ClockGap", history.record.logs.get(f"{mote}.log", ""))
     lead = sum(jump["hours"] for jump in history.at("jump", mote, until=before.t0))  # of the log's clock
-    has_stalled = any(before.h0 <= float(hour) - lead <= flight.h1 for hour in stalls)
-    has_stalled &= bool(history.at("stall", mote, before.t0, flight.t1))  # its own word is not enough
+    seen = [  # its own word is not enough
+        (one["h1"] - (one["t1"] - one["t0"]) * history.survey.speed / 3600, one["h1"] + 2 * _MINUTE)
+        for one in history.at("stall", mote, before.t0, flight.t1)
+    ]
+    hours = (float(hour) - lead for hour in stalls)
+    has_stalled = any(before.h0 <= hour <= flight.h1 and _touches(seen, hour, hour) for hour in hours)
     return (
         troubles <= {"cut", "split", "lossy", "copy"}
         and not {"flip", "blocks"} & {*losses}
@@ -167,9 +171,16 @@ def _was_sound(history, mote, before, flight):
     )
 
 
-def _not_silent(name, flight, spans):
+def _not_silent(history, name, flight, spans):
+    """A twin that has given up its id speaks for one of two boards, until its flash is erased."""
     silences = _stretches(flight, "silent")
+    landed = [one for one in history.flights if one.t0 <= flight.t0 and one.has_landed]
     for mote, own in spans.items():
+        named = [one.t0 for one in landed if mote in one.facts.get("twins", ())]
+        if named and history.faults("twin", mote):
+            since = (one.h1 for one in landed if one.t0 > named[-1] and one.state_of(mote) != "silent")
+            erased = min(since, default=inf)
+            own = [(max(first, erased), last) for first, last in own]
         for first, last in own:
             if (inner := (first + 2 * _MINUTE, last - 2 * _MINUTE))[0] < inner[1]:
                 text = f"{flight.where}: mote {mote} from hour {first} to {last} has {silences[mote]}"
@@ -198,7 +209,7 @@ def numbers_account_for_a_boot(history):
                 has_refused = any(a.t0 <= one["t1"] and one["t0"] <= b.t1 for one in refusals[mote])
                 if is_in_order and not has_refused and _is_dated_well(history, flight, a, b):
                     whole[mote].append((a.h1, b.h0))
-        yield from _not_silent("D34 consecutive readings leave no silence", flight, whole)
+        yield from _not_silent(history, "D34 consecutive readings leave no silence", flight, whole)
         offered = [*history.readings.values(), *history.unanswered.values()]
         lacking = Counter(one.mote for one in offered if one.t0 < flight.t1 and one.id not in flight.rows)
         for mote in known | told:
