@@ -24,3 +24,6 @@ That can cost a mote which the drone never hears some 700 frames an hour, where 
 
 **A third mend.** A mote that replied to a probe, under its own key, but whose visit never opened, was written off though the drone knew that it lived. It now stays on the roster, unless it lacks the newest key, and helps no roll call to stand (`test_a_mote_that_replies_only_to_a_probe_is_not_written_off`).
 And a mote whose flash worked again had no frames until its next heartbeat. It now tries the flash when a drone calls, at most every 15 s (`tests/mote/test_budget_after_a_failure.py`). The earlier test wanted its frames back with no drone there, and would still fail: those for the mesh wait for the heartbeat, two minutes at most.
+
+**A fourth mend.** The drone can tell which motes are near, since each that it meets lists its neighbours. While no call is answered, it now probes those too. With 2,000 motes yet to be met, and four seconds over each after the first, it meets six of six, where it met three (`test_so_are_the_neighbours_of_a_mote_that_was_met_among_thousands`).
+That costs up to one probe every two seconds for each such neighbour. The first mote of a route has nobody to point to it, so that test is still expected to fail.

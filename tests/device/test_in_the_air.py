@@ -312,6 +312,13 @@ def test_a_mote_that_has_heard_the_drone_for_minutes_is_met_in_four_seconds(air:
     assert met(air.facts(wait_s=230)) == len(LIVING)
 
 
+def test_so_are_the_neighbours_of_a_mote_that_was_met_among_thousands(tmp_path: Path, monkeypatch) -> None:
+    air = air_over(2_000, tmp_path, monkeypatch)
+    air.overhears = LIVING
+    air.reach = lambda flown_s: LIVING[:1] if 180 < flown_s < 200 else in_turn(from_s=200)(flown_s)
+    assert met(air.facts(wait_s=230)) == len(LIVING)
+
+
 @known_bug("A15")
 def test_so_is_one_that_has_spent_half_its_budget(air: Air) -> None:
     for host in air.desk.hosts.values():

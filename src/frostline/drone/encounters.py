@@ -46,6 +46,7 @@ class Encounters:
         False
     )  # a second one, so that it waits even with every id met
     lacks_a_board: Callable[[int], bool] = lambda _mote: False  # though a visit to that id has ended
+    near: set[int] = field(default_factory=set)  # the neighbours of the mote that was met last
     answered: set[int] = field(default_factory=set)  # a call, which anybody could have forged
     verified: set[int] = field(default_factory=set)  # of those
 
@@ -130,3 +131,5 @@ class Encounters:
             yield set(), waiting - heard
         else:
             yield heard, waiting - heard
+        if not heard and (near := waiting & self.near):  # or among hundreds they would seldom have a turn
+            yield set(), near

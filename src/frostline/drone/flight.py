@@ -165,6 +165,7 @@ class Flight:
         self._archive = archive
         self._keep_copy = setup.keep
         self._replied: set[int] = set()  # to a probe, under their own keys
+        self._near: set[int] = set()  # as in `Encounters`
         self._has_reported: set[int] = set()  # their health
         self._has_a_copys_report: set[int] = set()  # of those. Their own boards' may replace it
         unplaced = [None] * (survey.motes - len(setup.positions_m))
@@ -291,7 +292,7 @@ class Flight:
         """Meet every mote that comes into reach. There is no going back, so nothing is left for later."""
         encounters.on_verified = self._note_speaking  # the reply to a probe is under the mote's own key too
         self._note_speaking(encounters.verified)
-        self._replied = encounters.verified
+        self._replied, self._near = encounters.verified, encounters.near
         motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
         encounters.awaits_a_board = lambda: any(self.rosters.boards_of(mote).is_awaited for mote in motes)
         encounters.lacks_a_board = self._lacks_a_board
@@ -756,6 +757,8 @@ class Flight:
         # The report is dated by the opening, and the mote's boot would seem earlier by the visit's length.
         vitals = vitals._replace(up_s=max(vitals.up_s - max(floor(self._link.now_s() - opened_s), 0), 0))
         links = yield from client.fetch_links()
+        self._near.clear()
+        self._near.update(link.neighbour for link in links)
         report = HealthRow(client.mote, self.number, opened_s, battery, vitals)
         if client.mote in self.clock.last_set.keys() - self.clock.agreeing and self._is_steady(report):
             self.clock.steady.add(client.mote)
