@@ -28,5 +28,4 @@ It now wants that only if a quorum was `current` at both. Otherwise those hours 
 
 ## A33: why it stays
 A mote that boots and then misses its next page says just what one says that voted for that page and was then rolled back. A clearance from before that page sealed cannot tell them apart, so `behind` is the answer that is never false.
-The other case, where the motes that cleared it have died, could be mended. The record would keep for each mote a frontier page and its horizon, which would hold while the mote still has that page with no new break before it.
-That was not built. It is a new rule in the proof of `current`, so it needs the model first, and the bug costs no verdict.
+The other case, where the motes that cleared it have died, [is mended](bug-a33-cleared-boots.md).

@@ -49,12 +49,26 @@ def test_after_it_has_missed_the_first_page_since_its_boot(desk):
         assert state_in_a_flight(desk) == "current"
 
 
-@known_bug("A33")
 def test_after_the_motes_that_cleared_it_have_died(desk):
     for _ in range(3):
         desk.seal(REBOOTED)
     assert state_in_a_flight(desk) == "current"
     desk.kill(3, 4, 5)
-    desk.wait(60)
-    with promised():
+    for _ in range(2):
+        desk.wait(60)
         assert state_in_a_flight(desk) == "current"
+
+
+@pytest.mark.parametrize("lost", [1, 3])
+def test_but_not_if_it_has_lost_pages_since(desk, lost):
+    images = []
+    for _ in range(3):
+        images.append(bytes(desk.hosts[REBOOTED].flash.image))
+        desk.seal(REBOOTED)
+    assert state_in_a_flight(desk) == "current"
+    desk.hosts[REBOOTED].flash.image[:] = images[-lost]
+    desk.kill(REBOOTED, 3, 4, 5)
+    desk.start(REBOOTED)
+    for _ in range(2):
+        desk.wait(60)
+        assert state_in_a_flight(desk) == "behind"

@@ -100,6 +100,7 @@ class Collector:
         self._judged_at = 0  # so many motes that reach
         self._stripes: list[Coverage] = []  # as of `cover`
         self._frontier: list[bytes] = []
+        self._were_current = {row.mote for row in archive.motes() if row.state == "current"}
         self.plan()
 
     def plan(self) -> None:
@@ -107,7 +108,7 @@ class Collector:
         archive, flight = self._archive, self._flight
         self.needed_s = needed_s(archive, flight)
         self._starts = Starts(self._survey, archive, flight)
-        earlier = earlier_frontiers(archive, flight)
+        earlier = self._earlier = earlier_frontiers(archive, flight)
         self._joining = {page for one in earlier if one.horizon_s <= self.needed_s for page in one.pages}
 
     # A visit
@@ -367,12 +368,20 @@ class Collector:
     def _log_with_its_past(self, mote: int) -> MoteLog:
         log = self._logs[mote]
         if not self._indexes[mote].is_partial:
-            return log
+            return log.cleared_up_to(self._cleared_pages(mote))
         first, *later = log.runs
         if later and not first.pages:  # a break before its first page was judged at an earlier visit
             first, *later = later
         since_s = min(first.since_s, self._rosters.behind_s.get(mote, 0))
         return replace(log, runs=[replace(first, since_s=since_s), *later])
+
+    def _cleared_pages(self, mote: int) -> set[bytes]:
+        """Frontiers that it had when a flight last found it current. It lacked no page before those."""
+        if mote not in self._were_current or mote not in self._starts.visited_s:
+            return set()
+        visited_s, dates_s = self._starts.visited_s[mote], self._logs[mote].dates_s
+        pages = (page for one in self._earlier if one.at_s <= visited_s for page in one.pages)
+        return {page for page in pages if dates_s.get(page, inf) <= date_of(visited_s)}
 
     def claimed_since_s(self) -> float:
         """How far back it has fetched all, by the motes' word of when they first booted.

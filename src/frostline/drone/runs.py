@@ -10,7 +10,7 @@ A *horizon* is a true time. No sealed page that was assigned after it can be mis
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from graphlib import CycleError, TopologicalSorter
 from itertools import islice, pairwise
 from math import inf
@@ -31,6 +31,7 @@ _WITNESSES_OF_ORDER = 2  # so that no one mote can tie the chain in a knot
 class Run:
     since_s: float = inf  # the true time of its first visit, by which it had begun
     pages: list[bytes] = field(default_factory=list)  # of which it has the mote's whole share
+    follows_a_boot: bool = False  # and no other sign of a loss
 
 
 @dataclass(slots=True)
@@ -42,7 +43,7 @@ class MoteLog:
     dates_s: dict[bytes, float] = field(default_factory=dict)  # by page: it was assigned by then
     unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
     is_witness: bool = True  # of the order of pages, for other motes
-    boot: int | None = None  # the last run that begins with the first record of a boot
+    boot: Run | None = None  # the last run that begins with the first record of a boot
 
     @classmethod
     def of(
@@ -58,7 +59,7 @@ class MoteLog:
             before, is_unsure = item_marks & page_log.BEFORE_BITS, item_marks & page_log.UNSURE
             marks = record[0] if record else page_log.VISIT
             if before != NOTHING or is_unsure or marks & AFTER_BOOT:
-                log.runs.append(Run())
+                log.runs.append(Run(follows_a_boot=before == NOTHING and not is_unsure))
                 opened = b""
             if before >= LOSS:  # what follows may be of another history, and earlier
                 log.series.append([])
@@ -67,7 +68,7 @@ class MoteLog:
             if is_unsure:
                 continue
             if marks & AFTER_BOOT:
-                log.boot = len(log.runs) - 1
+                log.boot = log.runs[-1]
             if kind == page_log.VISIT:
                 at_s = page_log.time_in(record) if record else visited_s
                 if (run := log.runs[-1]).since_s == inf or at_s < window_start_s:
@@ -93,8 +94,20 @@ class MoteLog:
 
     def date_boot(self, met_s: float) -> None:
         """Its present boot had begun by then, which dates the run that the last boot opened."""
-        if self.boot is not None:
-            self.runs[self.boot].since_s = min(self.runs[self.boot].since_s, met_s)
+        if self.boot:
+            self.boot.since_s = min(self.boot.since_s, met_s)
+
+    def cleared_up_to(self, pages: set[bytes]) -> "MoteLog":
+        """Without the boots before the last of these. No boot can since have come between earlier records."""
+        last = max((at for at, run in enumerate(self.runs) if not pages.isdisjoint(run.pages)), default=0)
+        runs = self.runs[:1]
+        for at, run in enumerate(self.runs[1:], 1):
+            if at <= last and run.follows_a_boot:
+                since_s = min(runs[-1].since_s, run.since_s) if at > 1 or runs[0].pages else 0
+                runs[-1] = Run(since_s, runs[-1].pages + run.pages)
+            else:
+                runs.append(run)
+        return replace(self, runs=runs)
 
 
 class Frontier(NamedTuple):
