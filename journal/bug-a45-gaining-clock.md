@@ -10,6 +10,8 @@
 The archive prolongs the silence by 100 ppm of the uptime, or by the lead that the visit found, up to one short step. Any further lead may have crept up, so that much more is `unchecked`. A gain of under half a minute is left to the minute that times are promised to.
 Two reports are of one boot only if no such gain could have put a later boot before the first.
 
+**The same mistake elsewhere.** A lone board that was wiped just after a flight, and whose clock then gained, seemed to have been up at that flight. It was `silent` for good, as a second board. The lead that the visit finds is now taken off its uptime, and what only the whole uptime shows is `unchecked`.
+
 **Test.** `tests/device/test_gaining_clocks.py`.
 
 **Cost.** The silence of a restart is 17 seconds longer for every two days until the next visit, once that comes to half a minute.

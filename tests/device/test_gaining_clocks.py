@@ -29,3 +29,18 @@ def test_what_a_wipe_took_stays_named(tmp_path, monkeypatch, steps, minutes, boo
     field.fly("--trust-clock")
     field.hold()
     assert len(field.taken_s.keys() - field.home) == 2 * minutes
+
+
+@pytest.mark.parametrize("steps", [1, 3])
+def test_nor_does_it_make_a_wiped_mote_a_second_board(tmp_path, monkeypatch, steps):
+    field = Field(tmp_path, monkeypatch)
+    field.log(1, 0)
+    field.fly("--trust-clock")
+    field.restart(0, wipes=True)
+    for _ in range(3):
+        for _ in range(steps):
+            field.log(0.5, 0)
+            field.awake()[0].call("handle_timer")
+            field.jump(3.5 / 60, 0)
+        field.fly()
+        assert not field.accounts()[0].shared

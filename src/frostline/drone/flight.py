@@ -488,7 +488,7 @@ class Flight:
         clock_s = last.heard_s + (last.clock_error_s or 0) if last and last.heard_s <= by_s else -LAST_S
         return Moment(reports[place].flight, reports[place].heard_s), clock_s
 
-    def _note_uptime(self, report: HealthRow, life: int) -> None:
+    def _note_uptime(self, report: HealthRow, life: int, its_clock_s: int) -> None:
         """The visit that first met this flash may have no date, so that its uptime shows too little."""
         last = last_change(self.rosters.sightings.get(report.mote, []))
         if not (last and last.uptime and last.lives[1] == life and last.at.flight < self.number):
@@ -496,7 +496,8 @@ class Flight:
         # This flight may yet show the clock of that first visit to be wrong.
         if last.kind != "later" or not self._archive.is_dated(last.at):
             at, uptime = Moment(self.number, report.heard_s), Uptime(report.vitals.up_s, last.uptime.other)
-            self.rosters.note_sightings(report.mote, last._replace(at=at, kind="later", uptime=uptime))
+            later = last._replace(at=at, its_clock_s=its_clock_s, kind="later", uptime=uptime)
+            self.rosters.note_sightings(report.mote, later)
 
     def _emptied_s(self) -> dict[int, float]:
         """Not of a mote whose last visit was to another board."""
@@ -764,7 +765,7 @@ class Flight:
             self.clock.steady.add(client.mote)
             self._keep_news(False)
         if not client.is_another_board:
-            self._note_uptime(report, client.report.life)
+            self._note_uptime(report, client.report.life, client.report.wall_s)
         with self._archive.saving():
             self._archive.note_health(report, links)
         self._has_reported.add(client.mote)

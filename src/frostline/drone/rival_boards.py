@@ -109,7 +109,12 @@ def has_come_back(sightings: Iterable[Sighting], life: int, visited_s: int, with
 def rivals_of(sightings: Iterable[Sighting], dating: Dating) -> list[Rival]:
     rivals: list[Rival] = []
     known = set[int]()
+    settled = set[object]()  # changes of flash that a dated visit has seen
     for one in sightings:
+        if one.uptime and dating.is_dated(one.at):
+            if (change := (one.lives, one.uptime.other)) in settled and one.kind == "later":
+                continue
+            settled.add(change)
         shown = list(_shown_by(one, dating))
         rivals += shown
         # A third flash is how the operator leaves it, with the other board off. But so does any wipe.
@@ -126,7 +131,10 @@ def _shown_by(one: Sighting, dating: Dating) -> Iterator[Rival]:
     if one.uptime:
         up_s, other, other_clock_s = one.uptime
         from_s = min(from_s, then_s := dating.earliest_s(other))
-        is_sure = dating.is_dated(one.at) and was_up_at(then_s, one.at.clock_s, up_s)
+        if dating.is_dated(one.at):  # whatever its clock has gained, its uptime may have gained too
+            lead_s = max(one.its_clock_s - one.at.clock_s, 0)
+            is_sure = was_up_at(then_s, one.at.clock_s, up_s - lead_s)
+            is_possible |= was_up_at(then_s, one.at.clock_s, up_s)
         if not (dating.is_dated(one.at) and dating.is_dated(other)):
             is_possible |= was_up_at(other_clock_s, one.its_clock_s, up_s)
     if is_sure or is_possible:
