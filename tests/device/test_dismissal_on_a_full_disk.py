@@ -6,6 +6,7 @@ import pytest
 
 from frostline.device import binding, daemon
 from frostline.device.eui64 import pack_eui64
+from frostline.device.radio import RadioDown
 from frostline.errors import UserError
 from frostline.formats.visit import EMPTIED
 from tests.support.bench import Bench, free_radio
@@ -75,3 +76,29 @@ def test_it_reaches_the_disk_once_that_has_room_and_so_outlasts_a_wipe(tmp_path,
     assert not copy.runs_as_the_mote(pack_eui64(TRUE), EMPTIED, make_room)
     daemon.MoteFolder(copy.folder).flash.unlink()
     assert not copy.runs_as_the_mote()
+
+
+@pytest.mark.parametrize("full_for", [1, 2, 3], ids="{} starts".format)
+def test_readings_taken_with_no_radio_are_not_stranded_by_a_full_disk(tmp_path, monkeypatch, full_for):
+    def radio_is(eui64):
+        def eui64_of(_):
+            if not eui64:
+                raise RadioDown("it is dead")
+            return eui64
+
+        monkeypatch.setattr(daemon, "eui64_of", eui64_of)
+
+    copy, pending = Copy(tmp_path, monkeypatch), []
+    radio_is(TRUE)
+    assert copy.runs_as_the_mote()
+    radio_is(None)
+    copy.has_room = lambda: False
+    assert copy.runs_as_the_mote()
+    radio_is(COPY)
+    for start in 1, 2, 3:
+        copy.has_room = lambda has_room=start >= full_for: has_room
+        assert not copy.runs_as_the_mote(lambda made: pending.append(made._mote.source.pending_count))
+    assert pending == [2, 2, 2], "it must go on waiting for the drone"
+    copy.runs_as_the_mote(EMPTIED)
+    copy.runs_as_the_mote(pending.append)
+    assert len(pending) == 3

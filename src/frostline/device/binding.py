@@ -12,6 +12,7 @@ daemon does not leave.
 
 A board with no radio cannot tell whose it is. It can neither vote nor seal, and so it takes readings. If its
 radio then proves to be another, it is dismissed, so that those readings still reach the drone.
+The flash keeps that too, while the disk does not.
 """
 
 import logging
@@ -33,6 +34,8 @@ from frostline.mote.store.registers import DISMISSED
 
 _FLIGHT_REAL_S = 3600.0  # a visit within so long may have been of the flight that is calling now
 
+_LOGGED_BLIND = b"\x01"  # in the flash's register, in place of a radio
+
 _log = logging.getLogger("frostline.mote")
 
 
@@ -53,10 +56,16 @@ class Binding:
         self._is_unwritten = False  # the disk lacks something that must be kept
         self.is_dismissed = settings.owes_drone
 
+    def recall(self, mark: bytes) -> None:
+        """What the flash has kept in its register. Call it before the first `check`."""
+        if mark and (mark == _LOGGED_BLIND or mark == pack_eui64(self._settings.eui64)):
+            self._settings, self._is_unwritten = replace(self._settings, has_logged_blind=True), True
+
     def attach(self, state: State) -> None:
         """As the mote boots."""
         self._state = state
-        known = name_eui64(state.store.registers.get(DISMISSED))
+        mark = state.store.registers.get(DISMISSED)
+        known = name_eui64(mark) if len(mark) == EUI64_BYTES else ""
         if known not in ("", *self._settings.moved_between) and not self._has_moved:
             self._give_way_to(known)
         self._set_dismissed(self.is_dismissed)
@@ -70,9 +79,12 @@ class Binding:
 
     def _mark_flash(self) -> None:
         if self._state:
-            mark = pack_eui64(self._settings.eui64) if self.is_dismissed and self._is_unwritten else b""
+            settings = self._settings
+            mark = (
+                pack_eui64(settings.eui64) if self.is_dismissed else _LOGGED_BLIND * settings.has_logged_blind
+            )
             with suppress(OSError):  # the flash has logged it
-                self._state.store.registers.update(DISMISSED, mark)
+                self._state.store.registers.update(DISMISSED, mark if self._is_unwritten else b"")
 
     def _set_dismissed(self, is_dismissed: bool) -> None:
         self.is_dismissed = is_dismissed

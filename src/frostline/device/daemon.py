@@ -21,6 +21,7 @@ from frostline.device.fates import KEPT, Fates
 from frostline.device.files import open_locked
 from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
+from frostline.device.flash_contents import register_in
 from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
@@ -48,7 +49,7 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.retry import succeeds
-from frostline.mote.store.registers import FATES
+from frostline.mote.store.registers import DISMISSED, FATES
 from frostline.mote.time.clock import LAST_S
 
 # A neighbour's daemon needs so long, however fast a bench's clock runs. Earlier repeats would only delay it.
@@ -86,9 +87,8 @@ def run_daemon(
         )
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
-        if settings.config.link_layer == DIRECT:
-            with suppress(RadioDown):  # then it is checked when it comes up
-                binding.check(eui64_of(radio))
+        if not (has_flash := (flash_path or folder.flash).exists()):
+            _check_radio(settings, radio, binding)
         flash = open_flash(flash_path or folder.flash, settings.config.flash_bytes)
         stack.callback(flash.close)
         listening_s = uptime_s()
@@ -96,6 +96,9 @@ def run_daemon(
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
             flash.skip_bad_blocks(is_new=folder.first_image.exists() or folder.upgrade.exists())
+            if has_flash:
+                binding.recall(register_in(flash.contents(), DISMISSED))
+                _check_radio(settings, radio, binding)
             prepare_flash(flash, settings.config, folder.first_image)
             flash.check()
             daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, binding)
@@ -107,6 +110,12 @@ def run_daemon(
             "mote %d of %s is up, on %s and %s", settings.config.mote, settings.survey, radio, flash.path
         )
         daemon.run()
+
+
+def _check_radio(settings: MoteSettings, spec: str, binding: Binding) -> None:
+    if settings.config.link_layer == DIRECT:
+        with suppress(RadioDown):  # then it is checked when it comes up
+            binding.check(eui64_of(spec))
 
 
 def _opener_for(
