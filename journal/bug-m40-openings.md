@@ -36,6 +36,9 @@ The drawn histories first asked for a visit at the first try, always. Three of t
 A drone whose clock is before 16 sorties that the mote has heard passes for a recording until its first visit, so replays can then keep it out.
 A mote whose clock stands still has 1,500 frames for as long as that lasts, as promise 6 counts.
 
+**A later mend.** A boot now takes the time of its last visit for the latest nonce, and an opening that is new but not the latest leaves five replies. So what was recorded before that visit costs the drone no try.
+To call those recordings old would have let replays keep out any drone whose clock is before the last visit. A sortie with such a clock now has three probes at once, where it had five.
+
 **The tests.** `tests/mote/test_openings.py`, and `test_retired_motes_witness_no_order_of_pages` in `tests/store/test_runs.py`.
 
 **What it cost.** 379 bytes of RAM, for which the waves give up 400 of their 41,000. A full page so has about 1% fewer readings. A frame that fails its MAC is tried under up to five challenges. A visit no longer renews the answers to calls, so after a long approach a mote answers the roll call's second pass once in 15 s, or its probes.

@@ -195,3 +195,13 @@ def test_a_drone_that_was_paused_for_hours_refunds_no_frame_of_the_mesh(host: Mo
     budget = host.mote.radio.budget
     budget.charge(500)
     assert host.ask(request.request_frame(0, stamp=round(4 * HOUR_S / STAMP_S))) and budget.spent() >= 500
+
+
+def test_recordings_of_many_sorties_cost_no_try_at_a_busy_mote_that_has_restarted(sky: Sky):
+    assert all(sky.fly() for _ in range(MANY))
+    sky.host = sky.host.reboot(down_s=0)
+    sky.spend(1_000)
+    sky.replay(list(sky.recorded), at_once=2 * MANY)
+    sky.meddle()
+    sky.wait(1)
+    assert call_on(sky.host.ask, sky.host.config, sky.now_s)

@@ -125,7 +125,7 @@ class Mote:
             frames.WhoElse: lambda _sender, _message: None,
         }
         self._view = MoteView(state, roster, source, keys, radio, gossip.take_part, telemetry)
-        self._visit_server = VisitServer(config.own_key, self._view, rng)
+        self._visit_server = VisitServer(config.own_key, self._view, rng, state.clock.visited_s)
         self._boot(rng, clock_s)
 
     def _boot(self, rng: Random, clock_s: float) -> None:

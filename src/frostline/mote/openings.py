@@ -7,7 +7,7 @@ Each sortie draws a name, and counts its nonces. What holds between two visits o
   remembers were dated after it.
 """
 
-from frostline.formats.visit import parts_of_nonce
+from frostline.formats.visit import NONCE_PART_BYTES, parts_of_nonce
 
 SORTIES_MAX = 16
 # The ranks of a nonce. A recording of a sortie that never came in reach is new, but seldom the latest.
@@ -17,10 +17,11 @@ OLD, NEW, LATEST = 0, 1, 2
 class Nonces:
     """Those that the mote has heard."""
 
-    def __init__(self) -> None:
+    def __init__(self, visited_s: int = 0) -> None:
+        """A boot knows only when the last visit was."""
         self._last: dict[bytes, bytes] = {}  # by sortie
         self._forgotten = b""  # the latest of any other sortie
-        self._latest = b""
+        self._latest = visited_s.to_bytes(NONCE_PART_BYTES, "big") if visited_s else b""
 
     def hear(self, nonce: bytes) -> tuple[int, bool]:
         """Its rank, and whether it is the first of its sortie in that second of the drone's clock."""

@@ -119,11 +119,11 @@ class StoreView(Protocol):
 class VisitServer:
     """Answers the drone's frames from a `StoreView`."""
 
-    def __init__(self, own_key: bytes, view: StoreView, rng: Random) -> None:
+    def __init__(self, own_key: bytes, view: StoreView, rng: Random, visited_s: int = 0) -> None:
         self._own_key = own_key
         self._view = view
         self._rng = rng
-        self._nonces = Nonces()
+        self._nonces = Nonces(min(visited_s, LAST_S - 1))
         self._visits: list[Visit] = []  # in the order of their openings. Only the first can be proven
         self._challenge = b""  # for the reply to the last opening
         self._mark = b""  # of this boot: the start of a challenge that has been used

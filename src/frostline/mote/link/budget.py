@@ -35,7 +35,8 @@ _UNPROVEN_AT_ONCE = 53
 _LEFT_BY_CALL = 10
 _LEFT_BY_OLD_PROBE = 9
 _LEFT_BY_OLD_OPENING = 7
-_LEFT_BY_NEW_PROBE = 5
+_LEFT_BY_NEW_PROBE = 7
+_LEFT_BY_NEW_OPENING = 5
 _LEFT_BY_LATEST_PROBE = 4
 # The drone may not hear the answers to its calls until it is overhead, so most of them are spread out.
 _ANSWERS_AT_ONCE = 12
@@ -162,7 +163,10 @@ class TxBudget:
         if not is_new:
             return self._take_earned(_LEFT_BY_OLD_PROBE if is_probe else _LEFT_BY_OLD_OPENING)
         now_s = self._clock.monotonic_s
-        left = (_LEFT_BY_LATEST_PROBE if is_latest else _LEFT_BY_NEW_PROBE) if is_probe else 0
+        if is_latest:
+            left = _LEFT_BY_LATEST_PROBE if is_probe else 0
+        else:
+            left = _LEFT_BY_NEW_PROBE if is_probe else _LEFT_BY_NEW_OPENING
         # A recording is new only once, so a mote that has frames to spare goes on answering. So does one
         # whose clock has stopped, since it earns nothing and holds no rounds.
         has_stopped = is_due and now_s == self._unproven_s
