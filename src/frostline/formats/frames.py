@@ -64,7 +64,7 @@ class CopyRequest(NamedTuple):
     """Send me your shares of the newest few pages that I lack, of that stripe, from this piece on.
 
     `listed` is the first name of a span, the name before which that ends, and a mark for each page that I
-    hold there. The answer repeats `tag`.
+    hold there. The answer repeats `tag`. `stripe` also says how far it may go (mote/refill/serving.py).
     """
 
     to: int

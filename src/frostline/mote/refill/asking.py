@@ -17,6 +17,7 @@ from frostline.mote.events import RepairEnded, RepairStarted, Telemetry
 from frostline.mote.link.retransmit import Retransmitter, RetryPolicy
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.refill.serving import (
+    CARRIERS_MAX,
     PIECES_AT_ONCE,
     TAGS,
     CopyServer,
@@ -170,7 +171,10 @@ class Refill:
             return
         peer, listed = self._peers[0], self._first + self._before + self._marks
         self._asked_piece = self._piece
-        request = CopyRequest(peer, self._config.stripe, self._tag, self._since_tick, self._piece, listed)
+        stripe, self.server.asking_tag = self._config.stripe, self._tag
+        if self._config.stripes > 1 and self._retries_left < _RETRIES_IN_VAIN:
+            stripe += CARRIERS_MAX * self._config.stripes
+        request = CopyRequest(peer, stripe, self._tag, self._since_tick, self._piece, listed)
         send = partial(self._radio.send, request, (peer,))
         self._retransmitter.start(send, self._radio.paced(_RETRIES, peer), self._next_peer)
 

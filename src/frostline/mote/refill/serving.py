@@ -1,6 +1,7 @@
 """Answering a neighbour's `CopyRequest`: from this mote's flash, or by carrying it to one of its stripe.
 
-Few of a mote's neighbours are of its stripe, and often none is, but some are within two hops. Nothing is
+Few of a mote's neighbours are of its stripe, and often none is, but some are mostly within two hops. A retry
+may go further: its `stripe` has the number of stripes added for each carrier that it may yet have. Nothing is
 remembered but the two motes that are being connected. The one that asks repeats whatever is lost.
 """
 
@@ -15,6 +16,7 @@ from frostline.mote.store.holdings import Held
 
 TAGS = 1 << 14
 PIECES_AT_ONCE = 8
+CARRIERS_MAX = 8
 _PIECE_BYTES = 90
 _PAGES_AT_ONCE = 16
 _DIGEST_BITS = (1 << 21) - 1  # three bytes of a frame
@@ -52,6 +54,7 @@ class CopyServer:
         self._state = state
         self._radio = radio
         self._client = self._peer = self._tag = -1  # of the last request that it carried
+        self.asking_tag = -1  # of this mote's own last request
         self._has_answered = False  # that peer
         self._pieces = range(0)  # that the client awaits
 
@@ -59,7 +62,9 @@ class CopyServer:
         if request.to != self._config.mote or request.tag >= TAGS:
             return
         is_free = has_frames_to_spare(self._radio)
-        if is_free and request.stripe == self._config.stripe:
+        if request.stripe >= self._config.stripes:  # so it may have come round in a circle
+            is_free &= request.tag != self.asking_tag and (request.tag != self._tag or sender == self._client)
+        if is_free and request.stripe % self._config.stripes == self._config.stripe:
             self._serve(sender, request)
         elif not (is_free and self._carry(sender, request)):
             self._radio.send(NoCopy(sender, request.tag, 1, 0, 0, 0), (sender,))
@@ -100,8 +105,11 @@ class CopyServer:
 
     def _carry(self, client: int, request: CopyRequest) -> bool:
         """Return False if there is no peer. After one that was silent it takes the next."""
-        neighbours = self._radio.neighbours.usable()
-        peers = [one for one in neighbours if one != client and self._config.stripe_of(one) == request.stripe]
+        carriers, stripe = divmod(request.stripe, self._config.stripes)
+        others = [one for one in self._radio.neighbours.usable() if one != client]
+        peers = [one for one in others if self._config.stripe_of(one) == stripe]
+        if not peers and 1 < carriers <= CARRIERS_MAX:
+            peers, request = others, request._replace(stripe=request.stripe - self._config.stripes)
         if peers:
             if not (self._has_answered and self._peer in peers):
                 self._peer = min([one for one in peers if one > self._peer] or peers)
