@@ -5,11 +5,12 @@ from itertools import permutations
 
 from frostline.drone.archive.branches import Branch
 from frostline.drone.archive.tables import COLUMNS, Row
+from frostline.drone.clock_check import allowed_s
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.rival_boards import Moment, Sighting, Uptime, was_up_at
 from frostline.drone.rosters import Rosters
 
-_FLIGHT, _HEARD, _UP = map(COLUMNS["health"].index, ("flight", "heard_s", "up_s"))
+_FLIGHT, _HEARD, _UP, _GAPS = map(COLUMNS["health"].index, ("flight", "heard_s", "up_s", "clock_gaps"))
 
 
 def sightings_between(
@@ -26,17 +27,26 @@ def sightings_between(
             if radio and boards.own and radio not in (boards.own, *boards.left):
                 flight = max((row[_FLIGHT] for row in reports_of(mote)), default=0)
                 yield mote, Sighting(Moment(flight, last_s), last_s, "moved", 0, radio)
-            elif (
-                not radio
-                and len({*(lives := (earlier.lives[mote], later.lives.get(mote, earlier.lives[mote])))}) > 1
-            ):
+            elif not radio:
+                lives = earlier.lives[mote], later.lives.get(mote, earlier.lives[mote])
+                are_steady = earlier.jumps.get(mote) == later.jumps.get(mote)  # its clock, and the drones'
+                are_steady &= mote not in one.undated and mote not in other.undated
                 are_reported = _has_reported(earlier, mote, then_s) and _has_reported(later, mote, last_s)
                 rows = sorted(reports_of(mote), key=lambda row: row[_FLIGHT]) if are_reported else []
-                met = [Moment(row[_FLIGHT], row[_HEARD]) for row in rows if row[_HEARD] <= then_s]
+                met = [row for row in rows if row[_HEARD] <= then_s]
                 for row in rows if met else ():
-                    if row[_HEARD] == last_s and was_up_at(then_s, last_s, row[_UP]):
-                        at, uptime = Moment(row[_FLIGHT], last_s), Uptime(row[_UP], met[-1])
+                    is_another = lives[0] != lives[1] or (are_steady and _are_two_boots(met[-1], row))
+                    if is_another and row[_HEARD] == last_s and was_up_at(then_s, last_s, row[_UP]):
+                        at = Moment(row[_FLIGHT], last_s)
+                        uptime = Uptime(row[_UP], Moment(met[-1][_FLIGHT], met[-1][_HEARD]))
                         yield mote, Sighting(at, last_s, "later", 0, None, lives, uptime=uptime)
+
+
+def _are_two_boots(first: Row, second: Row) -> bool:
+    """Clones share a life, but seldom the instant of their boots."""
+    apart_s = second[_HEARD] - first[_HEARD]
+    is_exact = not (first[_GAPS] or second[_GAPS])
+    return is_exact and abs(second[_UP] - first[_UP] - apart_s) > 2 * allowed_s(apart_s)
 
 
 def _has_reported(record: Rosters, mote: int, heard_s: float) -> bool:
