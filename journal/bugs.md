@@ -375,6 +375,11 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [M36: new settings dropped every radio's binding](bug-m36-binding-outlasts-settings.md)
 - [M37, A62: a flight passed over some of a source's own readings](bug-m37-two-readings-one-short-id.md)
 - [M38: Damage to the newest pending reading passed for a torn write](bug-m38-newest-reading.md)
+- [M4: two teams each met one clone](bug-m4-clones-of-two-teams.md)
+- [M48: a mote far from its stripe could not refill](bug-m48-refills-from-afar.md)
+- [M49: a full disk stranded readings that were taken with no radio](bug-m49-blind-on-a-full-disk.md)
+- [S26: replays between motes stop seals](bug-s26-replays-between-motes.md)
+- [The manual against the contract](manual-against-contract.md)
 - [M35: an unreadable block stopped the upgrade](bug-m35-upgrade-past-a-bad-block.md)
 - [M4: a flight emptied only one board under an id](bug-m4-one-board-a-flight.md)
 - [M4: a dismissed board ran again if its disk was full](bug-m4-dismissal-on-a-full-disk.md)

@@ -1,0 +1,34 @@
+"""Somebody with no key should not be able to stop seals with recordings."""
+
+from itertools import cycle
+
+from frostline.formats.hops import is_hop
+from frostline.formats.limits import HOUR_S
+from tests.mote.pages.test_page_links import Seven
+from tests.support.known import known_bug, promised
+
+
+@known_bug("S26")
+def test_five_replays_a_second_stop_no_seal():
+    def record(sender, _receiver, frame):
+        tape[sender, frame] = None
+        return True
+
+    def replay_for(seconds):
+        for _ in range(5 * seconds):
+            mesh.wait(0.2)
+            sender, frame = next(replays)
+            for host in mesh.hosts[:sender] + mesh.hosts[sender + 1 :]:
+                host.call("receive_frame", sender, frame)
+
+    mesh, tape = Seven(), {}
+    mesh.passes = record
+    readings = {host.offer() for host in mesh.hosts}
+    mesh.wait(2 * HOUR_S)
+    assert readings == mesh.sealed()
+    replays = cycle([one for one in tape if is_hop(one[1])])
+    replay_for(HOUR_S)
+    readings = {host.offer() for host in mesh.hosts}
+    replay_for(90 * 60)
+    with promised():
+        assert readings <= mesh.sealed()
