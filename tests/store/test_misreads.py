@@ -1,8 +1,10 @@
 """A sector that reads wrong for a while, with no error, costs no pending reading (M35)."""
 
+from functools import cache, partial
+
 import pytest
 
-from frostline.formats.limits import FLASH_BYTES
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.sim.flash import blank
 from tests.store.chips import Logger, id_of
 from tests.support.known import known_bug, promised
@@ -71,3 +73,73 @@ def test_so_are_the_newest_if_a_boot_misread_them(monkeypatch):
     seal_while_misread(monkeypatch, logger, sectors[-1], "noise", "during")
     with promised():
         logger.check()
+
+
+@cache
+def nearly_full():
+    """All is of the window. The third segment has pending readings among sealed ones, as have the later."""
+    logger = Logger(blank(FLASH_BYTES))
+    while len(logger.store.chip.free) > 9:
+        logger.store.roster.open_block(0)
+    while len(logger.store.chip.free) > 1:
+        log_at_once(logger, seals=logger.taken < 92 or logger.taken % 3)
+    return logger
+
+
+def log_at_once(logger, seals):
+    logger.now_s -= 599
+    logger.log(seals)
+
+
+@pytest.mark.parametrize("history", ["lasts", "boots", "all seal and it passes", "begins in the move"])
+@pytest.mark.parametrize("wrong", WRONG)
+def test_no_misread_reading_is_erased_to_make_room(monkeypatch, wrong, history):
+    for sector in range(2 * BLOCK_BYTES, 3 * BLOCK_BYTES, SECTOR_BYTES):
+        logger = nearly_full().copy()
+        readings = logger.store.readings
+        with monkeypatch.context() as patch:
+            begin = partial(misread, patch, logger.flash, address_of(readings.stream, sector), WRONG[wrong])
+            if history == "begins in the move":
+                begin_at_the_first_copy(patch, readings, begin)
+            else:
+                begin()
+            if history == "boots":
+                logger.boot()
+            if history == "all seal and it passes":
+                seal_and_settle(logger)
+                patch.undo()
+            for _ in range(150):
+                log_at_once(logger, seals=True)
+        logger.store.try_bad_blocks()
+        logger.check()
+
+
+def begin_at_the_first_copy(patch, readings, begin):
+    add, awaited = readings.add, [next(readings.pending()).record]
+
+    def adding(record, now_s):
+        if record in awaited:
+            awaited.clear()
+            begin()
+        return add(record, now_s)
+
+    patch.setattr(readings, "add", adding)
+
+
+@pytest.mark.parametrize("logs", [0, 5, 60])
+@pytest.mark.parametrize("wrong", WRONG)
+def test_a_boot_that_misreads_the_newest_readings_loses_none(monkeypatch, wrong, logs):
+    logger, sectors = backlog()
+    logger.store.tidy(logger.now_s)
+    with monkeypatch.context() as patch:
+        misread(patch, logger.flash, address_of(logger.store.readings.stream, sectors[-1]), WRONG[wrong])
+        for _ in range(2):
+            logger.boot()
+            for _ in range(logs):
+                logger.log()
+            seal_and_settle(logger)
+            logger.store.tidy(logger.now_s)
+    logger.store.try_bad_blocks()
+    logger.check()
+    logger.boot()
+    logger.check()

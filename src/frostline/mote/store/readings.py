@@ -6,6 +6,7 @@ has been told, so a boot reads only those from there on. It never passes damage,
 
 A segment's pending readings are *moved* to the stream's end before it is dropped. One is left behind only if
 the same record has been read further on. So a move may be cut short and repeated at any point.
+What looks like damage may hide pending readings, so its segment stays until they would expire.
 """
 
 from collections.abc import Callable, Iterator
@@ -219,21 +220,33 @@ class Readings:
 
     def _sound_until(self, stop: int) -> int:
         """That position, or the last before it up to which nothing is missing but whole segments."""
+        for segment in self._unsettled_before(stop):
+            if (sound := self._read_through(segment, stop)[0]) >= 0:
+                return sound
+        return stop
+
+    def _read_through(self, segment: Segment, stop: int) -> tuple[int, int]:
+        """From `settled` on: the last position before any damage, or -1, and how many were pending so far."""
         stream, chip = self.stream, self._chip
+        sound, pending = max(stream.start_of(segment), self.settled), 0
+        end = stream.start_of(segment) + stream.segment_bytes
         was_damaged, chip.is_damaged = chip.is_damaged, False
-        try:
-            for segment in self._unsettled_before(stop):
-                sound = max(stream.start_of(segment), self.settled)
-                end = stream.start_of(segment) + stream.segment_bytes
-                for one in stream.entries(sound, end + BLOCK_BYTES):  # whose header vouches for the last
-                    if chip.is_damaged:
-                        return sound
-                    sound = one.position
-                    if sound >= min(stop, end):
-                        break
-            return stop
+        try:  # only the next block's header vouches for the last entry, and only to one who has read that
+            for one in stream.entries(sound - sound % BLOCK_BYTES, end + BLOCK_BYTES) if sound < end else ():
+                if one.record and one.position <= sound:
+                    chip.is_damaged = False
+                if chip.is_damaged:
+                    return sound, pending
+                if one.position >= min(stop, end):
+                    break
+                pending += bool(one.record) and one.position >= sound and not one.is_flagged
+                sound = max(sound, one.position)
+            return -1, pending
         finally:
             chip.is_damaged |= was_damaged
+
+    def is_all_sealed(self, segment: Segment) -> bool:
+        return not self.pending_in(segment) and self._read_through(segment, self.stream.end) == (-1, 0)
 
     def _unsettled_before(self, stop: int) -> list[Segment]:
         stream = self.stream
@@ -269,24 +282,30 @@ class Readings:
         segments = stream.segments[:-1] if self._moves else []
         return [one for one in segments if one.number in self._moves and stream.start_of(one) >= self.expired]
 
-    def drop_sealed(self, segment: Segment, now_s: int) -> bool:
-        """Move its pending readings, and drop it. Return False if they cannot be read, or have no room."""
+    def drop_sealed(self, segment: Segment, now_s: int, gives_up_damage: bool = False) -> bool:
+        """Move its pending readings, and drop it. Return False if they cannot all be read, or have no room."""
+        damaged_at, left = self._read_through(segment, self.stream.end)
+        if not gives_up_damage and (damaged_at >= 0 or left < self.pending_in(segment)):
+            return False
         try:
-            if not (self.stream.fits(self._unmoved(segment)) or self._chip.free or self._undo_move(segment)):
+            unmoved = (one for one, copy in self._pending_with_copies(segment) if not copy)
+            if not (self.stream.fits(unmoved) or self._chip.free or self._undo_move(segment)):
                 return False
         except BadBlock:
             return False
-        for one in self._unmoved(segment):
-            self._moves[segment.number] = self._moves.get(segment.number, self.stream.end)
-            self.add(one.record, now_s)
+        for one, copy in self._pending_with_copies(segment):
+            left -= 1
+            if not copy:
+                self._moves[segment.number] = self._moves.get(segment.number, self.stream.end)
+                self.add(one.record, now_s)
+        if left > 0 and not gives_up_damage:
+            self._moves.pop(segment.number, None)  # or it would be finished without them
+            return False
         self.drop(segment)
         return True
 
-    def _unmoved(self, segment: Segment) -> Iterator[Entry]:
-        if self.pending_in(segment):
-            for one, copy in self._with_copies(segment, self._unflagged_in(segment.number, 0, False)):
-                if not copy:
-                    yield one
+    def _pending_with_copies(self, segment: Segment) -> "Iterator[tuple[Entry, Entry | None]]":
+        return self._with_copies(segment, self._unflagged_in(segment.number, 0, False))
 
     def _with_copies(
         self, segment: Segment, pending: Iterator[Entry]
@@ -301,7 +320,7 @@ class Readings:
         """Torn writes can use up a move's room. It gets back a segment that has only its copies."""
         newest = self.stream.segments[-1]
         start, copies = self.stream.start_of(newest), 0
-        for _, copy in self._with_copies(segment, self._unflagged_in(segment.number, 0, False)):
+        for _, copy in self._pending_with_copies(segment):
             copies += copy is not None and copy.position >= start and not copy.is_flagged
         if copies != sum(1 for one in self.stream.entries(start, is_strict=True) if one.record):
             return False

@@ -106,7 +106,9 @@ class Store:
         self.is_damage_untold = bool(untold)  # to the drone. Each boot tells it again until a visit
         chip.is_damaged |= self.is_damage_untold
         chip.is_damaged |= len(own.segments) < self._own_segments
-        chip.is_damaged |= self._last_reading >= settled and own.has_lost(self._last_reading)
+        if self._last_reading >= settled and own.has_lost(self._last_reading):
+            chip.is_damaged = True
+            own.doubt_end(self._last_reading)
         self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
         visits = b"" if self.registers.is_damaged else self.registers.get(registers.VISITS)
         self.ages = Ages(room, self.pages, own, self.copies, note, visits)
@@ -328,7 +330,7 @@ class Store:
     def _finish_moves(self, now_s: int) -> None:
         """Before any new reading takes the room that they need."""
         for segment in self.readings.half_moved():
-            self.readings.drop_sealed(segment, now_s)
+            self.readings.drop_sealed(segment, now_s, gives_up_damage=True)
 
     def _make_room(self, stream: Stream, record_bytes: int, now_s: int) -> None:
         """A segment that has expired counts as free, since it goes as soon as the sensor has been told."""
@@ -348,7 +350,7 @@ class Store:
         if self._take_back_expired() or self._drop_fetched(now_s) or self._drop_codewords(now_s, 0):
             return True
         old = self._live(self.ages.old(self.readings.stream))
-        if self._drop_sealed(old, now_s):
+        if self._drop_sealed(old, now_s) or self._drop_sealed(old[:1], now_s, gives_up_damage=True):
             return True
         if old and may_expire and not self.has_expired:
             self._expire(old[0])
@@ -384,7 +386,7 @@ class Store:
         if self._drop_codewords(now_s, 0):
             return
         readings, self._own_segments = self.readings, 0
-        if sealed := [one for one in readings.stream.segments[:-1] if not readings.pending_in(one)]:
+        if sealed := [one for one in readings.stream.segments[:-1] if readings.is_all_sealed(one)]:
             readings.drop(sealed[0])
         elif old := self.ages.old(readings.stream):
             readings.expire(old[0])
@@ -424,12 +426,12 @@ class Store:
             self.copies.drop(copies[0])
         return has_copies
 
-    def _drop_sealed(self, segments: list[Segment], now_s: int) -> bool:
+    def _drop_sealed(self, segments: list[Segment], now_s: int, gives_up_damage: bool = False) -> bool:
         readings = self.readings
         for segment in segments:
             if readings.has_sealed(segment):
                 self._allow_erasure()
-                if readings.drop_sealed(segment, now_s):
+                if readings.drop_sealed(segment, now_s, gives_up_damage):
                     return True
         return False
 

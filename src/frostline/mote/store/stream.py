@@ -160,6 +160,12 @@ class Stream:
         """Close the newest block, and leave out so many after it."""
         self._block, self._head, self._unsure_bytes = self._block + blocks, ROOM_END, 0
 
+    def doubt_end(self, lost: int) -> None:
+        """An entry was once there. Nothing is to be written over it, and no link is to deny it."""
+        if lost // BLOCK_BYTES == self._block and lost % BLOCK_BYTES >= self._last_end:
+            self._link = bytes(CHECK_BYTES)
+            self.skip(0)
+
     def _find_end(self, chip: Chip) -> None:
         address = self._address_of(self._block)
         written = chip.written_end(address + ROOM_START, address + ROOM_END) - address
