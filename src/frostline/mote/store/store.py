@@ -17,7 +17,7 @@ from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
 from frostline.mote.store.ages import Ages
-from frostline.mote.store.chip import SEGMENTS, Chip, past_bad_blocks
+from frostline.mote.store.chip import ROOM_END, ROOM_START, SEGMENTS, Chip, past_bad_blocks
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.readings import READING_FOOTPRINT, Readings, next_with, record_of
 from frostline.mote.store.registers import Registers
@@ -304,10 +304,10 @@ class Store:
         return len(self.chip.worn) + len(self.chip.unread)
 
     def _pending_of_window(self) -> int:
-        readings = self.readings
-        return readings.pending_count - sum(
-            [readings.pending_in(one) for one in self.ages.old(readings.stream)]
-        )
+        """In readings of the full size. However many short ones a segment has, it takes no more room."""
+        readings, most = self.readings, self.chip.blocks_each * ((ROOM_END - ROOM_START) // READING_FOOTPRINT)
+        recent = readings.stream.segments[len(self.ages.old(readings.stream)) :]
+        return sum([min(readings.pending_in(one), most) for one in recent])
 
     # Erasure
 
