@@ -167,10 +167,12 @@ def wakes_between(sampling: Sampling, since_s: float, until_s: float) -> int:
 
 
 @pytest.mark.parametrize(
-    "failures", [{}, {"unwritable": 1}, {"unreadable": 0.1}], ids=["sound", "unwritable", "flaky"]
+    ("failures", "boots"),
+    [({}, 0), ({"unwritable": 1}, 0), ({"unreadable": 0.1}, 0), ({"unreadable": 0.5}, 1)],
+    ids=["sound", "unwritable", "flaky", "booted on failing reads"],
 )
 def test_a_mote_that_sleeps_through_the_drones_call_is_caught(
-    tmp_path: Path, failures: dict[str, float]
+    tmp_path: Path, failures: dict[str, float], boots: int
 ) -> None:
     class Deaf(Mote):
         def take_order(self) -> Order | None:
@@ -187,6 +189,7 @@ def test_a_mote_that_sleeps_through_the_drones_call_is_caught(
         {"at": 0.1, "until": 0.45, "kind": kind, "chance": chance, "motes": [VICTIM, 8]}
         for kind, chance in failures.items()
     ]
+    faults += [{"at": 0.15, "until": 0.2, "kind": "crash", "motes": [VICTIM, 8]}] * boots
     play_mesh(tmp_path, factory=Deaf, radio=RADIO, hours=0.5, flight=flights, fault=faults)
     lines = breaches_of(tmp_path, "R").splitlines()
     assert [line.split()[1] for line in lines] == ["0", "2"]

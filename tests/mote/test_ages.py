@@ -11,8 +11,6 @@ from tests.support.mote_host import MARGIN_S
 from tests.support.small_mesh import fail
 from tests.support.stored import address_of, overwrite, registers_of, write_blocks
 
-UNSAVED_S = 4 * HOUR_S  # that a boot may leave out, since a lone mote saves its time only with its frames
-
 
 def assert_it_may_expire_in_time(host, ends_s, late_s=0):
     host.wait_until(ends_s)
@@ -39,7 +37,7 @@ def test_damage_to_the_last_entry_of_a_block_begins_no_window_anew(host, of, hou
     write_blocks(host, hours_later)
     host.wait(hours_later * HOUR_S)
     flip()
-    assert_it_may_expire_in_time(host.reboot(), ends_s, UNSAVED_S)
+    assert_it_may_expire_in_time(host.reboot(), ends_s, hours_later * HOUR_S)  # since its time was saved
 
 
 @pytest.mark.parametrize("bits", [0, 1])
@@ -60,7 +58,7 @@ def test_blocks_of_another_history_put_no_later_readings_expiry_off(host, bits):
     ends_s, flip = host.clock_s + WINDOW_S, flip_in_the_last_entry(host, registers_of(host), bits)
     host.wait(10 * HOUR_S)
     flip()
-    assert_it_may_expire_in_time(host.reboot(), ends_s, UNSAVED_S)
+    assert_it_may_expire_in_time(host.reboot(), ends_s)
 
 
 class PowerCut(Exception):

@@ -21,6 +21,7 @@ from frostline.audit.rosters import RosterHistory, stands
 
 _CUTS_LINKS = ("partition", "loss", "fade")
 _GOOD_DELIVERY = 0.5 - 1e-9  # at least half, whatever the rounding of a product
+RETRIED_CHANCE = 0.5  # a mote tries each read 32 times, so such a flash fails one in 2³²
 _SETTLING_HOURS = 1
 _INSTANT_HOURS = 1e-9  # a crash that ends as it begins still interrupts
 _PER_STEP_HOURS_MAX = 2 / 60  # a mote notices a longer step back at its next heartbeat, and loses no more
@@ -81,21 +82,21 @@ class Timeline:
     @cached_property
     def listening(self) -> Mask:
         """As `running`, without the motes that may have failed to boot, since their flash cannot be read."""
-        return self._running_unless_booted_in(["unreadable"])
+        return self._running_unless_booted_in(["unreadable"], RETRIED_CHANCE)
 
     @cached_property
     def keeping_time(self) -> Mask:
         """As `running`, without the hours of a failing flash that a boot may have made the mote forget."""
         return self._running_unless_booted_in(FLASH_FAILURES)
 
-    def _running_unless_booted_in(self, kinds: Collection[str]) -> Mask:
+    def _running_unless_booted_in(self, kinds: Collection[str], chance_over: float = 0) -> Mask:
         def boots(mote: int, during: FaultRow) -> bool:
             return any(boot.until >= during.at for boot in self.faults_of(mote, BOOTS, during.until))
 
         failures = [
             (fault._replace(motes=[mote for mote in fault.motes if boots(mote, fault)]), until)
             for fault, until in self._outages
-            if fault.kind in kinds
+            if fault.kind in kinds and fault.chance > chance_over
         ]
         return self.running & self._up_for(failures, 0)
 

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import OUTAGES, Mask
+from frostline.audit.timeline import RETRIED_CHANCE
 from frostline.formats.cc2420 import (
     BYTE_S,
     DRONE_CALL_S,
@@ -29,7 +30,6 @@ from frostline.sim.faults import BROWN_OUT_S
 _ROUNDING_MJ = 1e-4
 _ROUNDING_S = 1e-6
 _STANDBY_PERIOD_S = DRONE_CALL_S + WAKE_S + SAMPLE_S  # the longest that can meet every call
-_RETRIED_CHANCE = 0.1  # a visit tries each read ten times, so such a flash fails one in 10¹⁰
 _NO_ROW = "a mote was up, and was not metered"
 
 
@@ -47,7 +47,7 @@ class RadioRules(Checker):
             return
         call = history.intervals(called_at, flight.at + self.record.lag_hours)
         was_up: Mask = history.listening[call].min(axis=0)
-        was_up &= ~self.record.unreadable_at(flight.at, _RETRIED_CHANCE)
+        was_up &= ~self.record.unreadable_at(flight.at, RETRIED_CHANCE)
         shut_out = history.keys.shut_out(flight.at)
         owed = [
             mote
