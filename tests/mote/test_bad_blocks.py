@@ -5,6 +5,7 @@ from contextlib import suppress
 import pytest
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S, WINDOW_S
+from frostline.formats.reading import is_marked_in_doubt
 from frostline.mote.events import DamageFound, RepairStarted
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, deployed
@@ -92,6 +93,25 @@ def test_with_no_register_readable_it_answers_the_drone_and_writes_nothing():
     with pytest.raises(Refused):
         host.offer()
     assert held(host) == {reading: False} and host.flash.snapshot() == before
+
+
+@pytest.mark.parametrize("hours", [1, 60])
+@pytest.mark.parametrize("blocks", [0, 1, 2, 5])
+def test_if_that_lasts_it_logs_on_and_loses_nothing_when_they_come_back(blocks, hours):
+    host = MoteHost(flash := PartlyUnreadable(deployed()))
+    readings = {host.offer() for _ in range(60)}
+    write_blocks(host, blocks)
+    bad = blocks_of(registers_of(host))
+    flash.failing = {block * BLOCK_BYTES + at for block in bad for at in range(BLOCK_BYTES)}
+    (host := host.reboot()).wait(3 * HOUR_S)
+    for _ in range(hours):
+        readings.add(reading := host.offer())
+        assert is_marked_in_doubt(reading)
+        host.wait(HOUR_S)
+    readings.add((host := host.reboot()).offer())
+    flash.failing = set()
+    readings.add((host := host.reboot()).offer())
+    assert held(host) == dict.fromkeys(readings, False) and host.mote.source.pending_count == len(readings)
 
 
 def test_the_drone_has_not_fetched_what_could_not_be_read():

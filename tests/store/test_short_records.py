@@ -10,7 +10,7 @@ from tests.store.desk import Desk, reading
 @pytest.mark.parametrize("size", [0, 8, 30])
 def test_a_lone_mote_takes_in_each_window_as_many_as_may_be_pending(size):
     desk, expired = Desk(), 0
-    for number in range(4 * desk.room.pending_max):
+    for number in range(5 * desk.room.pending_max):
         desk.now_s = number * 50 * HOUR_S // desk.room.pending_max
         desk.store.add_reading(reading(number, size), desk.now_s)
         expired += len(list(desk.store.expired_readings()))

@@ -283,7 +283,7 @@ class Readings:
         return [one for one in segments if one.number in self._moves and stream.start_of(one) >= self.expired]
 
     def drop_sealed(self, segment: Segment, now_s: int, gives_up_damage: bool = False) -> bool:
-        """Move its pending readings, and drop it. Return False if they cannot all be read, or have no room."""
+        """Move its pending readings, and drop it. Return False unless all can be read, and have room."""
         damaged_at, left = self._read_through(segment, self.stream.end)
         if not gives_up_damage and (damaged_at >= 0 or left < self.pending_in(segment)):
             return False

@@ -31,6 +31,7 @@ _MARKS = ">QQQIQBB"
 _MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
 PAGES_STREAM = PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
+_VAIN_TRIES_MAX = 3  # an hour apart, after which registers that cannot be read count as lost
 _FREE_MIN = 2  # before a stream of data may take one
 
 
@@ -106,6 +107,7 @@ class Store:
         self.is_damage_untold = bool(untold)  # to the drone. Each boot tells it again until a visit
         chip.is_damaged |= self.is_damage_untold
         chip.is_damaged |= len(own.segments) < self._own_segments
+        chip.is_damaged |= not streams[REGISTERS].segments and any(map(chip.has_entries, chip.free))
         if self._last_reading >= settled and own.has_lost(self._last_reading):
             chip.is_damaged = True
             own.doubt_end(self._last_reading)
@@ -114,6 +116,7 @@ class Store:
         self.ages = Ages(room, self.pages, own, self.copies, note, visits)
         self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
         self._streams = streams
+        self._vain_tries = 0
         self._newest_reading = self._last_reading  # its position, which the next `tidy` saves
         self._missed_reading = self._last_reading  # the last whose loss is no news
         self._has_named_expired = True  # all of them, when it last tried
@@ -362,6 +365,12 @@ class Store:
         self.chip.try_worn()
         self._take_back_expired()
         self.readings.look_again()
+        if self.chip.is_frozen and not any(map(self._can_read, self.chip.unread)):
+            self._vain_tries += 1
+            self.chip.is_frozen = self._vain_tries < _VAIN_TRIES_MAX
+
+    def _can_read(self, place: int) -> bool:
+        return succeeds(lambda: self.chip.header_in(place, True), tries=1)
 
     def _take_back_expired(self) -> bool:
         """A segment that was set aside, and can be read again. Its sensor is then told, and it is erased."""

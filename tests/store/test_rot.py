@@ -1,0 +1,82 @@
+"""Flipped bits, noise and torn writes of any shape give no wrong reading, and no loss that is not told."""
+
+import random
+
+import pytest
+
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.store.entry import OVERHEAD_BYTES
+from frostline.sim.flash import PowerCut, blank, snapshot_of
+from tests.store.chips import Logger
+from tests.support.stored import address_of
+
+
+def logged(count, seed, snapshot=None):
+    logger, rng = Logger(snapshot or blank(FLASH_BYTES)), random.Random(seed)
+    for _ in range(count):
+        logger.payload_bytes = rng.randrange(65)
+        logger.log()
+    logger.store.tidy(logger.now_s)
+    return logger, rng
+
+
+def records(store):
+    return [(one.position, one.record) for one in store.readings.stream.entries() if one.record]
+
+
+def flip(logger, address, bits):
+    logger.flash.overwrite(address, bytes([logger.flash.read(address, 1)[0] ^ bits]))
+
+
+def test_any_one_flipped_bit_is_put_right():
+    logger, _ = logged(5, 4)
+    written, stream = records(logger.store), logger.store.readings.stream
+    for position in [*range(stream.end + 2), *range(BLOCK_BYTES - 30, BLOCK_BYTES)]:
+        for bit in range(8):
+            flip(logger, address_of(stream, position), 1 << bit)
+            assert records(logger.boot()) == written and not logger.store.chip.is_damaged
+            logger.check()
+            flip(logger, address_of(stream, position), 1 << bit)
+
+
+def test_worse_damage_costs_that_record_alone_though_the_others_have_a_flipped_bit():
+    """But for the next, since a search through noise puts no bit right."""
+    sound, rng = logged(80, 5)
+    written, stream = records(sound.store), sound.store.readings.stream
+    for victim in written:
+        logger, others = sound.copy(), [one for one in written if one != victim]
+        noise = rng.randbytes(len(victim[1]) + OVERHEAD_BYTES - 1)
+        logger.flash.overwrite(address_of(stream, victim[0]) + 1, noise)
+        at = written.index(victim)
+        for position, _ in written[:at] + written[at + 2 :]:
+            flip(logger, address_of(stream, position) + rng.randint(1, 9), 4)
+        assert records(logger.boot()) == others and logger.store.chip.is_damaged
+
+
+@pytest.mark.parametrize("bits", [30, 300, 3_000, 30_000, 300_000])
+def test_flipped_bits_never_give_a_wrong_record_a_seal_or_a_silent_loss(bits):
+    logger, rng = logged(2_600, bits)
+    written = set(records(logger.store))
+    logger.flash.flip_bits(bits, rng)
+    found = set(records(store := logger.boot()))
+    assert found <= written and not any(one.is_flagged for one in store.readings.stream.entries())
+    assert found == written or store.chip.is_damaged or store.registers.is_damaged
+
+
+@pytest.mark.parametrize("is_noise", [False, True])
+def test_any_image_boots_and_can_be_written(is_noise):
+    image = random.Random(7).randbytes(FLASH_BYTES) if is_noise else bytes(FLASH_BYTES)
+    assert Logger(snapshot_of(image)).store.chip.is_damaged
+    logger, _ = logged(50, 7, snapshot_of(image))
+    logger.boot()
+    logger.check()
+
+
+def test_power_cuts_again_and_again_on_a_full_flash_lose_nothing_and_pass_for_no_damage():
+    logger, rng = logged(5_000, 3)
+    for _ in range(100):
+        logger.flash.arm(rng.randint(1, 12), rng)
+        with pytest.raises(PowerCut):
+            logger.log_segments(9)
+        assert not logger.boot().chip.is_damaged
+    logger.check()
