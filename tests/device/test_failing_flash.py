@@ -84,6 +84,21 @@ def test_no_bad_block_stops_it_and_what_that_holds_comes_back_with_it(board, mon
     assert {board.fate(one) for one in readings} == {"pending"}
 
 
+def test_it_logs_on_once_its_only_block_of_registers_has_stayed_unreadable(board, monkeypatch):
+    readings = [board.offer() for _ in range(3)]
+    older, newer = (one.place for one in board.mote.state.store.registers._stream.segments)
+    board.daemon._flash.erase(older)
+    board.daemon._flash.sync()
+    with monkeypatch.context() as bad:
+        restart_without(board, newer, bad)
+        board.wait(3 * HOUR_S)
+        readings.append(board.offer())
+        board.restart()
+        readings.append(board.offer())
+    board.restart()
+    assert {board.fate(one) for one in readings} == {"pending"}
+
+
 def test_with_a_block_that_cannot_be_read_it_boots_and_leaves_that_alone(board, monkeypatch):
     readings = [board.offer() for _ in range(100)]
     before = board.folder.flash.read_bytes()

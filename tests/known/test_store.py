@@ -1,9 +1,10 @@
 """What is left of the store's bugs."""
 
-from frostline.formats.limits import FLASH_BYTES, HOUR_S
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
+from frostline.mote.retry import succeeds
 from frostline.mote.store.room import RECORD_HEAD_BYTES
 from frostline.mote.store.store import NoRoom
-from frostline.sim.flash import blank
+from frostline.sim.flash import blank, deployed
 from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
 from tests.store.chips import Logger
 from tests.store.desk import Desk
@@ -38,6 +39,15 @@ def test_readings_seal_at_nine_bad_places_behind_one_that_stays_pending():
         logger.flash.overwrite(address_of(readings.stream, position), b"\0")
     with promised():
         assert all(map(readings.seal, positions[1::2]))
+
+
+@known_bug("M35")
+def test_a_mote_whose_registers_stay_unreadable_logs_on():
+    logger = Logger(deployed())
+    logger.flash.unreadable = range(BLOCK_BYTES)
+    logger.boot()
+    with promised():
+        assert succeeds(logger.log)
 
 
 @known_bug("S20")

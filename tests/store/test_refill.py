@@ -12,7 +12,7 @@ from frostline.formats.answer import parse_answer
 from frostline.formats.frames import RoundName
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import TICK_S
-from frostline.mote.store.store import NoRoom
+from frostline.mote.store.store import NoRoom, Store
 from tests.store.test_thin_mote import accepted, files_of, played
 from tests.support.bench import SIX
 from tests.support.mote_host import MoteHost
@@ -132,6 +132,22 @@ def test_copies_cost_no_share_of_the_window_however_fast_the_clock():
                 share = page_log.share_record(RoundName(tick, 0).pack(), SUM, 0)
                 state.holdings.add_copy(page_log.copy_record(1, share), state.now_s)
     assert len(state.store.chip.free) == 1 and sealed_pages(mote) == set(own)
+
+
+@pytest.mark.parametrize("refills", [1, 2])
+def test_the_copies_of_the_oldest_pages_go_first_and_that_is_no_damage(refills):
+    state, each = MoteHost().mote.state, 1_800 // refills
+    store = state.store
+    for first in range(0, 1_800, each):
+        for tick in reversed(range(first, first + each)):
+            share = page_log.share_record(RoundName(tick, 0).pack(), SUM, 0)
+            state.holdings.add_copy(page_log.copy_record(1, share), state.now_s)
+    assert not state.holdings.watch.scrub(0)
+    while len(store.copies.segments) > 10:
+        store.add_to_pages(bytes(200), state.now_s)
+    ticks = {page_log.tick_in(page_log.name_in(one.record)) for one in store.copies.entries() if one.record}
+    assert ticks >= set(range(1_520, 1_800)) and not state.holdings.watch.scrub(0)
+    assert not store.chip.is_damaged and not Store(store.chip._flash, store.room, print).chip.is_damaged
 
 
 def test_a_visit_dates_a_loss_that_took_the_last_visit_too():

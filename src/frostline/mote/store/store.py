@@ -13,6 +13,7 @@ from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
+from frostline.formats.page_log import name_in
 from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
@@ -432,8 +433,15 @@ class Store:
             self.pages.drop(pages[0])
             return True
         if has_copies:
-            self.copies.drop(copies[0])
+            self.copies.drop(copies[0] if copy_age_s else min(copies, key=self._newest_copied_in))
         return has_copies
+
+    def _newest_copied_in(self, segment: Segment) -> bytes:
+        """A refill brings the newest pages first, so only their names tell which copies should go first."""
+        start, newest = self.copies.start_of(segment), b""
+        for one in self.copies.entries(start, start + self.copies.segment_bytes, True):
+            newest = max(newest, name_in(one.record))
+        return newest
 
     def _drop_sealed(self, segments: list[Segment], now_s: int, gives_up_damage: bool = False) -> bool:
         readings = self.readings

@@ -105,6 +105,7 @@ class Stream:
         self.flagged_elsewhere = b""  # the `span_of` each row of entries whose own flags cannot be set
         self.unread_segments = 0  # that may follow its newest, so the next one leaves out their numbers
         self.displaced = b""  # the places of segments that have entries, but lost their number to another
+        self.later_drops = 0  # of segments other than its oldest, in this boot
         self.has_lost_newest = False  # blocks, as the boot found
         self._chip = chip
         self._kind = kind
@@ -536,6 +537,7 @@ class Stream:
         """
         if segment is self.segments[-1]:
             self._head, self._unsure_bytes = ROOM_END, 0
+        self.later_drops += segment is not self.segments[0]
         self.segments.remove(segment)
         self._chip.release(segment.place)
 

@@ -16,6 +16,7 @@ class Watch:
         self._checksum = 0  # of the bytes between those
         self._added = 0  # entries after them
         self._has_changed = False
+        self._later_drops = stream.later_drops
 
     def note_entry(self) -> None:
         self._added += 1
@@ -38,9 +39,9 @@ class Watch:
         if not stream.segments:
             return False
         left = sum([bool(one.record) and one.is_sure for one in stream.entries(self._end)])
-        has_lost = (
-            self._has_changed or self._is_changed() or (left < self._added and self._is_kept(self._end))
-        )
+        has_less = self._is_changed() or (left < self._added and self._is_kept(self._end))
+        has_lost = self._has_changed or (has_less and self._later_drops == stream.later_drops)
+        self._later_drops = stream.later_drops
         self._start, self._end = stream.start_by(since_s), stream.end
         self._added, self._has_changed = 0, False
         self._checksum = self._read()
