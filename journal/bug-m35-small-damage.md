@@ -29,7 +29,22 @@ Still open, and not tried: readings that cannot be read while their neighbours a
 **A misreading passed for lasting damage.** An independent test of the mote made one sector read wrong, with no error, while a backlog sealed. Seven readings then never sealed and had no fate, because `settled` stopped only at a read that failed.
 It now stops at any damage, and the mote counts the pending readings behind that again each hour. `tests/store/test_misreads.py` misreads each sector in three ways, with a boot during it, after it or never.
 Lasting damage therefore holds `settled` until its segment is erased, and each boot tells the seals since then again.
-The sweep found what is left: a boot that misreads the stream's last sector takes it for a torn write. To stop at those too would put that cost on every power cut, and would not help where the sector reads blank.
+It did not slow the long tests: six months took 513 s against 518, and the power cuts 64 to 68 s against 63 to 64, in one run of each on a busy machine.
+
+**A misreading while room was made lost readings for good.** That was suspected by reading, and repeated in all 12 cases of `test_no_misread_reading_is_erased_to_make_room`. A move copied what it could read, and erased the rest.
+A segment with damage after `settled` now stays until it is the oldest and has left the window. A move must also find as many pending readings as a first pass did, and no count in RAM may say that there are none.
+So lasting damage can hold a segment for a window, and a full mote refuses that much sooner. A move that a power cut has interrupted is finished whatever it reads, since a torn erase looks the same.
+
+**A boot that misread the newest readings** took them for a torn write, and wrote over them if they read blank. If the marks name a reading that the boot cannot find, it now closes that block with a broken link, so that every reader sees damage there.
+Drawn histories (`tests/store/test_passing_faults.py`) then found one more: the end of a block whose successor has been erased has no header to vouch for it. Such a block is now doubted unless it is full. After that 300 seeds lost nothing.
+
+**Registers that stay unreadable** stopped the logging for good. After three hourly tries they now count as lost, as if erased, and the mote logs on with its clock and roster in doubt. To do so at once would let a passing error cost the mote its new key.
+Two blocks that the registers had left, but that were too worn to erase, made every boot distrust its marks. Only the blocks that are kept can now show damage. A flash that is all noise passed for a wiped one, and is now told as damage too.
+
+**What is left.**
+- Those three hours of refusals, which begin again at each restart.
+- Readings of the two minutes before a restart are not yet in the marks. If that boot misreads them, they are just what a torn write leaves, or a write that never began. To mark each at once would double the writes.
+- Over eight rows of seals that their own flags cannot take. A row cannot span damage, or it would seal what was only misread. To move the readings would erase sealed ones that no drone has fetched. A larger register only moves the limit. So they wait.
 
 **What it costs.** A bad block can take a 64th of the room. If it is the last free segment of a full flash, one reading is refused. An unreadable block that 0.3.0 had used still stops the upgrade. At first it did not, and a review showed that a passing error then lost a pending reading for good.
 

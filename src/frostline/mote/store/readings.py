@@ -16,7 +16,7 @@ from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
 from frostline.mote.ports import BadBlock
-from frostline.mote.store.chip import Chip
+from frostline.mote.store.chip import ROOM_END, Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.registers import SEALS, Registers
 from frostline.mote.store.stream import Entry, Segment, Stream, spans_in
@@ -221,18 +221,21 @@ class Readings:
     def _sound_until(self, stop: int) -> int:
         """That position, or the last before it up to which nothing is missing but whole segments."""
         for segment in self._unsettled_before(stop):
-            if (sound := self._read_through(segment, stop)[0]) >= 0:
-                return sound
+            sound, pending = self._read_through(segment, stop)
+            if pending or sound >= 0:
+                return self.settled if pending else sound
         return stop
 
     def _read_through(self, segment: Segment, stop: int) -> tuple[int, int]:
         """From `settled` on: the last position before any damage, or -1, and how many were pending so far."""
         stream, chip = self.stream, self._chip
-        sound, pending = max(stream.start_of(segment), self.settled), 0
+        sound, pending, last_end = max(stream.start_of(segment), self.settled), 0, 0
         end = stream.start_of(segment) + stream.segment_bytes
+        if sound >= end:
+            return -1, 0
         was_damaged, chip.is_damaged = chip.is_damaged, False
         try:  # only the next block's header vouches for the last entry, and only to one who has read that
-            for one in stream.entries(sound - sound % BLOCK_BYTES, end + BLOCK_BYTES) if sound < end else ():
+            for one in stream.entries(sound - sound % BLOCK_BYTES, end + BLOCK_BYTES):
                 if one.record and one.position <= sound:
                     chip.is_damaged = False
                 if chip.is_damaged:
@@ -241,7 +244,9 @@ class Readings:
                     break
                 pending += bool(one.record) and one.position >= sound and not one.is_flagged
                 sound = max(sound, one.position)
-            return -1, pending
+                last_end = one.position + len(one.record) + OVERHEAD_BYTES
+            is_full = last_end + READING_FOOTPRINT > end - BLOCK_BYTES + ROOM_END
+            return -1 if stop < end or is_full or stream.has_block(end // BLOCK_BYTES) else sound, pending
         finally:
             chip.is_damaged |= was_damaged
 

@@ -38,6 +38,7 @@ class Registers:
         self._values: dict[int, bytes] = {}
         self._blocks: dict[int, int] = {}  # by kind: in which its value was last written
         self._stale: list[int] = []
+        self._has_discarded = False
         self.is_damaged = False  # as the boot found it, in the blocks that it read
         self._load()
 
@@ -52,10 +53,10 @@ class Registers:
                 kind = one.record[0]
                 self._values[kind], self._blocks[kind] = one.record[1:], one.position // BLOCK_BYTES
                 self._stale = [other for other in self._stale if other != kind]
-        if len(stream.segments) == SEGMENTS_KEPT + 1:
-            # A power cut may have half erased the oldest, so only the others can show damage.
+        if len(stream.segments) > SEGMENTS_KEPT:
+            # Older ones are half erased, or too worn to erase, so only those that are kept can show damage.
             self._chip.is_damaged, self.is_damaged = was_damaged, bool(self._stale)
-            for one in stream.entries(max(start, stream.start_of(stream.segments[1]))):
+            for one in stream.entries(max(start, stream.start_of(stream.segments[-SEGMENTS_KEPT]))):
                 self.is_damaged |= one.before == LOSS
 
     def get(self, kind: int) -> bytes:
@@ -76,6 +77,13 @@ class Registers:
         """As `put`, unless it has that value."""
         if value != self.get(kind):
             self.put(kind, value)
+        elif self._has_discarded:
+            self.tidy()
+
+    def discard(self, kind: int) -> None:
+        """At a boot, since a later one might believe it. Any `put` or `update` makes this durable."""
+        if self.get(kind):
+            self._values[kind], self._blocks[kind], self._has_discarded = b"", -1, True
 
     def copy_again(self) -> None:
         """Leave every value as it now is in two blocks, so that it outlasts the loss of either."""
@@ -99,6 +107,7 @@ class Registers:
         """Copy all into the newest block, and only then give up any segment beyond those that are kept."""
         while owed := [other for other in self._values if self._blocks.get(other) != self._newest]:
             self._write(min(owed), self._values[min(owed)])
+        self._has_discarded = False
         while len(self._stream.segments) > SEGMENTS_KEPT:
             self._stream.drop(self._stream.segments[0])
 
