@@ -24,7 +24,7 @@ The first of those mends brought a worse fault. It skipped to any unreadable blo
 The same test found that unreadable blocks cornered the registers too, and stopped the hourly check of pages.
 A mote that can read none of its registers writes nothing, and refuses readings aloud. Every stream skips the numbers that an unread segment may have. Pages and readings do so whatever the block before says, since a bad one names no successor. An unread segment may itself follow such a gap, so the marks are saved at once after one.
 If a number is given twice even so, the pending readings of the segment that loses it are moved before it is erased. Pages that lose theirs count as a lost block.
-Still open, and not tried: readings that cannot be read while their neighbours are spread pass for spread.
+Readings that could not be read while their neighbours were spread passed for spread. That is [mended with M21](bug-m21-neighbours-take-turns.md).
 
 **A misreading passed for lasting damage.** An independent test of the mote made one sector read wrong, with no error, while a backlog sealed. Seven readings then never sealed and had no fate, because `settled` stopped only at a read that failed.
 It now stops at any damage, and the mote counts the pending readings behind that again each hour. `tests/store/test_misreads.py` misreads each sector in three ways, with a boot during it, after it or never.

@@ -61,3 +61,21 @@ Two tests that are expected to fail show these.
 Letting it take more is not enough: a copy of an old page lies late in the stream, so it would hold its room for a whole window more. Copies need the age of their page.
 
 **Since 0.3.0.** No neighbour tells a mote what has left the window, so the two tests of that word went with it. Retries and news are `test_a_retry_asks_from_the_first_piece_that_is_missing` and `test_a_neighbours_gain_is_news_only_to_a_mote_that_may_have_missed_something`, in `tests/mote/test_refill_frames.py`. The histories of `tests/mote/test_refill.py` stay.
+
+## Attempts since 0.4.0
+The lossy test was traced. Its mote must copy 104 pages by hour 51.1. The link delivers nearly all eight pieces of a burst, but out of order, and the mote drops each that comes early. So over half are sent again, and each peer reaches its reserve of frames after about seven pages.
+
+| change, each on that one run | pages by hour 52 |
+| --- | --: |
+| none | 56 |
+| a retry after 5 minutes, not 20 | 60 |
+| that, and bursts of three | 48 |
+| that retry, and peers keep 500 frames, not 800 | 59 |
+| early pieces are kept | 81 |
+| that, and the quicker retry | 95 |
+| those, and the smaller reserve | 104, at hour 51.9 |
+
+The counts are those at the last change of peer. None is in time. To keep early pieces takes 630 bytes, where promise 6's sum has 23 to spare, and a smaller reserve takes frames from seals. So none was kept.
+Next to try: early pieces in the room that the waves leave, with a request that names just the missing ones.
+
+In the other history the mote keeps 32 segments of its own pages, and copies fill the other 28. Only its own clock says that its pages have left the window, and promise 2 forbids an erasure on that. So it waits for a visit.

@@ -401,6 +401,8 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [S11: seals were late where motes are slow to answer](bug-s11-a-page-closed-too-soon.md)
 - [K27: motes with fast clocks kept every turn, and sealed nothing](bug-k27-a-fast-owner-hears-nobody.md)
 - [M46: a reboot forgets frames that the flash could not count](bug-m46-frames-that-nothing-counts.md)
+- [M47: a mote refused short readings with most of its flash free](bug-m47-short-readings.md)
+- [Leads on the store and the daemon, and what came of them](leads-store.md)
 - [Leads on the round, and what came of them](leads-round.md)
 - [T30: `--follow` lost rows without a word](bug-t30-follow-loses-rows.md)
 - [T31: units were guessed from loose text](bug-t31-guessed-units.md)

@@ -265,7 +265,9 @@ class Readings:
             if start >= self.expired:
                 found = sum(1 for _ in self._unflagged_in(segment.number, 0, True))
                 self._count(start, max(found - self.pending_in(segment), 0))
-        if self.settled < self._reached and self._sound_until(self._reached) == self._reached:
+        if all(
+            self._read_through(one, self._reached)[0] < 0 for one in self._unsettled_before(self._reached)
+        ):
             self._reached = self.settled
 
     def entries_of(self, segment: Segment, start: int = 0) -> Iterator[Entry]:
