@@ -438,6 +438,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [Leads on the archive, the upgrade and the opening of visits](leads-archive.md)
 - [T54: one bad block stopped a logger's file for good](bug-t54-untold-fate-stops-a-file.md)
 - [Leads on the clients and the files](leads-files.md)
+- [K8: nothing sealed on the emulated devices](bug-k8-emulated-devices.md)
 - [K3: a clock that jumped unseen put a silence in the wrong place](bug-k3-unchecked-times.md)
 - [M4: one board's report accounted for another's readings](bug-m4-accounts-of-two-boards.md)
 - [M4: second boards that the drone had met went unnamed](bug-m4-sightings.md)

@@ -3,6 +3,13 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## The third mends after release 0.4.0
+| check | commit | result |
+| --- | --- | --- |
+| `make model` | 7255b360 | all 116 searches ended as they should |
+| `make devices` | 7255b360 | passed with eight emulated cores. **With two it [never got started](bug-k8-emulated-devices.md)** |
+| the 115 scripts of earlier releases' bugs | 7255b360 | 97 hold. 17 do not, as on 0.4.0. The last had a reading refused in its set-up on an overloaded machine, and held when played again |
+
 ## The second mends after release 0.4.0
 | check | commit | result |
 | --- | --- | --- |
