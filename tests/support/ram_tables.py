@@ -123,10 +123,10 @@ def _csl_tables() -> dict[str, Table]:
         # Id. The clock's filter: its moment, and three estimates and six covariances in single precision.
         # A stray stamp. Its level, unsteadiness, session and failures. Five moments. Two sequence numbers and
         # the moment of one. The first reply time, and how many are left. In the link's estimator, its best
-        # PRR and shared neighbours.
+        # PRR and shared neighbours. Whether it was in the tree.
         "peers": Table(
             PEERS_MAX,
-            20 + (40 + 9 * 32) + (30 + 22) + (3 + 1 + 9 + 8) + 5 * 30 + (8 + 9 + 30) + (30 + 2) + 14,
+            20 + (40 + 9 * 32) + (30 + 22) + (3 + 1 + 9 + 8) + 5 * 30 + (8 + 9 + 30) + (30 + 2) + 14 + 1,
             lambda mote: len(_csl(mote).station.peers.table),
         ),
         # Its place among the peers; three flags, its tries and a moment; and the aim of its next call.
@@ -268,7 +268,6 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     if config.link_layer == DEFAULT_SLEEPING:
         listed["Sampler._expectations"] = SmallTable(_SAMPLING_REASONS, 3 + 2 * 30)
         listed["SendTrain.motes"] = listed["SendTrain.untold"] = SmallTable(2 * PEERS_MAX, 5)
-        listed["Csl._tree_peers"] = SmallTable(peers, 20)
         # The steps of the order that the radio has, and of those that were given to replace it.
         listed["Csl._steps"] = SmallTable(ORDERS_MAX, 6 + 30 + 13 + 2 * 6)
     return listed

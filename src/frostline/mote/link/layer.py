@@ -68,6 +68,9 @@ class LinkLayer:
     def note_connected(self, lacks_motes: bool) -> None:
         """The mote has just reached most of the mesh."""
 
+    def note_too_few(self) -> None:
+        """It has just reached too few for a seal."""
+
     def can_share(self) -> bool:
         """Whether it would take a train for several neighbours just now."""
         return False

@@ -58,7 +58,7 @@ class Discovery:
     def boot(self, is_with_all: bool) -> None:
         """With no record of its neighbours. If all boot together, all sample densely, and none need sweep."""
         if is_with_all:
-            self.search.note_connected(self._station.clock.now, lacks_motes=False)
+            self.search.boot_with_all(self._station.clock.now)
         else:
             self.search.boot_alone(self._station.clock.now)
         self._send_series(is_search=True)

@@ -89,7 +89,6 @@ class Csl(LinkLayer):
         self._has_news = True
         self._hint: tuple[int, ...] = ()
         self._hint_until = -inf
-        self._tree_peers: Sequence[int] = ()
         self._hint_celsius: int | None = None
 
     @staticmethod
@@ -106,12 +105,13 @@ class Csl(LinkLayer):
         """It changes with the clock's rate, so that a reboot leaves the samples where they were."""
         clock = self.station.clock
         if clock.now >= self._hint_until or clock.celsius != self._hint_celsius:
-            self._hint = snapshot.take(self.station, self._tree_peers)
+            self._hint = snapshot.take(self.station)
             self._hint_until, self._hint_celsius = clock.now + _HINT_EVERY, clock.celsius
         return self._hint
 
     def renew_hint(self, peers: Sequence[int]) -> None:
-        self._hint_until, self._tree_peers = -inf, peers
+        self._hint_until = -inf
+        self.station.peers.note_tree(peers)
 
     def resume_time(self, hint: tuple[int, ...]) -> bool:
         if not snapshot.resume(self.station, hint):
@@ -189,6 +189,9 @@ class Csl(LinkLayer):
         if search.is_cut_off(now):
             self._keep_alive.call_lost(search.connected_at)
         search.note_connected(now, lacks_motes)
+
+    def note_too_few(self) -> None:
+        self.discovery.search.note_too_few(self.station.clock.now)
 
     def rejoin(self) -> None:
         self._doubt_clock(-inf)

@@ -1,6 +1,6 @@
 """What a mote knows of reaching each neighbour, and what it learns from any frame of the link layer."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from math import inf
 from typing import Final
 
@@ -28,6 +28,7 @@ class Peer:
         self.heard_at = clock.at
         self.level = STANDBY  # as it said then
         self.is_unsteady = False  # likewise
+        self.was_in_tree = False  # when it last answered, as the only link across a neck always is
         self.session = -1  # of its last beacon
         self.followed_until = -inf  # its series is being followed, so its calling beacons are no news
         self.failures = 0  # series of calls in a row that it has not answered
@@ -76,12 +77,19 @@ class Peers:
         return peer
 
     def make_room_for(self, sender: int) -> None:
-        """It searches, or the radio has acknowledged its call. The longest silent gives way."""
+        """It searches, or the radio has acknowledged its call. The longest silent off the tree gives way."""
         links = self.links.table
         if sender not in links and len(links) >= PEERS_MAX:
             spared = self._across_a_neck()
-            rest = [mote for mote in links if mote not in spared]
-            del links[min(rest, key=lambda mote: self.table[mote].heard_at if mote in self.table else -inf)]
+            del links[min([mote for mote in links if mote not in spared], key=self._claim_of)]
+
+    def _claim_of(self, mote: int) -> tuple[bool, float]:
+        peer = self.table.get(mote)
+        return (peer.was_in_tree and self._is_member(mote), peer.heard_at) if peer else (False, -inf)
+
+    def note_tree(self, motes: Sequence[int]) -> None:
+        for mote, peer in self.table.items():
+            peer.was_in_tree = mote in motes or (peer.was_in_tree and self.is_lost(peer))
 
     def _across_a_neck(self) -> list[int]:
         """They share under half the usual neighbours. If both ends forget such a link, nothing finds it."""

@@ -17,6 +17,7 @@ _SWEEP_AGAIN: Final = ticks(15 * 60)  # at least,
 _SWEEP_AGAIN_SHARE: Final = 0.25  # and so much of the time for which the mote has been astray,
 _SWEEP_AGAIN_SHARE_FOR_MANY: Final = 0.1  # or so much, if it may be the only way out for its neighbours
 _CONNECTED_FOR: Final = ticks(80 * 60)  # after the protocol last said so, by when it is overdue to again
+_FIRST_TURN: Final = ticks(25 * 60)  # by when that is over, which may have been unlucky
 _SILENT: Final = ticks(60 * 60)  # before a neighbour is looked for anywhere but where it should be
 _PARTIAL_EVERY: Final = ticks(20 * 60)
 # Of the time. The many who are connected can afford more than an island, and find it as well.
@@ -31,12 +32,23 @@ class Search:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._is_new = False  # it booted with no record of its neighbours, and has not been connected since
+        self._alone_at = inf
         self._doubted_at = inf  # when its clock may have jumped, until it is connected with that settled
         self._sound_at = -inf  # when it last surely had not
         self.connected_at = -inf
         self._lacks_motes = False  # the mesh did then
         self._swept_at = -inf
         self._partial_at = -inf
+
+    def boot_with_all(self, now: float) -> None:
+        self.note_connected(now, lacks_motes=False)
+        self._alone_at = now + _FIRST_TURN
+
+    def note_too_few(self, now: float) -> None:
+        """If that has been so since all booted, the others were out of reach then, and nobody knows them."""
+        if now > self._alone_at:
+            self.connected_at, self._alone_at = -inf, inf
+            self.boot_alone(now)
 
     def boot_alone(self, now: float) -> None:
         self._is_new = True
@@ -49,7 +61,7 @@ class Search:
 
     def note_connected(self, now: float, lacks_motes: bool) -> None:
         self._lacks_motes = lacks_motes
-        self.connected_at = now
+        self.connected_at, self._alone_at = now, inf
         if now > self._doubted_at + _SWEEP_AGAIN and not self.wants_sweep(now):
             self._is_new = False
             self._doubted_at = inf

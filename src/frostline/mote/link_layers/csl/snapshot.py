@@ -4,7 +4,6 @@ The hardware clock runs on through a crash, so they can be carried forward. The 
 back and the clock may have jumped, so they are doubted until the neighbours have answered (discovery.py).
 """
 
-from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.limits import MOTES_MAX
@@ -29,15 +28,16 @@ _UNWATCHED: Final = ticks(3_600)  # for longer, the temperature may have done an
 _UNWATCHED_ERRORS: Final = 2.5  # both errors are so many times as large
 
 
-def take(station: Station, first: Sequence[int] = ()) -> tuple[int, ...]:
+def take(station: Station) -> tuple[int, ...]:
     clock, known = station.clock, station.peers.table
     ranked = [
-        (mote not in first, -link.prr_min, mote)
+        (not known[mote].was_in_tree, -link.prr_min, mote)
         for mote, link in station.links.table.items()
         if link.prr_in * _PRRS >= 1 and mote in known
     ]
     peers = [_pack(station, known[mote]) for _, _, mote in sorted(ranked)[:_PEERS]]
-    own = [clock.hardware, round(clock.lead) % CYCLE, round(clock.rate * 1e9)]
+    in_tree = min(len([one for one in ranked if not one[0]]), _PEERS)
+    own = [clock.hardware, in_tree * CYCLE + round(clock.lead) % CYCLE, round(clock.rate * 1e9)]
     return tuple(own + (peers + [0] * _PEERS)[:_PEERS])
 
 
@@ -58,8 +58,8 @@ def resume(station: Station, fields: tuple[int, ...]) -> bool:
     clock.resume(hardware, lead % CYCLE, rate_ppb / 1e9)
     if rate_ppb:
         station.peers.wander = COMPENSATED
-    for packed in fields[3:]:
-        _unpack(station, packed, clock.at(hardware))
+    for place, packed in enumerate(fields[3:]):
+        _unpack(station, packed, clock.at(hardware), place < lead // CYCLE)
     return True
 
 
@@ -67,13 +67,13 @@ def keep_as_lost(station: Station, fields: tuple[int, ...]) -> None:
     """If the clock was set back, the first to answer the sweep will show where those are that miss it."""
     now = station.clock.now
     if station.clock.hardware < fields[0]:
-        for packed in fields[3:]:
-            _unpack(station, packed, now)
+        for place, packed in enumerate(fields[3:]):
+            _unpack(station, packed, now, place < fields[1] // CYCLE)
         for peer in station.peers.table.values():
             peer.failures, peer.lost_at = 1, now
 
 
-def _unpack(station: Station, packed: int, at: float) -> None:
+def _unpack(station: Station, packed: int, at: float, was_in_tree: bool) -> None:
     packed, prr_out = divmod(packed, _PRRS)
     packed, prr_in = divmod(packed, _PRRS)
     packed, rate = divmod(packed, _RATES)
@@ -86,3 +86,4 @@ def _unpack(station: Station, packed: int, at: float) -> None:
         doubt = _UNWATCHED_ERRORS if station.clock.now - at > _UNWATCHED else 1.0
         model.assume(rate - _RATES // 2, doubt * _RATE_ERROR_PPM, doubt * _OFFSET_ERROR)
         station.peers.table[mote] = Peer(mote, model)
+        station.peers.table[mote].was_in_tree = was_in_tree
