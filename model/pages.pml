@@ -52,14 +52,16 @@
 #ifndef NEED_MAX
 #define NEED_MAX 2
 #endif
-
+#ifndef MOTES /* or 5 */
 #define MOTES 4
-#define ALL 15
+#endif
+
+#define ALL ((1 << MOTES) - 1)
 #define BIT(m) (1 << (m))
 #define HAS(set, m) (((set) >> (m)) & 1)
-#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
 #define AT(m, p) ((p) * MOTES + (m))
-#define USELESS 16 /* in place of a row: weights that lie in the hyperplane */
+#define USELESS 32 /* in place of a row: weights that lie in the hyperplane */
 
 /* Motes */
 byte row[MOTES * PAGES]; /* the bit of the row that it has written, or 0 */
@@ -84,7 +86,8 @@ byte counting;
 byte choice;
 hidden byte i, j, k, rows, votes, sure_votes, blind, decodes;
 
-#define STILL_ON(v) ((told[0] <= v) | (told[1] <= v) << 1 | (told[2] <= v) << 2 | (told[3] <= v) << 3)
+#define ON(m, v) ((told[m] <= v) << (m))
+#define STILL_ON(v) (ON(0, v) | ON(1, v) | ON(2, v) | ON(3, v) | ON(MOTES - 1, v))
 #define IS_CLOSED(v) (2 * SIZE(members[v] & ~retired & STILL_ON(v)) <= SIZE(members[v]))
 
 inline check() {
@@ -349,5 +352,8 @@ init {
     :: d_step { tallies == TALLIES -> decide((TALLIES - 1)) }
     PAGE(0) PAGE((PAGES - 1))
     MOTE(0) MOTE(1) MOTE(2) MOTE(3)
+#if MOTES > 4
+    MOTE(4)
+#endif
     od
 }

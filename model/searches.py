@@ -30,6 +30,7 @@ _CHANCE = "QUORUM=3 CHANCE=1"
 _ROSTERS = "ROLL_CALLS=1 ADDED=2 NEED_MAX=1"
 _WIPES = "ROLL_CALLS=1 ADDED=2 NEED_MAX=1 TALLIES=1 FAULTY=2"
 _MORE_WIPES = "ROLL_CALLS=2 ADDED=1 NEED_MAX=1 TALLIES=1 FAULTY=1"
+_FIVE = "MOTES=5 ROLL_CALLS=1 ADDED=2 TALLIES=1 FAULTY=2"
 _TWINS = "TWIN=1 DEVICES=5 REBOOTS=1 WAVES=2"
 _CARRIED = "FAULTY=2 CARRIES=1"
 _RETIRED = "ROLL_CALLS=1 RETIREMENTS=2 ADDED=2 NEED_MAX=1 TALLIES=1"
@@ -49,6 +50,8 @@ SEARCHES = (
     _holds("pages", "overlap-and-faults", "PAGES=2 FAULTY=1"),
     _holds("pages", "late-and-faults", "ROLL_CALLS=1 FAULTY=1"),
     _holds("pages", "two-roll-calls", "ROLL_CALLS=2 TALLIES=1"),
+    _holds("pages", "three-roll-calls", "ROLL_CALLS=3 TALLIES=1 NEED_MAX=1"),
+    _holds("pages", "five-motes", _FIVE),
     _holds("pages", "wipes-and-two-roll-calls", _MORE_WIPES),
     _holds("pages", "faults", _FAULTS),
     _holds("pages", "overlap", _OVERLAP),

@@ -29,7 +29,11 @@ def monitored(out, season, meanwhile=lambda _: None):
 
 
 def test_a_sound_run_passes_and_check_judges_its_archive(tmp_path):
-    finding = monitored(tmp_path, CAMP | {"flight": [{"at": 2}]})
+    def all_hold_every_page(simulator):
+        held = [set(core.state.pages.recent) for core in simulator.mesh.cores.values()]
+        assert len(held[0]) >= 4 and held == held[:1] * 64
+
+    finding = monitored(tmp_path, CAMP | {"flight": [{"at": 2}]}, all_hold_every_page)
     assert not finding.breaches
     assert 59 <= finding.figures["fewest_holders"] <= 63  # a page seals before its last votes are in
     assert finding.figures["seals"] > 10

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from benchmarks.pages import Page
-from frostline.audit.adversary import blind_by_design, blind_set
+from frostline.audit.adversary import _fullest_rows, blind_set
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.p1_durability import Durability
@@ -36,6 +36,12 @@ from tests.support.stub_motes import scenario
 
 VALLEY = {"name": "valley", "hours": 2, "motes": 300, "k": 80, "neighbours": 10, "loss": 0.1}
 CAMP = VALLEY | {"motes": 64, "k": 16}
+
+
+def blind_by_design(batch, pool) -> int:
+    """How many of the pool lack it, or have only the rows that the adversary would take."""
+    in_pool = pool[batch.holders]
+    return int(pool.sum() - in_pool.sum()) + _fullest_rows(batch.sums.coding, batch.sums.rows[in_pool])[1]
 
 
 def play(out, season, **settings):

@@ -1,5 +1,7 @@
 """A mote that can tell that it has lost its roster helps no closed roster to seal."""
 
+import re
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -10,7 +12,7 @@ from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import TimeSync
 from frostline.formats.waves import DOUBTING
-from frostline.mote.roster import parts_of
+from frostline.mote.roster import RosterStore, parts_of
 from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
@@ -20,7 +22,7 @@ from tests.support.scripted_round import (
     report_of,
     serve,
 )
-from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
+from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh, storing_nothing
 from tests.support.stored import address_of, overwrite
 
 FIVE = {"motes": 5, "k": 6, "neighbours": 4, "loss": 0, "quorum": 3, "holders": 2, "window_hours": 4}
@@ -60,6 +62,44 @@ def test_readings_wait_for_the_drone_only_if_most_motes_were_wiped(
     owed = [entry for entry in simulator.ledger if 1.1 < entry.offer.at_s / HOUR_S < 3]
     assert {entry.sealed_at_s < 5 * HOUR_S for entry in owed} == {seals_before_the_flight}
     assert breaches(tmp_path).keys() <= {"7"}
+
+
+def wiped_and_cut_off(folder: Path, has_others: bool):
+    """All five are wiped at hour 3. Three others may have been taken in by then, and are out of reach."""
+    faults = [{"at": 3, "kind": "wipe", "until": 3.1, "motes": list(range(5))}]
+    faults += [{"at": 2.9, "kind": "partition", "until": 9, "motes": [5, 6, 7]}] * has_others
+    added = [{"at": 0.5, "motes": [0, 1, 2]}] * has_others
+    flights = [{"at": 1}, {"at": 2}]
+    return small_mesh(folder, hours=8, add=added, fault=faults, flight=flights, **FIVE | {"window_hours": 12})
+
+
+def test_motes_that_were_all_wiped_cannot_tell_a_safe_seal_from_one_that_a_quorum_lacks(
+    tmp_path, monkeypatch
+):
+    """Promise 7 owes seals where there are no others, and promise 2 forbids them where there are."""
+    alone, parted = (wiped_and_cut_off(tmp_path / str(others), others) for others in (False, True))
+    for simulator in alone, parted:
+        simulator.run_until(3.11)
+    for mote in range(5):
+        one, other = alone.mesh.cores[mote], parted.mesh.cores[mote]
+        assert one.roster.parts() == other.roster.parts()
+        assert one.config == replace(other.config, mesh_key=one.config.mesh_key, own_key=one.config.own_key)
+    others = [parted.mesh.cores[mote] for mote in (5, 6, 7)]
+    assert all(core.roster.is_member and not core.roster.is_in_doubt for core in others)
+    monkeypatch.setattr(RosterStore, "is_in_doubt", False)
+    parted.run()
+    assert any(one.sealed_at_s for one in parted.ledger if one.offer.at_s > 3.1 * HOUR_S)
+    pages = set(parted.mesh.cores[0].state.pages.recent)
+    assert pages and not any(pages.intersection(core.state.pages.recent) for core in others)
+
+
+@pytest.mark.parametrize("is_the_only_cause", [True, False])
+def test_check_reports_such_seals_as_late_and_says_which_had_no_majority(tmp_path, is_the_only_cause) -> None:
+    fault = {"at": 1, "kind": "wipe", "until": 1.1, "motes": [0, 1, 2]}
+    factory = None if is_the_only_cause else storing_nothing(range(5))
+    play_mesh(tmp_path, factory=factory, hours=9, fault=[fault], flight=[{"at": 5}], **FIVE)
+    waited, late = re.search(r"(\d+) of the (\d+) late ones had no", breaches(tmp_path)["7"][0]).groups()
+    assert (waited == late) == is_the_only_cause
 
 
 def test_no_neighbours_roster_and_no_reboot_ends_the_doubt_and_the_drone_does() -> None:

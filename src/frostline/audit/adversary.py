@@ -83,12 +83,6 @@ def blind_to_vectors(
     return blind
 
 
-def blind_by_design(batch: ShareMatrix, pool: Mask) -> int:
-    """How many of the pool lack it, or have only the rows that the adversary would take. This is quick."""
-    in_pool = pool[batch.holders]
-    return int(pool.sum() - in_pool.sum()) + _fullest_rows(batch.sums.coding, batch.sums.rows[in_pool])[1]
-
-
 def _fullest_rows(coding: Coding, firsts: Motes) -> tuple[list[int], int]:
     """One row fewer than decodes, and how many of the motes with these first rows they cover."""
     held, counts = coding.generation_size - 1, np.bincount(firsts, minlength=coding.rows)

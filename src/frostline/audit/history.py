@@ -42,6 +42,17 @@ class History(Timeline):
         return counts
 
     @cached_property
+    def without_a_majority(self) -> list[tuple[float, float]]:
+        """While half of the roster is silent, or was wiped and has not met the drone since."""
+        sure = self.joined & self.roster
+        for fault in (one for one in self.record.faults if one.kind == "wipe"):
+            for mote in fault.motes:
+                visits = (one.at for one in self.rosters.flights if one.at > fault.at and mote in one.current)
+                met = min(visits, default=math.inf)
+                sure[[fault.at <= start < met for start in self.starts], mote] = False
+        return self.stretches(2 * sure.sum(axis=1) <= self.roster.sum(axis=1))
+
+    @cached_property
     def safely_sealed(self) -> list[LedgerRow]:
         """Every sealed reading, but for those sealed where and while safety's last assumption failed."""
         sealed = (row for row in self.record.ledger if row.sealed_at < math.inf)

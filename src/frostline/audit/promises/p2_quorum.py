@@ -15,12 +15,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from frostline.audit.adversary import blind_by_design, blind_set
+from frostline.audit.adversary import blind_set
 from frostline.audit.evidence import DecodeAttempt, DueReadings, FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.promises.eviction_order import EvictionOrder
-from frostline.audit.record import Mask, Motes
+from frostline.audit.record import Motes
 from frostline.audit.share_matrix import ShareMatrix
 from frostline.audit.subsets import MoteOrder, awkward
 from frostline.audit.workers import share_out
@@ -28,7 +28,6 @@ from frostline.audit.workers import share_out
 _RANDOM_ORDERS = 8
 _WEAKEST_GROUPS = 3  # and one more for every `_GROUPS_PER_WEAK_ONE`
 _GROUPS_PER_WEAK_ONE = 40
-_THIN_GROUPS_MAX = 160  # each takes half a second at full size, and a month has a thousand or more
 _SWAPS_MIN = 30
 _MOTES_PER_SWAP = 15  # a larger basin has more places to try
 _ROWS_WORTH_FORKING = 200_000
@@ -71,8 +70,6 @@ class QuorumDecoding(Checker):
         blind = attack.strongest()
         self.finding.most("largest_blind_set", size := attack.size_of(blind.motes))
         self.finding.count("groups", len(attack.groups))
-        if unlike := len({_kind_of(evidence, group) for group in evidence.groups}) - len(attack.groups):
-            self.finding.count("groups_only_decoded", unlike)
         self.finding.count("groups_searched_deeply", attack.deeply)
         others = sorted(set(evidence.counted).difference(blind.motes.tolist()))
         evidence.rng.shuffle(others)
@@ -132,8 +129,6 @@ class QuorumDecoding(Checker):
                 " met every shape and a greedy adversary,"
                 f" the weakest {figures['groups_searched_deeply']:,} a deep search"
             )
-            if spared := figures.get("groups_only_decoded"):
-                self.finding.notes.append(f"{spared:,} more sets, with more to spare, met only those quorums")
 
 
 def _kind_of(evidence: FlightEvidence, group: DueReadings) -> tuple[object, ...]:
@@ -142,25 +137,12 @@ def _kind_of(evidence: FlightEvidence, group: DueReadings) -> tuple[object, ...]
     return tuple(batch.sums if isinstance(batch, ShareMatrix) else number for number, batch in batches)
 
 
-def _worth_attacking(evidence: FlightEvidence, pool: Mask) -> list[DueReadings]:
-    """One group of each kind. Of very many with thin shares, the weakest by design and some at random."""
+def _one_of_each_kind(evidence: FlightEvidence) -> list[DueReadings]:
     kinds: dict[tuple[object, ...], DueReadings] = {}
     for group in evidence.groups:
         if len(group.readings) > len(kinds.setdefault(kind := _kind_of(evidence, group), group).readings):
             kinds[kind] = group  # the likelier to have a source that the adversary can do without
-    groups = list(kinds.values())
-    if len(groups) <= _THIN_GROUPS_MAX or not any(isinstance(one, ShareMatrix) for one in evidence.batches):
-        return groups
-
-    def weakness(group: DueReadings) -> float:
-        batches = (evidence.batches[number] for number in group.batches)
-        return min(
-            (blind_by_design(one, pool) for one in batches if isinstance(one, ShareMatrix)), default=math.inf
-        )
-
-    groups.sort(key=weakness, reverse=True)
-    half = _THIN_GROUPS_MAX // 2
-    return groups[:half] + evidence.rng.sample(groups[half:], half)
+    return list(kinds.values())
 
 
 class _Attack:
@@ -170,7 +152,7 @@ class _Attack:
         self._evidence = evidence
         self.size_of = evidence.history.least_in_a_stripe
         self._pool = pool = evidence.record.mask(evidence.counted)
-        self.groups = _worth_attacking(evidence, pool)
+        self.groups = _one_of_each_kind(evidence)
         self._jobs = (
             jobs if sum(len(batch.holders) for batch in evidence.batches) > _ROWS_WORTH_FORKING else 1
         )

@@ -163,8 +163,25 @@ class Liveness(Checker):
                 f"{count} of hour {hour}"
                 for hour, count in Counter(int(row.at) for row in late).most_common(4)
             )
-            self.finding.breach(f"only {summary} (late: {hours})", [_fate(row) for row in late])
+            self.finding.breach(
+                f"only {summary} (late: {hours}){self._cause_of(late)}", [_fate(row) for row in late]
+            )
         return summary
+
+    def _cause_of(self, late: list[LedgerRow]) -> str:
+        """It excuses none of them, but tells a miss that safety demands from any other."""
+        waited = sum(map(self._has_waited_for_a_majority, late))
+        return f", and {waited:,} of the {len(late):,} late ones had no majority (S8)" if waited else ""
+
+    def _has_waited_for_a_majority(self, row: LedgerRow) -> bool:
+        """And was then no later than a backlog may be."""
+        due, has_waited = row.at + SLOW_TIER.hours, False
+        for since, until in self.history.without_a_majority:
+            if since < due and row.at < until:
+                due, has_waited = until + max(_BACKLOG_HOURS, 2 * (until - since)), True
+        is_owed = due < min(row.at + self.record.survey.window_hours, row.expired_at)
+        is_owed &= row.outcome == "accepted" and self._is_in(SLOW_TIER._replace(hours=due - row.at), row)
+        return has_waited and (row.sealed_at <= due or not is_owed)
 
     def _check_backlogs(self) -> str:
         deadlines = self._backlog_deadlines()
@@ -174,7 +191,10 @@ class Liveness(Checker):
         self.finding.figures |= {"owed_in_backlogs": owed, "sealed_in_backlogs": owed - missed}
         if missed:
             due = dict(deadlines)
-            self.finding.breach("a backlog is late", [f"{_fate(row)}, due by {due[row]:.3f}" for row in late])
+            self.finding.breach(
+                f"a backlog is late{self._cause_of(late)}",
+                [f"{_fate(row)}, due by {due[row]:.3f}" for row in late],
+            )
         return f"{owed - missed:,} of {owed:,} in backlogs on time"
 
     def _backlog_deadlines(self) -> list[tuple[LedgerRow, float]]:
