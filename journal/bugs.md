@@ -400,6 +400,12 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [S5 and S10: causes of late seals that four bytes brought out](bug-s5-traced-causes.md)
 - [S11: seals were late where motes are slow to answer](bug-s11-a-page-closed-too-soon.md)
 - [K27: motes with fast clocks kept every turn, and sealed nothing](bug-k27-a-fast-owner-hears-nobody.md)
+- [K27: a stopped clock's own readings never sealed](bug-k27-a-stopped-clock.md)
+- [K28 and S5: sleeping groups forgot their only link, or never found it](bug-k28-a-forgotten-neck.md)
+- [S5, S1 and S11: pages closed without the same motes, turn after turn](bug-s5-latecomers.md)
+- [M21: a contact of one round carried no stored reading](bug-m21-one-round-of-contact.md)
+- [M52: a twin was counted in the turns that it led](bug-m52-a-twin-that-leads.md)
+- [The round's checks that had been eased, judged again](loosened-checks-round.md)
 - [M46: a reboot forgets frames that the flash could not count](bug-m46-frames-that-nothing-counts.md)
 - [M47: a mote refused short readings with most of its flash free](bug-m47-short-readings.md)
 - [Leads on the store and the daemon, and what came of them](leads-store.md)

@@ -14,7 +14,6 @@ from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
 from frostline.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import (
     CORNER,
     MOTES,
@@ -93,7 +92,7 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
         mesh_with(tmp_path / "rollback", 4, rollback).run()
     followed = [members for members in members_of_rounds(tmp_path / "rollback", 0) if members > 1]
     assert followed == members_of_rounds(tmp_path / "calm", 0) and len(followed) == len(starts)
-    assert sum(followed) >= MOTES * len(starts) - 1, "one report may come after its seal"
+    assert set(followed) == {MOTES}
     joins = {(call.args[1].name, call.args[0]._mote.config.mote) for call in join.call_args_list}
     assert [count for count in Counter(name for name, _ in joins).values() if count > 1] == [MOTES] * len(
         starts
@@ -146,7 +145,7 @@ def test_motes_resume_without_a_sweep(tmp_path: Path, fault: dict[str, Any]) -> 
 
 @pytest.mark.parametrize(
     "jump_hours",
-    [0.4321, pytest.param(-0.0123, marks=known_bug("S5")), 15 / 3_600, 100.0, -3.305],
+    [0.4321, -0.0123, 15 / 3_600, 100.0, -3.305],
     ids=["forwards", "back", "by two standby periods", "for days", "to zero"],
 )
 def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
@@ -159,8 +158,7 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
     assert not breaches(tmp_path)
     members = members_of_rounds(tmp_path, after=3.7)
     assert core(simulator, *LONE["motes"]).telemetry.count(RoundJoined) >= len(members)
-    with promised():
-        assert set(members) == {MOTES}
+    assert set(members) == {MOTES}
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,6 @@ from frostline.formats.marks import HERE
 from frostline.formats.waves import CERTAIN, FRESH, OLD, Offer
 from frostline.mote.pages.context import page_readings
 from tests.support.commands import program
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import CHILD, changed, report_for, tell, told, wait_for
 from tests.support.small_mesh import FULL_SIZE, breaches, play_mesh, small_mesh
@@ -71,16 +70,25 @@ def test_full_tables_keep_the_only_links_between_two_groups_while_they_are_down(
     assert not breaches_in_two_groups(tmp_path, east, pairs, faults, hours=11)
 
 
-@known_bug("S5")
 def test_groups_that_were_parted_when_all_booted_find_each_other(tmp_path: Path) -> None:
     west, east = range(26), range(26, 52)
     neck = list(zip(west[:5], east, strict=False))
     pairs = [*permutations(west, 2), *permutations(east, 2), *neck, *(pair[::-1] for pair in neck)]
     fault = {"at": 0, "kind": "partition", "motes": list(west), "until": 0.5}
-    found = breaches_in_two_groups(tmp_path, east, pairs, [fault], hours=7)
-    assert set(found) <= {"7"}
-    with promised():
-        assert not found
+    assert not breaches_in_two_groups(tmp_path, east, pairs, [fault], hours=7)
+
+
+@pytest.mark.parametrize("reboot_hour", [1.2, 3])
+def test_the_only_link_is_kept_by_ends_that_have_rebooted(tmp_path: Path, reboot_hour: float) -> None:
+    """Neither then knows which neighbours the other has."""
+    west, east = [*range(24), 48], [*range(24, 48), 49]
+    pairs = [*permutations(west, 2), *permutations(east, 2), (0, 24), (24, 0)]
+    faults = [
+        {"at": 0, "kind": "crash", "motes": [48, 49], "until": 3.5},
+        {"at": reboot_hour, "kind": "crash", "motes": [0, 24], "until": reboot_hour + 0.01},
+        {"at": 2, "kind": "partition", "motes": west, "until": 4.5},
+    ]
+    assert not breaches_in_two_groups(tmp_path, east, pairs, faults, hours=8)
 
 
 def test_a_bridge_that_was_misjudged_is_measured_again_when_a_turn_lacks_motes(tmp_path: Path) -> None:

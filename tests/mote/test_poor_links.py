@@ -31,13 +31,10 @@ def test_a_small_mesh_that_sleeps_seals_in_time_on_lossy_links(tmp_path: Path, l
     assert not breaches(tmp_path)
 
 
-@known_bug("S1")
 def test_readings_seal_in_time_on_links_that_lose_half_of_all_frames(tmp_path: Path) -> None:
     radio = {"model": "cc2420", "neighbours": 8, "loss": 0.5}
     play_mesh(tmp_path, motes=120, k=60, seed=3, hours=4.5, radio=radio)
-    assert set(broken := breaches(tmp_path)) <= {"7"}
-    with promised():
-        assert not broken
+    assert not breaches(tmp_path)
 
 
 def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path: Path) -> None:

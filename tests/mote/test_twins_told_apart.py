@@ -37,9 +37,11 @@ ONE, OTHER = 3, 4
 class Boards(Seven):
     """Four different votes would seal, and two boards are mote 3. `hears` goes by board."""
 
-    def __init__(self, hears):
+    def __init__(self, hears, seed=0):
         super().__init__([])
-        self.hosts = [MoteHost(config=SURVEY.config_of(min(at, ONE)), rng=Random(at)) for at in range(5)]
+        self.hosts = [
+            MoteHost(config=SURVEY.config_of(min(at, ONE)), rng=Random(10 * seed + at)) for at in range(5)
+        ]
         self.hears = hears
 
     def _next_arrival_s(self):
@@ -93,8 +95,10 @@ def test_one_page_that_has_heard_both_is_enough():
     assert not mesh.seals() and mesh.disowned() == [ONE, OTHER]
 
 
-def test_a_twin_that_knows_keeps_the_other_from_being_counted_until_that_knows_too():
-    mesh = Boards(apart)
+@pytest.mark.parametrize("seed", range(20))
+def test_a_twin_that_knows_keeps_the_other_from_being_counted_until_that_knows_too(seed):
+    """In six of these the other starts the first turn."""
+    mesh = Boards(apart, seed)
     mesh.hosts[ONE].mote.state.disown()
     assert not mesh.seals() and mesh.disowned() == [ONE, OTHER]
 

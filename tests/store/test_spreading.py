@@ -8,13 +8,12 @@ import pytest
 
 from frostline.formats.survey import HOUR_S
 from frostline.mote.pages.branch import Branch
-from frostline.mote.store.spreading import sample_of
+from frostline.mote.store.spreading import Spreading, sample_of
 from frostline.mote.store.store import Store
 from tests.mote.test_aged_store import spread_among
 from tests.store.test_thin_mote import Lone, accepted, home, played
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import offer_steadily, started
 from tests.support.stages import (
     branch_of,
@@ -56,7 +55,7 @@ def comes_home_without(desk: Desk, reading: str, *dead: int) -> bool:
 
 @pytest.mark.parametrize(
     ("side", "hours"),
-    [((0,), 20), ((0,), 0), ((0, 1), 20), pytest.param((0, 1), 0, marks=known_bug("M21"))],
+    [((0,), 20), ((0,), 0), ((0, 1), 20), ((0, 1), 0)],
     ids=["alone", "alone, and it blinks again", "two", "two, and it blinks again"],
 )
 def test_a_reading_crosses_a_link_that_first_came_back_for_only_one_round(desk: Desk, side, hours) -> None:
@@ -67,8 +66,25 @@ def test_a_reading_crosses_a_link_that_first_came_back_for_only_one_round(desk: 
     part(desk, 2, *side)
     share_one_round(desk)
     part(desk, hours)
-    with promised():
-        assert comes_home_without(desk, reading, *side)
+    assert comes_home_without(desk, reading, *side)
+
+
+@pytest.mark.parametrize("side", [2, 3, 4])
+@pytest.mark.parametrize("hours", [2, 2.2])
+def test_one_round_with_a_quorum_carries_a_reading_that_fewer_had(desk: Desk, side, hours) -> None:
+    """Whichever side starts that round. More such meetings cost no more copies."""
+    part(desk, 2, *range(side))
+    reading = desk.awake()[0].offer()
+    part(desk, hours, *range(side))
+    share_one_round(desk)
+    part(desk, 1, *range(side))
+    stored = desk.hosts[1].mote.state.store.pages.end
+    for _ in range(2):
+        share_one_round(desk)
+        part(desk, 1, *range(side))
+    assert desk.hosts[1].mote.state.store.pages.end == stored
+    desk.apart = set()
+    assert comes_home_without(desk, reading, *range(min(side, 3)))
 
 
 def test_an_earlier_partition_costs_a_later_reading_no_turn(desk: Desk) -> None:
@@ -180,7 +196,11 @@ def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the
     assert comes_home_without(desk, readings[0], 0)
 
 
-def test_however_often_a_link_has_blinked_two_rounds_in_a_row_carry_a_reading(desk: Desk) -> None:
+def test_however_often_a_link_has_blinked_two_rounds_in_a_row_carry_a_reading(
+    desk: Desk, monkeypatch
+) -> None:
+    """Also if no wave tells the source who is there, as when the owner has no frames to flood again."""
+    monkeypatch.setattr(Spreading, "expect", lambda *_: None)
     part(desk, 2, 0, 1)
     reading = desk.awake()[0].offer()
     part(desk, 2, 0, 1)

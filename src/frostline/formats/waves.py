@@ -92,17 +92,21 @@ class Outcome:
         self.holders = holders
         self.sample = sample  # of those, unless it sealed (mote/store/spreading.py)
         self.twins: list[int] = []  # as in the terms, of all that came since too
+        self.reach = 0  # the members that were present by then, if those are more than the terms foretold
 
     def pack(self) -> bytes:
-        flags = self.is_sealed | len(self.twins) << 1
-        return self.name + pack_integers([flags, self.holders, self.sample] + self.twins)
+        flags = self.is_sealed | len(self.twins) << 1 | bool(self.reach) << 3
+        return self.name + pack_integers(
+            [flags, self.holders, self.sample] + self.twins + _if_any(self.reach)
+        )
 
 
 def _outcome_in(reader: _Reader) -> Outcome:
     name = reader.take(PAGE_NAME_BYTES)
     flags, holders, sample = reader.integers(3)
     outcome = Outcome(name, flags & 1, holders, sample)
-    outcome.twins = list(reader.integers(min(flags >> 1, TWINS_MAX)))
+    outcome.twins = list(reader.integers(flags >> 1 & TWINS_MAX))
+    outcome.reach = sum(reader.integers(flags >> 3 & 1))
     return outcome
 
 

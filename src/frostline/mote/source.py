@@ -309,6 +309,8 @@ class Source:
                     counted,
                 )
                 self._sent_until = sent if unanswered >= _UNANSWERED_MIN else self._sent_until
+            else:
+                self._store.registers.discard(registers.SENT)
 
     def _after(self, reading: OwnReading) -> int:
         """The position of the entry that follows it."""
@@ -324,6 +326,9 @@ class Source:
         if self._unanswered:
             self._unanswered = 0
             self._save_sent()
+
+    def expect_company(self, motes: int) -> None:
+        self._spreading.expect(motes)
 
     def note_spread(
         self, passed: list[OwnReading], motes: int, sample: int, spared: int = 0, has_page: bool = True

@@ -85,6 +85,15 @@ def test_reports_that_nobody_answers_leave_most_of_the_budget(host):
     assert told(host, Report) and host.mote.radio.budget.spent() < FRAMES_PER_HOUR / 4
 
 
+def test_nor_does_a_second_dead_parent_cost_more_than_the_first(host):
+    joined(host).wait(10 * 60)
+    first = host.mote.radio.budget.spent()
+    tell(host, PARENT + 10, changed(wave(), turn=branch_of(host.mote).wave.turn + 1))
+    assert branch_of(host.mote).parent == PARENT + 10
+    host.wait(10 * 60)
+    assert host.mote.radio.budget.spent() < 2.1 * first < FRAMES_PER_HOUR / 3
+
+
 @pytest.mark.parametrize(("spent", "helps"), [(900, True), (1_200, False)])
 def test_a_helper_keeps_the_last_of_its_frames_for_itself(host, spent, helps):
     raw, way, key = offer_for(joined()).pack() + bytes(500), [PARENT, 0, CHILD], SURVEY.mesh_key

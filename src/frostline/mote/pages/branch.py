@@ -120,15 +120,16 @@ class Branch:
 
     def start(self, owed_frames: int = 0) -> None:
         mote, own, sums = self._mote, self._mote.config.mote, self._own_sums
+        sums[MOTES] = 1
         self.cargo = self._stakes.offer_readings(self.wave, sums)
         self._is_source = self._stakes.has_readings_in(self.wave.name)
         can_vote, vote = self._stakes.could_vote(self.wave), self._stakes.vote(self.wave)
         # Its twin may not know yet, and must not be counted until it does.
-        has_twin = mote.state.is_disowned and not mote.state.is_on_another_board
+        has_twin = mote.has_twin()
         if can_vote or has_twin or self._is_source:
             self.marks.add(own, HERE * can_vote | DOUBLED * has_twin | vote)
             self._wants_piece = not vote
-        sums[MOTES], sums[ABLE], sums[NEW] = 1, int(can_vote), int(self._timetable.is_new)
+        sums[ABLE], sums[NEW] = int(can_vote), int(self._timetable.is_new)
         sums[DOUBTING] = int(can_vote and mote.roster.is_member and mote.roster.is_in_doubt)
         sums[LOAD], sums[WEAR] = mote.radio.budget.spent(), mote.wear_mj()
         sums[SUDDEN] = int(self._timetable.is_sudden)
@@ -184,6 +185,9 @@ class Branch:
         for child in self._children:
             sums = [sums[at] + child.sums[at] for at in range(SUMS)]
         return sums
+
+    def slack_s(self) -> int:
+        return self._courier.slack_s()
 
     def owed_frames(self) -> int:
         """About what it will take to serve the branch."""
@@ -404,6 +408,8 @@ class Branch:
         heavy = [child.id for child in self._children if 8 * child.motes() > self._mote.config.quorum]
         self._courier.ways.heavy = heavy + [self.parent] * bool(heavy)
         self._courier.ways.take_forecast(terms.forecast)
+        if echo and self.wave.depth:
+            self._stakes.may_have_twin = False  # unless these name it
         self._stakes.take_terms(self.wave.name, terms, bool(echo))
 
     def close(self, terms: Terms) -> None:
@@ -429,7 +435,7 @@ class Branch:
                 self.flood.recall(child.id)
             if look_s := child.next_look_s(now_s):
                 looks_s.append(look_s)
-        self.is_busy = self.flood.is_busy or bool(looks_s)
+        self.is_busy = (self.flood.is_busy and not mote.standstill.is_on()) or bool(looks_s)
         self._on_step()  # first, so that the report tells how often the mote will sample
         if self.parent != own and not (self.is_cut_off or self._transfer or self._is_in_a_ring):
             if (due_s := self._report_due_s()) > now_s:
@@ -572,9 +578,9 @@ class Branch:
     def candidates(self) -> list[int]:
         """For the next owner, the best last. A relay does not stand, since it has this page to pay for."""
         found = [one for child in self._children for one in child.candidates]
-        return sorted(found + self._timetable.candidacy(self.wave.forecast) if len(found) < HEIRS else found)[
-            -HEIRS:
-        ]
+        if len(found) < HEIRS and not self._stakes.may_have_twin:
+            found += self._timetable.candidacy(self.wave.forecast)
+        return sorted(found)[-HEIRS:]
 
     def _on_reported(self, has_arrived: bool) -> None:
         self._transfer = None

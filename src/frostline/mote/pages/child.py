@@ -129,6 +129,7 @@ class Child:
     def _await(self) -> None:
         now_s, slowness = self._mote.now_s(), self._courier.ways.slowness
         self._recall_s, self._awaited_until_s = now_s + slowness * _RECALL_S, now_s + slowness * SILENCE_S
+        self._awaited_until_s += self._courier.slack_s()
         self._recall_s += (slowness - 1) * REPORT_EVERY_S
 
     def lacks(self, number: int) -> bool:

@@ -47,7 +47,7 @@ _WARY_SPARE_PERCENT: Final = 52
 _THICK_SPARE_PERCENT: Final = 66
 _WARY_ROWS_MAX: Final = 4  # for each mote. Relays and the drone compute so many times as much
 _LEFT_SHARE: Final = 8  # of a page. If more readings than that are left behind, the next turn is hurried
-MISSED_SHARE: Final = 25  # of the motes: likewise
+_MISSED_SHARE: Final = 25  # of the motes: likewise
 _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
 _SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many are out
@@ -68,6 +68,11 @@ def sample_with(mote: Context, branch: Branch, mark: int) -> int:
 def has_reboots(branch: Branch) -> bool:
     sums = branch.sums()
     return _NEW_SHARE * (sums[NEW] - 1) > sums[MOTES] and branch.wave.turn > 1
+
+
+def has_poor_links(branch: Branch) -> bool:
+    sums = branch.sums()
+    return sums[TRIES] > _FOGGY_TRIES * sums[MOTES]
 
 
 class Closing:
@@ -221,7 +226,7 @@ class Closing:
 
     def _is_foggy(self) -> bool:
         """Where links have always been poor, the link layer allows for it, and few calls go unheard."""
-        return self._is_sparse() and self._sums[TRIES] > _FOGGY_TRIES * self._sums[MOTES]
+        return self._is_sparse() and has_poor_links(self._branch)
 
     def _affords(self) -> int:
         """Relays have reckoned with the weather of the last turn."""
@@ -248,7 +253,7 @@ class Closing:
         if not self.can_seal:
             return has_left and taken > 0 and mote.state.store.spare_bytes() > 0
         return (
-            has_left or is_heavy or self._is_at_risk or MISSED_SHARE * (missed - 1) > tally.members
+            has_left or is_heavy or self._is_at_risk or _MISSED_SHARE * (missed - 1) > tally.members
         ) and mote.state.store.spare_bytes() > 0
 
     def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Final
 from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import CARGO_BYTES
 from frostline.mote.pages.page import BATCHES_MAX
+from frostline.mote.pages.standstill import Standstill
 
 if TYPE_CHECKING:
     from frostline.formats.config import MoteConfig
@@ -53,6 +54,7 @@ class Context:
         self.source = parts.source
         self.telemetry = parts.telemetry
         self.give_up_id = parts.give_up_id
+        self.standstill = Standstill(parts.state.clock, parts.radio.budget)
         self.page_readings = page_readings(config, shape)
         self.period_s = period_s(config, shape)
         hurried_s = max(self.period_s * _HURRIED_PERCENT // _USUAL_PERCENT, _HURRIED_MIN_S)
@@ -65,6 +67,10 @@ class Context:
 
     def now_s(self) -> int:
         return int(self.timers.now_s)
+
+    def has_twin(self) -> bool:
+        """A board that the drone has dismissed claims no id."""
+        return self.state.is_disowned and not self.state.is_on_another_board
 
     def wear_mj(self) -> int:
         """What its radio has spent in the last days."""

@@ -50,6 +50,9 @@ _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by as much each 
 _PAUSE_MAX_S: Final = 30
 _PATIENCE_MS: Final = 100  # for an answer, where nothing acknowledges. Late answers raise it
 _PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
+_PATIENT_TIMES: Final = 3  # as long as an answer has lately taken
+_BACKED_OFF_MS: Final = 10_000  # beyond which repeats lengthen no wait
+_SLACK_TRIES: Final = 4  # for which the round's own waits allow
 SHARER_MS: Final = 300  # of patience for each that shares a train, since all their answers queue behind it
 _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
 # The round may compute for seconds. So it is told of a frame only once the radio has its next order,
@@ -168,6 +171,10 @@ class Courier:
         """Of tries, for each hop."""
         return 3 if self.ways.is_foggy else 1
 
+    def slack_s(self) -> int:
+        """By which silence may last longer, where answers take seconds."""
+        return 0 if self.radio.layer.acknowledges else _SLACK_TRIES * (self.patience_ms // 1_000)
+
     def note_tries(self, tries: int, memory: int) -> None:
         self.usual_tries = min(
             self.usual_tries + (100 * tries - self.usual_tries) // memory, _USUAL_TRIES_MAX
@@ -243,10 +250,16 @@ class Courier:
         return not radio.layer.acknowledges
 
     def _take_answer(self, sender: int, body: bytes) -> None:
-        """One that is no longer wanted shows a message that was repeated too soon."""
+        """One that is no longer wanted may show a message that was repeated too soon, or be an echo.
+
+        Only the answer to a message that has gone once shows how long answers take.
+        """
         digest = body[:DIGEST_BYTES]
         answered = [one for one in self.transfers if one.digest == digest and sender in (one.to, one.hop)]
         patience_ms = self.patience_ms * 7 // 8 if answered else self.patience_ms * 3 // 2
+        if answered and answered[0].sendings == 1:
+            taken_ms = int(1_000 * (self.timers.now_s - answered[0].sent_s))
+            patience_ms = min(patience_ms, self.patience_ms // 4 + _PATIENT_TIMES * taken_ms)
         self.patience_ms = min(max(patience_ms, _PATIENCE_MS, self.radio.answer_ms), _PATIENCE_MAX_MS)
         for transfer in answered:
             transfer.take_answer(sender, int.from_bytes(body[DIGEST_BYTES:], "little"))
@@ -380,6 +393,7 @@ class Transfer:
         self.ack_note = 0  # of the neighbour that last acknowledged it
         self.helpers = min(came_by.helpers + 1, HELPERS_MAX) if came_by else 0  # that have had it, with this
         self.count = 0  # of fragments
+        self.sendings, self.sent_s = 0, 0.0  # where nothing acknowledges, with the time of the last
         self._courier = courier
         self._on_end = on_end
         self.is_brief = is_brief
@@ -502,9 +516,10 @@ class Transfer:
                 courier.radio.post(
                     courier.parcel_of(Hop(Fragment, [courier.radio.mote, self.hop], 0, car)), self.hop
                 )
+            self.sendings, self.sent_s = self.sendings + 1, courier.timers.now_s
             patience_ms = max(courier.patience_ms, courier.radio.answer_ms, SHARER_MS * self._sharers)
             wait_ms = patience_ms * (2 + self._tries) // 2  # since repeats slow all down
-            courier.timers.after(wait_ms / 1_000, self._look)
+            courier.timers.after(max(min(wait_ms, _BACKED_OFF_MS), patience_ms) / 1_000, self._look)
         courier.radio.post(parcel, self.hop)
 
     def _on_called(self) -> None:

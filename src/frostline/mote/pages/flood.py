@@ -160,6 +160,7 @@ class Flood:
         if (
             not has_arrived
             and neighbour not in self._failed + self._spare
+            and len(self._failed) < self._mote.radio.neighbours.capacity  # strangers are called too
             and self._passes < _PASSES + self._courier.ways.slowness - 1
         ):
             self._failed.append(neighbour)

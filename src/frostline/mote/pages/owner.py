@@ -11,12 +11,13 @@ from frostline.formats.reading import tick_of
 from frostline.formats.waves import ABLE, TWINS_MAX, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
-from frostline.mote.pages.closing import MISSED_SHARE, Closing, has_reboots, sample_with
+from frostline.mote.pages.closing import Closing, has_poor_links, has_reboots, sample_with
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
 from frostline.mote.pages.tally import Tally
 from frostline.mote.pages.timetable import Timetable
+from frostline.mote.store.spreading import has_grown
 from frostline.mote.thin_bound import spare_holders
 
 _REPEATS_MAX: Final = 2  # each costs every mote about 20 frames
@@ -25,6 +26,7 @@ _FADING_STILL_S: Final = 150
 _CLOSE_BY_S: Final = 15 * 60  # whatever is still awaited. A page's name allows for readings up to 30 minutes
 _LOOK_EVERY_S: Final = 10
 _SHORT_SHARE: Final = 10  # of a quorum. So many fewer than last time are not waited for, in each crossing
+_LATE_SHARE: Final = 100  # of the members, as promise 7 has it of the readings
 
 
 class Owner:
@@ -44,6 +46,7 @@ class Owner:
         nonce = mote.rng.randrange((1 << 32) // stripes) * stripes + self._stripe
         self.name = tick_of(mote.state.clock.wall_s).to_bytes(3, "big") + nonce.to_bytes(4, "big")
         can_seal = int(bool(last.can_seal) and stakes.failures < 2)  # or each turn would store them all again
+        self._could_seal = bool(last.can_seal)  # the last turn, by its terms
         self._forecast = last.copy()
         self._forecast.can_seal, self._forecast.is_early = can_seal, int(timetable.is_early)
         self._began_s = self._news_s = self._looked_s = mote.now_s()
@@ -103,7 +106,9 @@ class Owner:
         if branch.is_busy or counted > self._counted + mote.config.quorum // 100:
             self._counted, self._news_s = counted, mote.now_s()
         forecast = branch.terms.forecast if branch.terms else self._forecast
-        is_still = mote.now_s() >= self._news_s + (_FADING_STILL_S if forecast.is_fading else _STILL_S)
+        is_slow = forecast.is_fading or has_poor_links(branch)
+        still_s = (_FADING_STILL_S if is_slow else _STILL_S) + branch.slack_s()
+        is_still = mote.now_s() >= self._news_s + still_s
         if not mote.roster.is_standing(branch.wave.roster_version, branch.wave.roster_mark):
             if self._may_repeat(branch):
                 self.flood()
@@ -124,16 +129,19 @@ class Owner:
 
     def _gather(self, branch: Branch, tally: Tally, is_still: bool) -> None:
         mote = self._mote
-        short = min(self._forecast.reach, tally.members) - (tally.members - tally.absent())
+        # Then a report may take minutes, and a branch's sums be far ahead of its marks and readings.
+        is_poor = has_poor_links(branch) or branch.slack_s() > 0
+        heard = tally.heard() if is_poor else tally.members - tally.absent()
+        short = min(self._forecast.reach, tally.members) - heard
         # After reboots the same motes are apt to be last in each turn, so none is spared at first.
         crossings = (mote.now_s() - branch.joined_s) // mote.crossing_s + (not has_reboots(branch))
         spared = mote.config.quorum // _SHORT_SHARE * min(crossings, 3)
-        # A short wait costs less than the hurried turn that more would call for, if pages seal.
-        if crossings <= 1 and self._forecast.can_seal:
-            spared = min(spared, tally.members // MISSED_SHARE + 1)
+        # A short wait costs less than a turn that is missed, if pages seal.
+        if (crossings <= 1 or is_poor) and self._forecast.can_seal:
+            spared = min(spared, tally.members // _LATE_SHARE)
         if short > spared or not self._forecast.can_seal:  # so more may come
             self._short_s = mote.now_s()
-        has_waited = not branch.is_busy or mote.now_s() >= self._short_s + _STILL_S
+        has_waited = not branch.is_busy or mote.now_s() >= self._short_s + _STILL_S + branch.slack_s()
         is_all = has_waited and short <= spared
         is_late = mote.now_s() >= self._began_s + _CLOSE_BY_S
         if not (is_all or is_still or is_late):
@@ -150,6 +158,12 @@ class Owner:
         if not (closing.can_seal or is_all or branch.wave.repeat) and self._may_repeat(branch):
             self.flood()
             return
+        if self._has_found_more(closing, tally) and self._may_repeat(branch):
+            self._forecast = self._forecast.copy()
+            self._forecast.can_seal = int(closing.can_seal)
+            self._forecast.reach = tally.members - tally.absent()
+            self.flood()
+            return
         self._obstacle = closing.obstacle()
         terms, batches = closing.close(self._stakes.closed_in(self._stripe))
         terms.twins = self._note_twins(tally)
@@ -161,6 +175,13 @@ class Owner:
         else:
             self._tell(Outcome(self.name, int(closing.can_seal), 0), 0, tally, 0)
         branch.step()
+
+    def _has_found_more(self, closing: Closing, tally: Tally) -> bool:
+        """Than its wave foretold. Sources have kept back what is stored, and newcomers may not stay."""
+        if self._forecast.can_seal or self._could_seal:
+            return False
+        reach = tally.members - tally.absent()
+        return closing.can_seal or has_grown(self._forecast.reach, reach, self._mote.config.quorum)
 
     def _hopes_for_more(self, tally: Tally) -> bool:
         """A page that is closed with too few can never seal, however many come a moment later."""
@@ -189,6 +210,8 @@ class Owner:
         outcome, page = Outcome(self.name, int(is_sealed), tally.holders(), sample), branch.page
         self._wave, outcome.twins = None, self._note_twins(tally)
         if page:
+            reach = tally.members - tally.absent()
+            outcome.reach = reach * (reach > page.terms.forecast.reach)
             self._tell(
                 outcome, page.terms.batches, tally, tally.needed(self._blind_max, self._spare_holders(page))
             )

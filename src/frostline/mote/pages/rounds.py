@@ -46,6 +46,7 @@ _WAVE_LIFE_S: Final = 50 * 60  # longer than any wait for the next turn. It boun
 _HELLOS_FOR_A_STRANGER: Final = 3  # each of which is answered in turn, until the link is known
 _STRANGERS_MAX: Final = 3
 _GREETINGS_MAX: Final = 4  # in a turn. In a crowd some links are never known, since tables are full
+_CORRECTIONS_MAX: Final = 8  # answers in a wave to those of earlier turns, which may be replays
 # Seconds between samples, by the motes that wait on this one. A way through the tree has few small branches.
 _PERIODS_S: Final = (40, AWAKE_S), (10, 1.0), (3, 2.0), (0, DOZING_S)
 _POOR_PERCENT: Final = 70  # over a poorer link a call takes several samples, so those come twice as often
@@ -71,7 +72,7 @@ class PageRounds:
         self._asks = 1
         self._caller: tuple[int, Wave] | None = None  # the best, just after a reboot
         self._sampling = 0.0, 0  # the period that the link layer has, and until when
-        self._greetings = 0
+        self._greetings = self._corrections = 0
         self._strangers: list[int] = []  # whom the next flood calls, however their links seem
         self._hinted: tuple[int, ...] = ()
         mote.radio.layer.ack_note = 1  # in no wave
@@ -159,10 +160,12 @@ class PageRounds:
     def take_frame(self, sender: int, frame: bytes) -> bool | None:
         if not is_hop(frame):
             return None
+        if self._mote.standstill.has_run_down():
+            return False
         has_held = self._courier.take_frame(sender, frame)
         if self._courier.has_grown:
             self._make_room()
-        return has_held
+        return self._mote.standstill.wind() or has_held
 
     # Messages
 
@@ -221,7 +224,9 @@ class PageRounds:
                 self._caller = sender, wave
             return
         if best and wave.rank() < best.wave.rank():
-            if not self._courier.is_crowded():
+            is_old = wave.turn < best.wave.turn
+            if not (self._courier.is_crowded() or (is_old and self._corrections == _CORRECTIONS_MAX)):
+                self._corrections += is_old
                 best.flood.call(sender)
             return
         callers, now_s = self._timetable.callers, self._mote.now_s()
@@ -236,6 +241,9 @@ class PageRounds:
         else:
             self._mote.telemetry.report(RoundJoined(number_of(wave.name), sender))
             wave.depth += 1
+            self._mote.standstill.note_turn(wave.turn)
+            if wave.turn != self._timetable.turn:
+                self._mote.standstill.wind(self._timetable.due_in_s())
             branch = self._join(wave, sender)
             branch.start(sum([one.owed_frames() for one in self._branches]))
             self._parts.note_version(sender, wave.roster_version)
@@ -252,6 +260,15 @@ class PageRounds:
                 branch.take_unknown(sender, report.nonce)
             elif branch.wave.name == report.name and branch.wave.repeat == report.repeat:
                 branch.take_report(sender, report)
+        is_strange = report.number and not any(one.wave.name == report.name for one in self._branches)
+        if is_strange and self._mote.has_twin():
+            self._ask_for_the_wave(sender)
+
+    def _ask_for_the_wave(self, neighbour: int) -> None:
+        """A child of its twin's takes their id to have joined, so calls it only in answer to a lower wave."""
+        if self._courier.may_answer(neighbour, Wave):
+            lowest = Wave(bytes(PAGE_NAME_BYTES), 0, 0, 0, self._timetable.forecast)
+            Transfer(self._courier, neighbour, Wave, lowest.pack(), is_brief=True)
 
     def _take_offer(self, sender: int, offer: Offer) -> None:
         for branch in self._branches:
@@ -275,7 +292,7 @@ class PageRounds:
         if self._stakes.take_outcome(outcome):
             for branch in self._branches:
                 if branch.wave.name == outcome.name:
-                    self._timetable.note_outcome(branch.wave)
+                    self._timetable.note_outcome(branch.wave, outcome.reach)
                     self._mote.timers.after(0, branch.step)  # unless the wave that told of it replaces that
 
     def _take_seek(self, sender: int, seek: Seek) -> None:
@@ -339,6 +356,9 @@ class PageRounds:
         mote, timetable = self._mote, self._timetable
         if mote.state.is_disowned:  # its flash does not show how much room the others have
             return
+        if mote.standstill.is_on():
+            timetable.start()
+            return
         reason = StartReason.ITS_TURN if timetable.is_heir else StartReason.ELECTED
         self._owner = Owner(mote, self._stakes, timetable, lambda wave: self._join(wave, mote.config.mote))
         timetable.start()  # in case the flash fails
@@ -348,7 +368,7 @@ class PageRounds:
     def _join(self, wave: Wave, parent: int) -> Branch:
         """It replaces the last of its own name, and any rival whose page is not known to be closed."""
         peers = (self._branches[-1].peers() if self._branches else []) + self._strangers
-        self._strangers, self._greetings = [], 0
+        self._strangers, self._greetings, self._corrections = [], 0, 0
         for older in self._branches:
             older.note_superseded()
         rivals = [one for one in self._branches if one.wave.turn == wave.turn and not one.terms]

@@ -87,6 +87,7 @@ class Stakes:
         self.order = VoteOrder()
         self.hearsay = Hearsay(mote.state)
         self.failures = 0  # pages in a row that did not seal
+        self.may_have_twin = False  # a page has named its id, and no other mote's has heard it alone since
         self._mote = mote
         self._on_missed = on_missed
         self._stakes: list[_Stake] = []  # the newest last
@@ -198,6 +199,8 @@ class Stakes:
         """And how many young ones were left out. A backlog goes for its seal only while there is room."""
         source, state = self._mote.source, self._mote.state
         has_room = not forecast.can_seal or state.store.can_take_backlog(state.now_s)
+        if not forecast.can_seal:
+            source.expect_company(forecast.reach)
         try:
             chosen, backlog = source.choose(bool(forecast.can_seal), float(has_room))
         except OSError:
@@ -230,6 +233,8 @@ class Stakes:
 
     def can_vote(self, wave: Wave) -> bool:
         """A mote that has moved to a newer roster backs no seal under the old, so that the old one closes."""
+        if self.may_have_twin and not wave.depth:  # nobody calls an owner's id, so its twin would go unheard
+            return False
         return self._can_store(wave.name) and not self._mote.roster.rules_out(
             wave.roster_version, wave.roster_mark
         )
@@ -249,6 +254,7 @@ class Stakes:
         """A lone device doubles its id only by joining a wave twice, in one boot or in two."""
         mote = self._mote
         has_joined_once = stake.is_echoed and stake.joined_s > mote.state.remembers_since_s + HOUR_S
+        self.may_have_twin |= mote.config.mote in twins
         if has_joined_once and mote.config.mote in twins:
             mote.give_up_id(number_of(stake.name))
 

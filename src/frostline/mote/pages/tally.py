@@ -52,6 +52,10 @@ class Tally:
         doubled = sum([count(places) for places in self._marks.having[DOUBLED]])
         return min(max(members, self.able - others - 2 * doubled), self.members), others
 
+    def heard(self) -> int:
+        """The members whose own marks have come."""
+        return self._count(HERE)[0]
+
     def voters(self) -> int:
         return self._count(HOLDS)[0]
 

@@ -130,9 +130,13 @@ class Timetable:
         else:
             mote.timers.cancel(self._start_early)
 
-    def note_outcome(self, wave: Wave) -> None:
+    def note_outcome(self, wave: Wave, reach: int) -> None:
+        """The next turn waits for those who came after this page was closed, or they would miss each."""
         if wave.turn == self.turn:
             self._mote.timers.cancel(self._start_early)
+            if reach > self.forecast.reach:
+                self.forecast = self.forecast.copy()
+                self.forecast.reach = reach
 
     def _start_early(self) -> None:
         self.is_early = True
@@ -142,8 +146,11 @@ class Timetable:
         mote, forecast = self._mote, terms.forecast
         self.is_new = False
         self.callers.note_terms(wave.name)
+        lacks_motes = forecast.reach < mote.roster.size() // mote.config.stripes
         if forecast.can_seal:
-            mote.radio.layer.note_connected(forecast.reach < mote.roster.size() // mote.config.stripes)
+            mote.radio.layer.note_connected(lacks_motes)
+        elif lacks_motes:
+            mote.radio.layer.note_too_few()
         if wave.turn == self.turn:
             self.forecast, was_fast = forecast, self._is_fast
             if forecast.is_sudden:
@@ -208,6 +215,8 @@ class Timetable:
         """As a report has it. A mote that cannot trust its roster or its clock does not stand."""
         mote, neighbours = self._mote, self._mote.radio.neighbours
         if mote.roster.is_in_doubt or mote.state.is_failing or mote.state.is_disowned or self._is_fast:
+            return []
+        if mote.standstill.is_on():
             return []
         score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
         score -= mote.radio.budget.spent() // _LINK_FRAMES

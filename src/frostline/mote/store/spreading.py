@@ -127,6 +127,8 @@ class Spreading:
                     _saved_span(saved[at], saved[at + 1], saved[at + 2]) for at in range(1, len(saved), 3)
                 ]
                 self.until = saved[0]
+            else:
+                store.registers.discard(registers.SPREAD)
 
     def unstored(self) -> Iterator[Entry]:
         """The readings that no other mote is known to have, oldest first."""
@@ -172,6 +174,11 @@ class Spreading:
         if not (span.companies and self._is_outgrown(span, self._last)):
             return False
         return has_grown(span.reached.motes, self._last.motes, self._quorum) or self._store.spare_bytes() > 0
+
+    def expect(self, motes: int) -> None:
+        """A wave says that so many are there."""
+        if has_grown(self._last.motes, motes, self._quorum):
+            self._last = Company(motes, self._last.sample)
 
     def note_round(self, stored: set[int], company: Company, has_page: bool) -> None:
         """That company has stored the readings at these positions, in a round that could not seal.
