@@ -13,7 +13,6 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from tests.drone.overflight import Killed
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 from tests.support.stages import stage_of
 
 THIRDS = [0, 1, 2], [3, 4, 5], [6, 7, 8]
@@ -273,15 +272,14 @@ def test_a_flight_that_is_too_old_to_go_on_is_in_nobodys_way(desk: Desk) -> None
     assert desk.facts("--trust-clock", lead_hours=49)["flight"] == 1
 
 
-@pytest.mark.parametrize("motes", [pytest.param(6, marks=known_bug("A14")), 7])
+@pytest.mark.parametrize("motes", [6, 7])
 def test_a_mote_that_was_behind_counts_if_a_later_sortie_finds_it_current(desk: Desk, motes: int) -> None:
     desk.kill(0)
     desk.start(0)
     assert "3 of 9 motes met, and 2 current" in desk.fly("--sortie", "first", route=THIRDS[0]).output
     desk.seal(1)
     last = desk.facts("--sortie", "last", route=[0, *range(3, motes)])
-    with promised():
-        assert last["motes"]["current"] == motes and last["complete"]
+    assert last["motes"]["current"] == motes and last["complete"]
 
 
 def test_an_earlier_sortie_settles_a_round_that_the_last_flight_left_open(desk: Desk) -> None:
@@ -334,7 +332,7 @@ def test_later_sorties_find_the_folder_that_the_first_was_given(desk: Desk) -> N
     assert desk.verdicts("card") == {"complete"}
 
 
-@pytest.mark.parametrize("seed", [pytest.param(0, marks=known_bug("A14")), 1, 2])
+@pytest.mark.parametrize("seed", [0, 1, 2])
 def test_no_fault_between_sorties_hides_a_reading_or_writes_off_a_mote_that_answered(
     desk: Desk, seed: int
 ) -> None:
@@ -377,8 +375,7 @@ def test_no_fault_between_sorties_hides_a_reading_or_writes_off_a_mote_that_answ
         desk.fly("--trust-clock", "--roll-call")
     desk.sealed = {reading: hour for _, reading, hour in seals}
     assert "complete" in desk.verdicts()
-    with promised():
-        assert complete
+    assert complete
 
 
 @pytest.mark.parametrize("route", [[0], THIRDS[2]], ids=["a mote that the first set", "other motes"])

@@ -321,7 +321,11 @@ class Collector:
     ) -> tuple[list[Coverage], float]:
         now_s = max((self._indexes[mote].at_s for mote in on_rosters_s), default=0)
         logs = {mote: logs[mote] for mote in on_rosters_s}
-        stripes = coverages(self._survey, logs, on_rosters_s, now_s, frontiers)
+        rosters = self._rosters  # the survey's file may be an old one
+        ids = max(
+            self._survey.motes, rosters.known_ids, rosters.certain_ids, max(rosters.added, default=0) + 1
+        )
+        stripes = coverages(self._survey, logs, on_rosters_s, now_s, frontiers, ids)
         if not self._survey.is_quorum([mote for mote, since_s in on_rosters_s.items() if since_s < inf]):
             return stripes, inf
         return stripes, undated_s(max(one.horizon_s for one in stripes), self._rosters.slow_clocks)

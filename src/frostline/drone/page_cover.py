@@ -29,12 +29,13 @@ def coverages(
     on_rosters_s: Mapping[int, float],
     now_s: float,
     frontiers: Sequence[Frontier] = (),
+    ids: int = 0,
 ) -> list[Coverage]:
     """By stripe."""
     stripes: list[dict[int, MoteLog]] = [{} for _ in range(survey.stripes)]
     for mote, log in logs.items():
         stripes[survey.stripe_of(mote)][mote] = log
-    return [_furthest(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers) for some in stripes]
+    return [_furthest(some, on_rosters_s, survey.stripe_quorum, now_s, frontiers, ids) for some in stripes]
 
 
 def _furthest(
@@ -43,13 +44,14 @@ def _furthest(
     quorum: int,
     now_s: float,
     frontiers: Sequence[Frontier],
+    ids: int,
 ) -> Coverage:
     """In a mesh that is split, the chain with the most shares may be of the side that counts for less."""
-    of_all = Coverage(logs, on_rosters_s, quorum, now_s, frontiers)
+    of_all = Coverage(logs, on_rosters_s, quorum, now_s, frontiers, ids=ids)
     joined_s = sorted(on_rosters_s[mote] for mote in logs)[quorum - 1 :]
     if not joined_s or joined_s[0] >= min(joined_s[-1], of_all.horizon_s):
         return of_all
-    of_a_quorum = Coverage(logs, on_rosters_s, quorum, now_s, frontiers, joined_s[0])
+    of_a_quorum = Coverage(logs, on_rosters_s, quorum, now_s, frontiers, joined_s[0], ids)
     return min(of_all, of_a_quorum, key=lambda one: one.horizon_s)
 
 

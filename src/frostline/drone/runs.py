@@ -3,6 +3,8 @@
 A mote's stream is a series of *runs*, within each of which it has lost nothing that it voted for. Rounds are
 in order, so a *chain* of pages cuts time into *stretches*: stretch n ends with the assignment of the chain's
 page n, and the last ends now. Where a quorum's runs cover a stretch, every page that sealed in it shows.
+A seal also takes the votes of most of a roster. So where the runs of half of all motes cover a stretch, one of
+them names each such page, and any other mote that has all of those has lost none of its votes there either.
 
 A *horizon* is a true time. No sealed page that was assigned after it can be missing.
 """
@@ -121,7 +123,7 @@ class Coverage:
     """The logs of one stripe's motes, all read after one take-off and before `now_s`.
 
     `on_rosters_s` is by mote: since when it has been on every roster that could seal, or infinity.
-    The chain is of the motes that were so by `chain_by_s`.
+    The chain is of the motes that were so by `chain_by_s`. No roster has more members than `ids`, if it is given.
     """
 
     def __init__(
@@ -132,7 +134,9 @@ class Coverage:
         now_s: float,
         frontiers: Sequence[Frontier] = (),
         chain_by_s: float = inf,
+        ids: int = 0,
     ) -> None:
+        self._half = ids - ids // 2 or quorum
         self._logs = logs
         self._on_rosters_s = on_rosters_s
         self._witnesses = [log for log in logs.values() if log.is_witness]
@@ -170,6 +174,12 @@ class Coverage:
         if len(since_s) < self._quorum:
             return self._dates_s
         counted_s = np.stack([np.maximum(own_s, self._on_rosters_s[mote]) for mote, own_s in since_s.items()])
+        if self._half < self._quorum:
+            named_s = np.partition(counted_s, self._half - 1, axis=0)[self._half - 1]
+            stretches = self._stretches_of_pages()
+            for own_s, mote in zip(counted_s, since_s, strict=True):
+                cleared_s = np.maximum(named_s, self._on_rosters_s[mote])
+                np.minimum(own_s, _where_it_has_all(self._logs[mote], stretches, cleared_s), out=own_s)
         counted_s.partition(self._quorum - 1, axis=0)
         quorum_s: NDArray[np.float64] = counted_s[self._quorum - 1]
         return np.minimum(self._dates_s, quorum_s)
@@ -206,12 +216,10 @@ class Coverage:
         """
         stretches = self._stretches_of_pages()
         unsealed = set[bytes]().union(*(log.unsealed for log in self._logs.values()))
-        may_have_sealed = stretches.keys() - unsealed
+        may_have_sealed = {page: stretches[page] for page in stretches.keys() - unsealed}
         horizons_s = {}
         for mote, log in self._logs.items():
-            cleared_s = self._horizons_s.copy()
-            for page in may_have_sealed.difference(*(run.pages for run in log.runs)):
-                cleared_s[stretches[page]] = inf
+            cleared_s = _where_it_has_all(log, may_have_sealed, self._horizons_s)
             on_rosters_s = self._on_rosters_s[mote]
             own_s = np.maximum(self._since_s[mote], on_rosters_s)
             own_s = np.minimum(np.minimum(own_s, self._dates_s), cleared_s)
@@ -233,6 +241,16 @@ class Coverage:
                         start, between = place + 1, []
                 stretches = dict.fromkeys(between, slice(start, None)) | stretches
         return stretches
+
+
+def _where_it_has_all(
+    log: MoteLog, stretches: Mapping[bytes, slice], times_s: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Those times by stretch, but infinity wherever it may lack one of these pages."""
+    times_s = times_s.copy()
+    for page in set(stretches).difference(*(run.pages for run in log.runs)):
+        times_s[stretches[page]] = inf
+    return times_s
 
 
 def _has_in_order(log: MoteLog, first: bytes, then: bytes) -> bool:
