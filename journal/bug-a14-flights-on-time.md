@@ -43,3 +43,11 @@ Any chain is sound. So where motes joined the roster at different times, the cha
 **A restart, and a flight that sets few clocks.** A routine flight tells no time to the motes that it meets before most have agreed with its clock. Nothing then dated their runs, so an independent test found that a restart of all cost the hours up to the second flight.
 Once its clock is trusted, a flight now notes when it met each such boot, by the boot's mark. A later visit that finds the same mark dates the boot's run by that. A rollback takes a restart, and so another mark. The uptime would have done too, but no mote's clock may date a loss.
 It costs about 25 bytes of the record for each such mote. The tests are in `tests/drone/test_untold_time.py`.
+
+**A bare quorum with a restarted mote.** Six of nine were met, and one had restarted, so only five covered that stretch. But a seal takes the votes of most of a roster. So half of all motes, if they have lost nothing, name every page that sealed there. A mote that has all those pages has lost no vote that matters, and now counts (`Coverage._horizons_of_stretches`).
+No one mote's word that a page did not seal is taken for this. `model/verdicts.pml` already proves the first step, since its quorum of two is half of its three motes. With one witness fewer, `tests/drone/test_half_stayed_up.py` finds a false `complete` in two histories. It changes nothing where a quorum is at most half of the motes.
+
+**Why three cases stay.** In each, one cover would have to end at its flight's take-off, and the next begin at a loss that this flight or an earlier one dated, with no page to show the order.
+Suppose that a page was called before that loss, and the motes that then lost it had voted. The others vote after their last visit, and it seals. The last flight meets only those that lost it. Every answer is the same as in the tests, and `complete` would be false.
+Only the time for which a round has stood still speaks against that history, and safety waits on no timeout. A mote would have to promise the drone never to vote for a page that was called before the visit. That changes rule 6 of [the round](page-round.md#the-rules-of-safety), and would spoil rounds throughout a long flight.
+Promise 4 does not owe these hours. They are before the last flight's window, and no flight confirmed them three hours after their end.
