@@ -8,6 +8,8 @@
 
 **Mend.** Both are warnings now. A third says when motes have had readings pending for three hours in which none sealed, as a flight over a mesh with S23 saw and did not say.
 
-**Tests.** The last three of `tests/cli/test_flight_warnings.py`.
+A second independent test found that any mote counted as told, even one that was retired, lacked the key or had no link. Only those count now whose own links lead on to most of the others (`drone/messengers.py`). A mote that has just booted cannot tell, and counts.
+
+**Tests.** In `tests/cli/test_flight_warnings.py`.
 
 **Cost.** None. The exit status is as before, and `status` does not know of an untold key.

@@ -4,9 +4,11 @@ import json
 
 import pytest
 
+from tests.drone.archives import spoil
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.statements import killed_when
 
 
 @pytest.fixture
@@ -42,6 +44,46 @@ def test_a_key_is_not_called_in_use_before_any_mote_is_told(desk):
     assert "is in use" not in said and "FLY AGAIN: the key is NOT changed yet" in said
     said = desk.fly("--trust-clock").stdout
     assert "key: number 1 is in use" in said and "NOT changed" not in said
+
+
+@pytest.mark.parametrize("last", ["retired", "keyless", "alone", "sound"])
+def test_nor_if_the_only_one_told_cannot_pass_it_on(desk, last):
+    desk.fly("--trust-clock", "--new-key", route=range(5 + (last != "keyless")))
+    desk.kill(4, 5)
+    desk.apart = {5} if last == "alone" else set()
+    desk.start(5)
+    desk.wait(3600)
+    orders = ("--retire", "5" if last == "retired" else "4") if last != "keyless" else ()
+    said = desk.fly("--trust-clock", *orders, "--new-key", route=[0, 1, 2, 3, *[5] * 99]).stdout
+    assert "roll call: the roster" in said and ("is in use;" in said) == (last == "sound")
+    assert ("the key is NOT changed yet" in said) != (last == "sound")
+
+
+def test_no_sortie_swallows_a_mote_that_the_file_lacks(desk):
+    old = desk.survey.read_bytes()
+    desk.provision("--add", 1)
+    desk.survey.write_bytes(old)
+    desk.start(6)
+    for options, route in (("--sortie", "1/2"), [6, 0, 1, 2]), (("--sortie", "2/2"), [3, 4, 5]), ((), None):
+        assert (
+            "motes 6, which this survey's file lacks"
+            in desk.fly("--trust-clock", *options, route=route).stdout
+        )
+
+
+@pytest.mark.parametrize("warning", ["DAMAGED", "another flash"])
+def test_nor_does_a_kill_swallow_a_warning(desk, warning):
+    reading = desk.seal(0)
+    desk.fly("--trust-clock")
+    if warning == "DAMAGED":
+        spoil(desk.folder / "drone/archive.sqlite", reading.encode())
+    else:
+        desk.kill(1)
+        desk.wipe(1)
+        desk.start(1)
+    with killed_when(lambda archive: 1 in archive.reported_to(2)):
+        desk.fly("--trust-clock")
+    assert [warning in desk.fly("--trust-clock").stdout for _ in range(2)] == [True, False]
 
 
 def test_a_mote_that_is_added_after_all_were_named_is_not_retired_unsaid(desk):

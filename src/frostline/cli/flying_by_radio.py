@@ -138,6 +138,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
         rosters.is_lost |= archive.has_lost_its_rosters()
         # The survey's file may be a backup from before motes were added.
+        filed = survey.motes
         listed = () if orders.named is None else (*orders.named, *orders.retire)
         named = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
         survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
@@ -265,6 +266,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
                 "quorum": survey.quorum,
                 "is_dated": True,
                 "clock": _clock_facts(flight, orders),
+                "unknown_but_heard": _unfiled(flight, encounters, filed, orders),
                 "folder": str(out),
             }
         # A flight that never landed has said nothing of those that it retired.
@@ -301,6 +303,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         **outage,
         "clock": _clock_facts(flight, orders),
         **_unvisited(setup, encounters, silent - flight.other_formats.keys()),
+        "unknown_but_heard": _unfiled(flight, encounters, filed, orders),
         # A silent mote may be one that the route missed.
         **write_next_route(out, setup, flight, outcome, passed=encounters.verified),
     }
@@ -369,6 +372,12 @@ def _unvisited(setup: FlightSetup, encounters: Encounters, silent: Iterable[int]
         "retired_but_heard": sorted(verified & setup.rosters.retired),
         "unknown_but_heard": sorted(mote for mote in verified if mote >= setup.survey.motes),
     }
+
+
+def _unfiled(flight: Flight, encounters: Encounters, filed: int, orders: Orders) -> list[int]:
+    """The motes of any sortie that the survey's file lacks, unless the operator has named them."""
+    heard = (flight.answered | encounters.verified).difference(orders.named or ())
+    return sorted(mote for mote in heard if mote >= filed)
 
 
 def _with_layout(known: Places, survey_path: Path, motes: int, orders: Orders) -> Places:

@@ -18,6 +18,7 @@ from frostline.drone.clock_check import AGREES_WITHIN_S, ClockCheck
 from frostline.drone.collector import Collector, HeardSoFar, VisitEnd
 from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
+from frostline.drone.messengers import messengers
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
 from frostline.drone.rival_boards import Moment, Uptime, last_change
 from frostline.drone.rosters import RollCall, Rosters
@@ -138,7 +139,7 @@ class Flight:
         self.rosters.window_s, self.rosters.deployed = survey.window_s, survey.deployed
         self.rosters.quorum, self.rosters.flash_bytes = survey.quorum, survey.flash_bytes
         self.roll_call: RollCall | None = None
-        self.briefed: set[int] | None = None  # the motes that were told a roll call's news, if it had any
+        self.briefed: set[int] | None = None  # told a roll call's news, if it had any, and able to pass it on
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
         self.answered: set[int] = set()  # the motes that opened a visit. A roll call takes in these
         self.clock = setup.clock or ClockCheck(is_trusted=True)
@@ -202,6 +203,7 @@ class Flight:
             calls_roll=setup.calls_roll,
             last_report=self._last_report,
         )
+        self.replaced.update(self.rosters.newly_replaced)
         if paused:
             self._resume(paused)
 
@@ -355,6 +357,10 @@ class Flight:
         # The old roster closes as its members move on, and only then do the others count.
         motes = [mote for mote in self.visits if mote in self.answered]
         yield from meet(sorted(motes, key=lambda mote: mote not in old), partial(self._brief, briefed))
+        briefed -= self.rosters.retired | (self._without_key if self.rosters.key_epoch else set())
+        briefed -= self.other_boards.keys() - self._context.own_boards
+        if self._is_real:
+            briefed &= messengers(self._archive, briefed, answered - self.rosters.retired)
 
     def pause(self) -> PausedFlight:
         """Until it lands it covers nothing, like one that was killed."""
@@ -422,7 +428,7 @@ class Flight:
             self.rosters.certain_since_s[self.number] = certain_s
             self.rosters.certain_frontiers = [(page, certain_s) for page in decoder.certain_frontier]
         awaited = self._note_fetched(cover)
-        self.rosters.newly_retired = set()
+        self.rosters.newly_retired, self.rosters.newly_replaced = set(), set()
         self._save(self.rosters)
         archive.mark_misdated()
         judged = archive.judged()

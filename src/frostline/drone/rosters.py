@@ -159,6 +159,7 @@ class Rosters:
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
     given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
     newly_retired: set[int] = field(default_factory=set)  # by name, since a flight last landed
+    newly_replaced: set[int] = field(default_factory=set)  # likewise, those found with another flash
     given_next_key: set[int] = field(default_factory=set)  # until it is used, they take no neighbour's roster
     stray_epochs: dict[int, int] = field(default_factory=dict)  # by mote: likewise, of another record's key
     strange_version: int = 0  # the highest that a mote has shown, of rosters that it never made

@@ -3,7 +3,7 @@
 A mote's stream is a series of *runs*, within each of which it has lost nothing that it voted for. Rounds are
 in order, so a *chain* of pages cuts time into *stretches*: stretch n ends with the assignment of the chain's
 page n, and the last ends now. Where a quorum's runs cover a stretch, every page that sealed in it shows.
-A seal also takes the votes of most of a roster. So where the runs of half of all motes cover a stretch, one of
+A seal takes the votes of most of a roster. So where the runs of half of all motes cover a stretch, one of
 them names each such page, and any other mote that has all of those has lost none of its votes there either.
 
 A *horizon* is a true time. No sealed page that was assigned after it can be missing.
@@ -123,7 +123,7 @@ class Coverage:
     """The logs of one stripe's motes, all read after one take-off and before `now_s`.
 
     `on_rosters_s` is by mote: since when it has been on every roster that could seal, or infinity.
-    The chain is of the motes that were so by `chain_by_s`. No roster has more members than `ids`, if it is given.
+    The chain is of the motes that were so by `chain_by_s`. No roster is larger than `ids`, if it is given.
     """
 
     def __init__(

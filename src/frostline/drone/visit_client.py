@@ -424,6 +424,8 @@ class VisitClient:
         """The operator is told to look for a second board, unless the radios have already shown it."""
         if not self._are_boards_told_apart:
             self._context.replaced.add(self.mote)
+            if self._context.backup_check:  # so that a kill does not take the warning with it
+                self._context.rosters.newly_replaced.add(self.mote)
 
     def _note_another_device(self) -> None:
         context = self._context

@@ -7,6 +7,7 @@ from math import inf
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow, Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.drone.messengers import MEASURING_S
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.drone.waits import LATE_S, VISIT_S_MAX, late_motes
 from frostline.formats.probe import own_time_s
@@ -17,8 +18,6 @@ from frostline.report.states import Cause, Waiting
 from frostline.watch.batteries import flat_at
 from frostline.watch.off_route import motes_as_shown, unused_ids
 from frostline.watch.profiles import is_ahead, may_be_latest
-
-_MEASURING_S = 15 * 60  # after its boot, a mote's Hellos take about so long to tell a good link
 
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."
@@ -110,7 +109,7 @@ class ArchiveView:
             for mote, link in archive.links()
             if min(link.percent_in, link.percent_out) >= GOOD_LINK_PERCENT
         }
-        measured = {mote for mote, report in self.reports.items() if report.vitals.up_s >= _MEASURING_S}
+        measured = {mote for mote, report in self.reports.items() if report.vitals.up_s >= MEASURING_S}
         self.unlinked = {mote for mote in measured - linked if self.motes[mote].state not in _UNHEARD}
 
     @property

@@ -66,6 +66,7 @@ _OF_ANY = (
     "speaking",
     "broken_off",
     "newly_retired",
+    "newly_replaced",
     "reflashed",
     "too_high",
     "strange_digests",

@@ -77,10 +77,13 @@ class Record:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
     def damage(self) -> list[str]:
-        """What it was found to have lost, since before its last flight. Each is a line for the user."""
+        """What it was found to have lost, unless a flight before the last has landed since. For the user."""
         query = """
             SELECT flight, what, first_hour, last_hour FROM damage
-            WHERE flight + 1 >= (SELECT count(*) FROM flights) ORDER BY 1, 3"""
+            WHERE flight > (
+                SELECT coalesce(max(flight), -1) FROM flights
+                WHERE finished AND flight < (SELECT max(flight) FROM flights)
+            ) ORDER BY 1, 3"""
         rows = self._run(query).fetchall()
         if not rows:
             return []
