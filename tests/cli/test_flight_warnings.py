@@ -55,7 +55,8 @@ def test_nor_if_the_only_one_told_cannot_pass_it_on(desk, last):
     desk.wait(3600)
     orders = ("--retire", "5" if last == "retired" else "4") if last != "keyless" else ()
     said = desk.fly("--trust-clock", *orders, "--new-key", route=[0, 1, 2, 3, *[5] * 99]).stdout
-    assert "roll call: the roster" in said and ("is in use;" in said) == (last == "sound")
+    assert "roll call: the roster" in said and "is in use;" not in said
+    assert ("has yet to spread" in said) == (last == "sound")
     assert ("the key is NOT changed yet" in said) != (last == "sound")
 
 

@@ -286,6 +286,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         },
         "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
         "is_key_untold": rosters.key_epoch != epoch_before and not flight.briefed,
+        "has_changed_key": rosters.key_epoch != epoch_before,
         "unnamed": sorted(rosters.unnamed & rosters.retired),
         "owed_key": sorted(flight.keyless),
         "retired_with_key": sorted(rosters.given_key_in_use(rosters.retired & named_or_heard)),
@@ -434,8 +435,11 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         of_the_link.append(f"landed early{why}" + ("" if facts["roll_call"] else ", with no roll call"))
     is_in_use = 0 < facts["key"]["in_use"] >= facts["key"]["next"] and not facts["is_key_untold"]
     if is_in_use and not facts["may_lack_retirements"]:
+        state = "is in use"
+        if facts["has_changed_key"] and 2 * facts["briefed"] <= facts["roster"]["motes"]:
+            state = f"has yet to spread by radio from {facts['briefed']:,} of the motes to the rest"
         of_the_link.append(
-            f"key: number {facts['key']['in_use']} is in use; a mote without it is cut off until the drone"
+            f"key: number {facts['key']['in_use']} {state}; a mote without it is cut off until the drone"
             " meets it"
         )
     elif facts["may_lack_retirements"] and facts["key"]["in_use"] >= facts["key"]["next"]:  # else a warning
