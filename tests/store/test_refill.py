@@ -1,6 +1,7 @@
 """A mote with thin shares that lacks pages copies its neighbours' shares, which count for no vote."""
 
 from contextlib import suppress
+from itertools import count
 
 import pytest
 
@@ -18,7 +19,7 @@ from tests.support.bench import SIX
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import breaches
-from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page
+from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page, trust_clock
 
 KEYS = {"k": 12, "window_hours": 96}
 WIPE = {"at": 8, "kind": "wipe", "motes": [3], "until": 8.1}
@@ -148,6 +149,27 @@ def test_the_copies_of_the_oldest_pages_go_first_and_that_is_no_damage(refills):
     ticks = {page_log.tick_in(page_log.name_in(one.record)) for one in store.copies.entries() if one.record}
     assert ticks >= set(range(1_520, 1_800)) and not state.holdings.watch.scrub(0)
     assert not store.chip.is_damaged and not Store(store.chip._flash, store.room, print).chip.is_damaged
+
+
+@pytest.mark.parametrize(("tick", "goes_first"), [(1, True), (10_000, False)])
+def test_a_new_copy_in_an_old_segment_outlasts_pages_from_before_the_window(tick, goes_first):
+    trust_clock(mote := MoteHost().mote)
+    state, pages = mote.state, count(2)
+
+    def copy(tick):
+        share = page_log.share_record(RoundName(tick, 0).pack(), SUM, 0)
+        state.holdings.add_copy(page_log.copy_record(1, share), state.now_s)
+
+    def store_pages_until(is_done):
+        while not is_done():
+            state.clock.monotonic_s += HOUR_S
+            store_page(mote, RoundName(next(pages), 1), 20)
+
+    copy(0)
+    store_pages_until(lambda: len(state.store.chip.free) == 1)
+    copy(tick)
+    store_pages_until(lambda: state.store.pages.segments[0].number > 2)
+    assert bool(state.store.copies.segments) != goes_first
 
 
 def test_a_visit_dates_a_loss_that_took_the_last_visit_too():

@@ -13,7 +13,7 @@ from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
-from frostline.formats.page_log import name_in
+from frostline.formats.page_log import NAMED_BYTES, name_in
 from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
@@ -77,6 +77,15 @@ def _claim(chip: Chip, streams: list[Stream], is_thorough: bool) -> None:
             chip.free.append(place)
     for stream in streams:
         stream.find_head()
+
+
+def _newest_in(stream: Stream, segment: Segment) -> bytes:
+    """The name of its newest page. Copies come in no order, so a segment's stamp says nothing of them."""
+    start, newest = stream.start_of(segment), b""
+    for one in stream.entries(start, start + stream.segment_bytes, True):
+        if len(one.record) > NAMED_BYTES:
+            newest = max(newest, name_in(one.record))
+    return newest
 
 
 class Store:
@@ -429,19 +438,14 @@ class Store:
         """Pages from before the window, or copies of at least that age, whichever are older."""
         pages, copies = self.ages.old(self.pages), self.copies.segments
         has_copies = bool(copies) and max(self.copies.age_s(copies[0], now_s), 0) >= copy_age_s
-        if pages and not (has_copies and copies[0].stamp_s < pages[0].stamp_s):
-            self.pages.drop(pages[0])
-            return True
         if has_copies:
-            self.copies.drop(copies[0] if copy_age_s else min(copies, key=self._newest_copied_in))
-        return has_copies
-
-    def _newest_copied_in(self, segment: Segment) -> bytes:
-        """A refill brings the newest pages first, so only their names tell which copies should go first."""
-        start, newest = self.copies.start_of(segment), b""
-        for one in self.copies.entries(start, start + self.copies.segment_bytes, True):
-            newest = max(newest, name_in(one.record))
-        return newest
+            first = copies[0] if copy_age_s else min(copies, key=lambda one: _newest_in(self.copies, one))
+            if not pages or _newest_in(self.copies, first) < _newest_in(self.pages, pages[0]):
+                self.copies.drop(first)
+                return True
+        if pages:
+            self.pages.drop(pages[0])
+        return bool(pages)
 
     def _drop_sealed(self, segments: list[Segment], now_s: int, gives_up_damage: bool = False) -> bool:
         readings = self.readings
