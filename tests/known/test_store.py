@@ -1,5 +1,7 @@
 """What is left of the store's bugs."""
 
+from contextlib import suppress
+
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.mote.retry import succeeds
 from frostline.mote.store.room import RECORD_HEAD_BYTES
@@ -74,3 +76,15 @@ def test_a_mote_with_one_clock_that_no_drone_meets_stores_half_the_load_for_mont
         desk.store.note_fresh(375, desk.now_s)
     with promised():
         assert not missed
+
+
+@known_bug("S4")
+def test_a_mote_whose_own_old_readings_fill_its_flash_has_room_to_refill():
+    desk = Desk()
+    for number in range(3_000):
+        desk.now_s += HOUR_S
+        desk.add_reading(number, is_sealed=True)
+    with suppress(NoRoom):
+        desk.store.add_to_copies(bytes(100), desk.now_s)
+    with promised():
+        assert desk.store.copies.segments

@@ -39,14 +39,18 @@ class Season(NamedTuple):
 
 
 _FULL_FLASH = Season("flash", 16, 120, 7, 4, (12, 24, 24), 70, 120)
+_LONGER = Season("longer", 24, 56, 10, 5, (12, 24, 24), 100, 56)
 _SPARSE = Season("sparse", 16, 6, 7, 4, (48, 168), 400, 3)
 _FULL_FLASH_EVERY = 4  # seeds, and likewise:
 _SPARSE_EVERY = 10
+_LONGER_EVERY, _LONGER_FIRST = 28, 13
 
 
 def season_of(seed: int) -> Season | None:
     if seed % _SPARSE_EVERY == 0:
         return _SPARSE
+    if seed % _LONGER_EVERY == _LONGER_FIRST:
+        return _LONGER
     return _FULL_FLASH if seed % _FULL_FLASH_EVERY == 1 else None
 
 
