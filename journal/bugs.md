@@ -376,6 +376,11 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [M36: new settings dropped every radio's binding](bug-m36-binding-outlasts-settings.md)
 - [M37, A62: a flight passed over some of a source's own readings](bug-m37-two-readings-one-short-id.md)
 - [M38: Damage to the newest pending reading passed for a torn write](bug-m38-newest-reading.md)
+- [A merge presumed motes silent that a damaged archive had heard](bug-merge-presumes-silent-after-damage.md)
+- [Damage brought back a verdict that a merge had withdrawn](bug-damage-brought-back-a-verdict.md)
+- [The other team's flight passed for one that had upheld the record](bug-other-teams-flight-upheld-the-record.md)
+- [A backup that was made after any damage healed nothing](bug-backup-after-damage-healed-nothing.md)
+- [One bad sector took all of an archive of 0.2.0](bug-first-sector-of-an-unchecked-archive.md)
 - [M4: two teams each met one clone](bug-m4-clones-of-two-teams.md)
 - [M48: a mote far from its stripe could not refill](bug-m48-refills-from-afar.md)
 - [M49: a full disk stranded readings that were taken with no radio](bug-m49-blind-on-a-full-disk.md)

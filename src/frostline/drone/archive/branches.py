@@ -90,6 +90,7 @@ class Branch(NamedTuple):
     saves: Saves = {}  # noqa: RUF012
     since_a_loss: Rosters | None = None  # what its flights have noted since damage took `rosters`
     undated: list[int] = []  # noqa: RUF012 (the motes whose `heard_s` is no true time)
+    forgotten: int = 0  # so many of its first flights, of which damage may have taken whom they heard
 
     @property
     def places(self) -> Places:
@@ -130,6 +131,11 @@ class Branch(NamedTuple):
             return False
         rows = dict(zip(self.flights, self.rows, strict=True))
         return not all(rows[key].has_its_date and rows[key].finished for key in self.beyond(other))
+
+    def can_show_whom_it_heard(self, other: "Branch") -> bool:
+        """In the flights that the other lacks. That takes its record and its table of motes, both whole."""
+        alone = self.beyond(other)
+        return not alone or (bool(self.rosters) and set(self.flights[: self.forgotten]).isdisjoint(alone))
 
     def may_void(self, other: "Branch") -> bool:
         """Whether it may have voided the other's covers, for a cause that `combined` does not carry over."""
@@ -399,7 +405,9 @@ def _is_taken_back(mote: int, records: Sequence[Rosters]) -> bool:
 
 
 def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -> bool:
-    """Whether it has heard a mote that `own` has retired, or may have taken that retirement back."""
+    """Whether it may have heard a mote that `own` has retired, or have taken that retirement back."""
+    if not other.can_show_whom_it_heard(own):
+        return True
     own_s, other_s = own.heard_s.get(mote, -inf), other.heard_s.get(mote, -inf)
     is_later = clocks.likely_s(other.rosters, other_s) > clocks.likely_s(own.rosters, own_s)
     if is_later or clocks.differ(own.rosters, own_s, other.rosters, other_s):

@@ -71,8 +71,11 @@ _NEW_COLUMNS = {"missing": (None,), "batches": (0,)}  # which came with the chec
 def lacks_checksums(path: Path) -> bool:
     with path.open("rb") as file:
         header = file.read(72)
-    is_earlier = int.from_bytes(header[60:64]) < FIRST_WITH_CHECKSUMS and head_of(path) is None
-    return is_earlier and int.from_bytes(header[68:]) in (APPLICATION_ID, _FIRST_APPLICATION_ID)
+    if head_of(path) is not None:
+        return False
+    if int.from_bytes(header[68:]) in (APPLICATION_ID, _FIRST_APPLICATION_ID):
+        return int.from_bytes(header[60:64]) < FIRST_WITH_CHECKSUMS
+    return any(_is_plausible("readings", row, None) for _, row in rows_in(path))  # its header is damaged
 
 
 def take_over_whole(image: Path, new: Archive, progress: Progress) -> None:
@@ -142,9 +145,15 @@ def take_over_unchecked(
             for _, row in () if image in whole else rows_in(image):
                 if _is_plausible("readings", row, survey):
                     heap.add("readings", typed("readings", row))
+                elif _is_plausible("survey", row, None) and not heap.tables["survey"]:
+                    heap.add("survey", row)
         fill(new, _as_of_today(heap.contents()), progress)
     if damaged:
         _record(new, damaged)
+
+
+def is_signed_without_checksum(row: Row, survey: Survey) -> bool:
+    return _is_plausible("readings", row, survey)
 
 
 def _of_a_log(table: str, row: Row, known_flights: float) -> Row | None:

@@ -18,11 +18,13 @@ from frostline.drone.archive.building import Progress, new_archive
 from frostline.drone.archive.earlier import (
     FIRST_WITH_CHECKSUMS,
     is_earlier,
+    is_signed_without_checksum,
     lacks_checksums,
     take_over_damaged,
     take_over_unchecked,
     take_over_whole,
 )
+from frostline.drone.archive.pages import rows_in
 from frostline.drone.archive.record import fingerprint_of
 from frostline.drone.archive.salvage import HEAD_TYPES, head_of, open_as_it_is, salvage
 from frostline.drone.archive.tables import (
@@ -238,7 +240,7 @@ def _is_whole(image: Path) -> bool:
 def _is_of(image: Path, survey: Survey) -> bool:
     with suppress(*UNREADABLE), closing(open_as_it_is(image)) as connection:
         return (fingerprint_of(survey),) in connection.execute("SELECT fingerprint FROM survey")
-    return False
+    return any(is_signed_without_checksum(row, survey) for _, row in rows_in(image))
 
 
 def beside(path: Path, suffix: str) -> Path:

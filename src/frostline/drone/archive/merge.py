@@ -41,6 +41,7 @@ from frostline.geo.geography import UNKNOWN
 from frostline.geo.places import Places, add_layout, name_differences
 
 _STATES = "unvisited", "current", "behind", "silent"  # of one visit, in the order in which they can follow
+_MAY_TAKE_VISITS = "motes", "damage"
 _OF_DECODING = "batches", "awaiting_seal", "missing", "codewords"
 
 
@@ -104,6 +105,7 @@ class _Input:
             saves.pooled([saves.saves_in(archive.tables)]),
             rosters if is_lost else None,
             [row.mote for row in archive.motes() if not row.is_dated],
+            max((row[0] for row in self.damage if row[1] in _MAY_TAKE_VISITS), default=0),
         )
         kept = [msgspec.msgpack.decode(raw, type=Branch) for (raw,) in tables["branches"]]
         are_of_it = {key for one in kept for key in one.flights} == keys.keys()  # or damage has taken a row
@@ -147,6 +149,11 @@ class _Input:
                     one.without_covers(alone) for one in (self.branch, *self.branches)
                 )
                 self.damage[place] = flight, *rest, last_hour, CONFINED
+
+    def lacks_only(self, other: "_Input", but: Row) -> bool:
+        """Whether its damage is all among the other's earlier damage, as that of a backup is."""
+        earlier = {row for row in other.tables["damage"] if row[0] <= but[0] and row[:4] != but}
+        return all(row[1] == STRUCTURE or row in earlier for row in self.tables["damage"])
 
     @property
     def is_whole(self) -> bool:
@@ -305,7 +312,7 @@ class _Merge:
                 whole = [
                     other.branch
                     for other in self._inputs
-                    if other.is_whole
+                    if other.lacks_only(one, (flight, what, first, last))
                     and then.isdisjoint(one.branch.beyond(other.branch))
                     and other.has_every_visit_of(one, then)
                 ]

@@ -192,7 +192,7 @@ class Record:
         rosters = self._rosters()
         # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
         is_upheld = bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.newly_retired
-        if rosters.upholders is not None and not is_upheld:
+        if rosters.upholders is not None and (not is_upheld or self._is_just_merged(len(chain.covers))):
             covers = doubted(chain.covers, rosters.in_doubt_from_s, rosters)
             chain = CoverChain(covers, chain.unwatched_s)
         since = self.damaged_hours()
@@ -229,6 +229,11 @@ class Record:
                 is_early &= hour not in due and hour not in since
                 judged.append(HourVerdict("unconfirmed", until, 0, is_early=is_early))
         return judged
+
+    def _is_just_merged(self, flights: int) -> bool:
+        """Then its last flight may be of a team that knew nothing of the other's doubts."""
+        query = "SELECT 1 FROM damage WHERE what = 'branches' AND flight = ?"
+        return bool(self._ask("branches", "1") or self._run(query, (flights,)).fetchone())
 
     def _last_hour_before(self, flight: int) -> int:
         """In which a batch may have sealed that this flight was to fetch."""

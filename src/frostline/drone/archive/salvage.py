@@ -185,7 +185,7 @@ def _damaged_parts(head: Head | None, found: Totals, recorded: Totals) -> set[Pa
     if not damaged and recorded.keys() >= _IN_ANY_FLOWN_ARCHIVE:  # so only the head itself was hit
         return {("readings", 0)}  # which has `hours` show that no source is gone with its total
     # A part may be gone with its total, and the flights may be of another commit than the readings.
-    return damaged | {EVERY_HOUR} | ({(table, 0) for table in _TWINS} - recorded.keys())
+    return damaged | {EVERY_HOUR} | ({(table, 0) for table in (*_TWINS, "motes")} - recorded.keys())
 
 
 def record_damage(new: Archive, lost: set[str], hours: Mapping[int, int | None]) -> None:
