@@ -366,6 +366,7 @@ class Flight:
         """Until it lands it covers nothing, like one that was killed."""
         self.decoder.finish_decoding()
         self._uphold()
+        self.rosters.note_landing(self._began_s)
         self._keep(self.rosters)
         return self.so_far()
 
@@ -429,6 +430,7 @@ class Flight:
             self.rosters.certain_frontiers = [(page, certain_s) for page in decoder.certain_frontier]
         awaited = self._note_fetched(cover)
         self.rosters.newly_retired, self.rosters.newly_replaced = set(), set()
+        self.rosters.note_landing(self._began_s)
         self._save(self.rosters)
         archive.mark_misdated()
         judged = archive.judged()
@@ -649,7 +651,7 @@ class Flight:
         elif not has_ended:
             with self._archive.saving():
                 self._archive.note_mote(mote, visit.state, None)
-        if has_ended:
+        if has_ended and mote not in self._copies:
             self.rosters.broken_off.discard(mote)
         return has_ended
 

@@ -38,6 +38,7 @@ from frostline.mote.time.clock import LAST_S
 UNKNOWN_VISIT_S = -2  # stands for a missed visit of which the time is not known
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
+_UNSENT_MAX = 4  # of each mote's visits by other teams
 _STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
 _LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
@@ -157,6 +158,11 @@ class Rosters:
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
+    # By mote, the latest time that it was sent, and by sortie, until when all that it sent are noted so.
+    sent_s: dict[int, int] = field(default_factory=dict)
+    sent_until_s: dict[int, int] = field(default_factory=dict)
+    # By mote: between which times the record surely sent it none, and it had a visit at the second.
+    unsent_s: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
     given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
     newly_retired: set[int] = field(default_factory=set)  # by name, since a flight last landed
     newly_replaced: set[int] = field(default_factory=set)  # likewise, those found with another flash
@@ -289,6 +295,32 @@ class Rosters:
         self.set_by.pop(mote, None)
         if self.clocks.setter_of(self.in_the_air_s, at_s, sortie, None) is not None:
             self.set_by[mote] = at_s, sortie
+
+    def note_sending(self, mote: int, at_s: int, sortie: int) -> None:
+        """Before the time goes, since its reply may be lost. A kill may lose this too."""
+        self.sent_s[mote] = max(at_s, self._last_sent_s(mote))
+        self.sent_until_s[sortie] = at_s - 1
+
+    def note_landing(self, sortie: int) -> None:
+        if sortie in self.in_the_air_s:
+            self.sent_until_s[sortie] = LAST_S
+
+    def note_unsent(self, mote: int, visited_s: int) -> None:
+        if (sent_s := self._last_sent_s(mote)) < visited_s:
+            self.unsent_s[mote] = sorted({*self.unsent_s.get(mote, []), (sent_s, visited_s)})[-_UNSENT_MAX:]
+
+    def _last_sent_s(self, mote: int) -> int:
+        return max(self.sent_s.get(mote, 0), self.set_s.get(mote, 0))
+
+    def may_have_sent(self, mote: int, at_s: int, flying: int | None = None) -> bool:
+        """Whether one of its sorties may have told that mote that time. Two teams may fly at once."""
+        is_sent = at_s <= self._last_sent_s(mote)
+        is_sent &= not any(after_s < at_s <= until_s for after_s, until_s in self.unsent_s.get(mote, []))
+        return any(
+            is_sent or (first_s != flying and at_s > self.sent_until_s.get(first_s, -1))
+            for first_s, last_s in self.in_the_air_s.items()
+            if first_s - 1 <= at_s <= last_s
+        )
 
     def note_clocks(self, clocks: ClockHistory) -> None:
         self.clocks, self.slow_clocks = clocks, clocks.doubts(self.in_the_air_s)
@@ -878,6 +910,11 @@ class Rosters:
         if self._may_reopen(survey, closed):
             closed.closed_s = date_of(now_s) if is_open else closed.closed_s
             self.presumed_closed.append(closed)
+
+
+def are_of_one_flight(first_s: int, second_s: int) -> bool:
+    """Of two missed visits, so that the record may have noted only one."""
+    return abs(first_s - second_s) <= _AHEAD_S
 
 
 def visit_that_gave(epoch: int) -> int:

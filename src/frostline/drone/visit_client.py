@@ -259,6 +259,7 @@ class VisitClient:
             rosters.note_last_visit(self.mote, (yield from self._last_visit_s()))
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
+            rosters.note_unsent(self.mote, visited_s)
             by_s = min(context.took_off_by_s, self._by_this_clock_s(visited_s))
             context.keep_news(rosters.note_missed_flight(visited_s, by_s, rosters.set_s.get(self.mote, 0)))
         yield from self._check_record(check)
@@ -300,6 +301,8 @@ class VisitClient:
             nearest_s = min(max(self.report.wall_s, bracket_s[0]), bracket_s[1])
             context.keep_news(rosters.note_jump(self.mote, self.report.wall_s, nearest_s))
         sync = visit.TimeSync(*bracket_s, newest=newest)
+        if bracket_s != NO_TIME_S and context.backup_check:
+            rosters.note_sending(self.mote, sync.earliest_s, context.clock.began_s)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
         is_twin = bool(self.freshness.marks & visit.IS_TWIN)
@@ -482,7 +485,7 @@ class VisitClient:
         """Whether that visit was none of the record's. A recovery allows for those before it."""
         rosters = self._context.rosters
         is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S
-        is_own |= sortie_at(rosters.in_the_air_s, visited_s) is not None
+        is_own |= rosters.may_have_sent(self.mote, visited_s, self._context.clock.began_s)
         is_own |= visited_s == rosters.before_recovery_s.get(self.mote)
         # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
         is_own |= visited_s < min(rosters.set_s.get(self.mote, 0), rosters.tells_ids_s)

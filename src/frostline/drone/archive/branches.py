@@ -27,7 +27,7 @@ from frostline.drone.archive.team_clocks import TeamClocks, may_be_after_parting
 from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import date_of
 from frostline.drone.rival_boards import renumbered
-from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, visit_that_gave
+from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, are_of_one_flight, visit_that_gave
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
 from frostline.geo.places import Places
@@ -38,6 +38,8 @@ _Copies = Mapping[FlightKey, list[FlightRow]]
 # By each key:
 _LATEST = (
     "set_s",
+    "sent_s",
+    "sent_until_s",
     "replaced_s",
     "doubted_s",
     "behind_s",
@@ -275,11 +277,20 @@ def _has_made_all_that_was_strange(maker: Rosters, record: Rosters) -> bool:
 
 
 def _missed_by_all(record: Rosters, others: Sequence[Rosters]) -> set[int]:
-    """The visits that it has missed, and that none of the others was in the air for."""
+    """The visits that it has missed, and that none of the others can have made."""
     flown = {sortie for one in others for sortie in one.in_the_air_s.items()} - record.in_the_air_s.items()
     of_keys = {visit_that_gave(epoch) for one in others for epoch in one.key_epochs}
+    strange_s = [
+        at_s
+        for mote, spans in record.unsent_s.items()
+        for _, at_s in spans
+        if not any(one.may_have_sent(mote, at_s) for one in others)
+    ]
     return {
-        at_s for at_s in record.missed_visits_s - of_keys if not any(a - 1 <= at_s <= b for a, b in flown)
+        at_s
+        for at_s in record.missed_visits_s - of_keys
+        if not any(a - 1 <= at_s <= b for a, b in flown)
+        or any(are_of_one_flight(at_s, one) for one in strange_s)
     }
 
 
@@ -529,13 +540,18 @@ def _pool_doubts(merged: Rosters, records: Sequence[Rosters]) -> None:
     """Each branch may have seen signs of the others. Only signs of some further one remain."""
     merged.outdated_by, merged.missed_visits_s, merged.shown_ids = set(), set(), {}
     merged.upholders, merged.may_lack_retirements = None, False
+    merged.unsent_s = {}
+    unsent = {(mote, span) for one in records for mote, spans in one.unsent_s.items() for span in spans}
+    for mote, span in sorted(unsent):
+        if not any(one.may_have_sent(mote, span[1]) for one in records):
+            merged.unsent_s.setdefault(mote, []).append(span)
     voided_s = [one.reopened_s for one in records if one.reopened_s is not None]
     for record in records:
         if record.outdated_by and not _has_made_all_that_was_strange(merged, record):
             merged.outdated_by |= record.outdated_by
             voided_s.append(0)
         merged.is_forked |= record.is_forked and record.next_key_epoch >= merged.recovered_epoch
-        visits_s = _missed_by_all(record, [merged])
+        visits_s = _missed_by_all(record, records)
         if visits_s or not record.missed_visits_s:
             merged.may_lack_retirements |= record.may_lack_retirements
             if record.may_lack_retirements or record.upholders is not None:

@@ -1,0 +1,16 @@
+# A flight at the same time as the archive's own was never missed
+
+**Who found it.** An independent test of the operator's tools, on real daemons. It was in 0.4.0.
+
+**How it showed.** One team called a roll while the other was in the air. A mote later told the second team of that visit, but there was no `OLD ARCHIVE`, and an hour was falsely `complete`. A merge dropped a third team's doubt in the same way.
+
+**The cause.** Any visit within one of the record's sorties passed for its own, though that sortie had never met the mote.
+
+**The fix.** The record notes for each mote the latest time that it was about to send, and for each sortie until when those notes are whole. A later visit within that span is another team's.
+It also keeps which mote told of a missed visit, so a merge asks the same of each archive. To save each note before its request would have cost a write of the whole record at every visit. They go with the next save instead.
+
+**The test.** `tests/drone/test_teams_in_the_air_at_once.py`.
+
+**What it cost.** The record has one more number for each mote and each sortie.
+
+**What is left.** The old rule still holds for sorties of an earlier release, for the last minute of one that was killed, and for a mote that a fast clock has sent a later time.
