@@ -317,7 +317,7 @@ class Rosters:
         is_sent = at_s <= self._last_sent_s(mote)
         is_sent &= not any(after_s < at_s <= until_s for after_s, until_s in self.unsent_s.get(mote, []))
         return any(
-            is_sent or (first_s != flying and at_s > self.sent_until_s.get(first_s, -1))
+            is_sent or ((first_s != flying or at_s <= first_s) and at_s > self.sent_until_s.get(first_s, -1))
             for first_s, last_s in self.in_the_air_s.items()
             if first_s - 1 <= at_s <= last_s
         )
