@@ -8,6 +8,7 @@
 
 **The fix.** With one life there are two boards if the later report is of a boot that was running at the earlier report, and that one is of another boot.
 A wrong clock of the drone or the mote makes one boot look like two. So both visits must have dates, and neither may have found a jump or a gap of the clock. The first try lacked the check for dates, and made two boards of one in 8 of 20 cases.
+The drawn histories of merges then caught another: a restart between a flight's report and its later sortie passed for a clone.
 
 **The test.** `tests/device/test_clones_of_two_teams.py`. The fix costs nothing.
 

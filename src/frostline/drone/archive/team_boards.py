@@ -43,10 +43,11 @@ def sightings_between(
 
 
 def _are_two_boots(first: Row, second: Row) -> bool:
-    """Clones share a life, but seldom the instant of their boots."""
+    """That ran at once. Clones share a life, but seldom the instant of their boots."""
     apart_s = second[_HEARD] - first[_HEARD]
-    is_exact = not (first[_GAPS] or second[_GAPS])
-    return is_exact and abs(second[_UP] - first[_UP] - apart_s) > 2 * allowed_s(apart_s)
+    if first[_GAPS] or second[_GAPS] or not was_up_at(first[_HEARD], second[_HEARD], second[_UP]):
+        return False
+    return bool(abs(second[_UP] - first[_UP] - apart_s) > 2 * allowed_s(apart_s))
 
 
 def _has_reported(record: Rosters, mote: int, heard_s: float) -> bool:
