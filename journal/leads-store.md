@@ -3,7 +3,7 @@
 | lead | what was tried | result |
 | --- | --- | --- |
 | After a move that was cut short and repeated, a drop erases another pending reading | A fault at every write of a move, and a cut in the recovery (`tests/store/test_moves.py`) | [Mended with M30](bug-m30-making-room.md) |
-| Five registers hold positions, and an empty stream starts again from 0 | All blocks of readings, or the newest, were lost. The mote logged on, and booted once or twice | It repeated for the two registers of what was sent: M51. By reading, the marks are put right before any reading is added, and the other two can only make a mote vouch for less or offer fewer copies |
+| Five registers hold positions, and an empty stream starts again from 0 | All blocks of readings, or the newest, were lost. The mote logged on, and booted once or twice | It repeated for the two registers of what was sent: [M51](bug-m51-stale-positions.md). By reading, the marks are put right before any reading is added, and the other two can only make a mote vouch for less or offer fewer copies |
 | A timer that reads the flash is lost to one error | Failing reads during a refill. The heartbeat and the hourly upkeep were read | [M41](bug-m41-refill-after-failing-reads.md). The other two set their timers first |
 | A page that a failing flash missed starts no refill | `tests/mote/test_failing_reads.py` | Mended: the next scrub starts one |
 | A second damage in one boot is never reported | Reading only | The count of damage stays above zero for the boot, and [each loss of the newest reading](bug-m38-newest-reading.md) adds to it. The drone finds other losses by the readings' numbers and the pages' runs |

@@ -13,7 +13,7 @@ from tests.mote.test_bad_blocks import Worn
 from tests.store.chips import BadFlash
 from tests.store.test_misreads import SECTOR_BYTES, WRONG, misread
 from tests.support.mote_host import MoteHost
-from tests.support.stored import blocks_of, pending_on, registers_of, write_blocks
+from tests.support.stored import blocks_of, lose, pending_on, registers_of, write_blocks
 
 
 def pending_ids(mote):
@@ -67,3 +67,22 @@ def test_worn_blocks_that_the_registers_have_left_are_no_damage_at_a_boot(worn):
     write_blocks(host, 3)
     store = host.reboot().mote.state.store
     assert not store.registers.is_damaged and not store.chip.is_damaged
+
+
+@pytest.mark.parametrize("boots", [1, 2])
+@pytest.mark.parametrize("lost", [slice(None), slice(1, None)], ids=["all", "the newest"])
+def test_positions_in_the_registers_hide_no_reading_once_their_blocks_are_lost(host, lost, boots):
+    for _ in range(150):
+        host.offer(b"\1" * 64)
+    source, earlier = host.mote.source, pending_on(host.mote)
+    source.note_spread(earlier, 50, 0)
+    source.seal(earlier)
+    host.wait(300)
+    lose(host.flash, blocks_of(host.mote.state.store.readings.stream)[lost])
+    host = host.reboot()
+    readings = {host.offer(b"\1" * 64) for _ in range(200)}
+    mote = (host.reboot() if boots == 2 else host).mote
+    for can_seal in False, True:
+        assert {
+            reading_id(mote.state.readable(one)) for one in mote.source.choose(can_seal, 0)[0]
+        } == readings
