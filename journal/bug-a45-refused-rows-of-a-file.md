@@ -34,3 +34,5 @@ One that is killed while it waits for its turn has offered nothing, and is like 
 
 The other way was to mark the readings between, forgive later, and have the archive drop marks that a report explains. It needs a timeout for giving up, and makes the drone unsay evidence by the mote's clock.
 A needless `REFUSED` is the safer error.
+
+**An independent test of the turns** found that a long file took each one back at once, and shut a second logger out for a day. That was worse than the bug. A second lock now holds the next place, and is passed over if its holder does not come within five seconds.

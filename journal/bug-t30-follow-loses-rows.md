@@ -28,3 +28,4 @@ Now any line that could be a header refuses the file, unless the next row has no
 A message as wide as the table that begins with a word for time therefore still stops a file, aloud.
 
 **A later test of the clients** found that one stale handle, as on a network's share, failed every look for the new file. Such a handle is now passed over, or opened again (`test_a_handle_that_has_gone_stale_stops_no_later_row`).
+It also found expired rows waiting for a whole backlog, which seals its fresh readings first. The follower now asks after its newest too.

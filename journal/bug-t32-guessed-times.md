@@ -35,3 +35,4 @@ Reading the sample files of `tsp` before and after these mends showed one step b
 
 **A later test of the clients** found that one unknown word, as in `Fecha Tiempo, GMT-03:00`, let the site file's zone overrule the file's. An unclear text still names no zone, but the given one must now be among those that it mentions.
 A file whose label is wrong has to be edited. A zone that only a later part names is asked for too (`tests/inputs/test_what_a_file_says.py`).
+A test of that found a place or a height in a title taken for a zone. Only titles that speak of times or zones now count.

@@ -22,3 +22,5 @@ A wipe before the first record shows as a silence. Counting any silence after ho
 It now counts if it began while the mote was known to run, and ended by a later visit (`tests/sites/test_first_rows.py`). The crushed mote has no later visit. A plain restart counts too, since a rollback looks the same.
 A wipe before the first visit, or after the last, leaves the same archive as none, so there only `from` can show that rows are lacking.
 A borehole is compared only at the depths that its series has.
+
+**A later test** gave a mote the rows of a gap, and killed it. The cause was still only `not_offered_then`. It now has `silent` too while the last flight has not heard that mote (`tests/sites/test_turns.py`).

@@ -12,9 +12,17 @@ If `taken_until` was the mote's own time instead, it withdrew every sound row af
 A clock that is set back passes a time twice, and the stamps of the two histories above can be the same. I found nothing in the archive that says by which clock a `taken_until` was read.
 So the first passing counts only if rows went back in time within 15 minutes of it, as a file given `--again` does. Otherwise the later counts, which withdraws more and flags it.
 
+**An independent test of this mend** found three more histories.
+
+| history | now |
+| --- | --- |
+| The file went in 20 minutes after a `taken_until` by the mote's clock, and my mend withdrew it | No limit applies if the row before is itself stamped too late |
+| The clock was put right by hand, with a restart | Stamps that are too late are from before a boot whose clock the visit found right |
+| Power cuts reset the clock, long after a mend | A stamp in doubt counts as no earlier than the last visit that did not bring it |
+
 **A wrong guess.** I first took numbers within 65,536 for one boot. Readings from before they were numbered would then have been shuffled.
 
-**Cost, and what is left.** Every id is parsed, for the order. A fast clock that is put right by hand, with a restart and no flight in between, leaves no evidence.
+**Cost, and what is left.** Every id is parsed, for the order. A fast clock that is put right by hand, with a restart, leaves no evidence if the next flight comes after its last stamp.
 The live map's latest value still goes by its stamp.
 
 **Tests.** `tests/sites/test_turns.py`.

@@ -28,3 +28,4 @@ Each came from reading, or had been seen once.
 | A minus that follows its number is lost to a cut | Repeated for a last line without a line break, and [mended](bug-t40-whole-files-called-cut.md) once the file has had one such minus. Before a line break, `0.30` among values of either sign has a whole number's bytes |
 | A second part of a file names a zone where the first names none | Repeated: it was taken for the whole file's. [Mended](bug-t32-guessed-times.md) |
 | `--time-column` for a time of an extreme | Tried. One with a date is taken as told. One with only a time of day has each row named, and none is taken |
+| Layouts, outlines, site files and text rasters as other programs save them | Tried, in 212 variants of a layout in degrees and one in metres, GeoJSON, KML, TOML and an ASCII grid. None was misread, and each refusal named its cause. Binary formats were not varied |

@@ -41,6 +41,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.sites.history import Holdings
 from frostline.sites.site_file import site_at
 from frostline.sites.stations import Site
+from frostline.sites.turns import NO_VISITS, Visits
 
 try:
     import pandas as pd
@@ -120,7 +121,7 @@ class SurveyData:
                 self._readings.update((mote, _compact(archive.columns_of(mote))) for mote in chosen)
             self._hours, self._judged = archive.every_hour(), archive.judged()
             self._flown_s = max((flight.at_s for flight in archive.flights()), default=0)
-            gaps, self._landings_s = archive.gaps(), archive.landings_s()
+            gaps, self._visits = archive.gaps(), Visits.of(archive) if site else NO_VISITS
             accounts = self._every_account = accounts_of(archive)
             self._accounts = {mote: accounts[mote] for mote in chosen if mote in accounts}
             for line in archive.damage() + source_lines(self._accounts, archive):
@@ -144,7 +145,7 @@ class SurveyData:
             self._accounts,
             self._flown_s,
             self._metadata,
-            landings_s=self._landings_s,
+            visits=self._visits,
         )
         return SiteData(
             site, holdings, self._readings, lambda line: warnings.warn(line, SurveyWarning, stacklevel=3)

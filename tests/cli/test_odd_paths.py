@@ -6,10 +6,15 @@ from pathlib import Path
 import pytest
 
 from frostline.analysis import load
+from frostline.audit.torture import campaign
+from frostline.audit.torture.draw import DrawnScenario
+from frostline.mote.mote import Mote
+from tests.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.plan.made_up_terrain import ridge, write_model
 from tests.plan.test_terrain import HERE, QUICKLY, two_rows
 from tests.sites.camp import ONE, Camp, table
 from tests.support.commands import frostline
+from tests.support.sleeping_bench import SleepingBench
 from tests.watch.watching import Watched
 
 ODD = ["a:b !c#d?e=f%20;é", "!b", "file:b"]
@@ -85,3 +90,33 @@ def test_real_processes(odd) -> None:
         works("down", mesh)
     works("export", mesh, "--out", odd / "out")
     assert (odd / "out/readings.csv").read_text().count("\n") == 2
+
+
+def test_a_daemon_and_its_emulated_radios(odd) -> None:
+    with SleepingBench(odd) as bench:
+        bench.start(0)
+        reading = bench.sensor(0).submit(b"1")
+        bench.kill(0)
+        bench.start(0)
+        assert "pending" in frostline("sensor", "fate", bench.folder(0), reading).stdout
+
+
+def test_hosts_their_observer_and_the_merge(odd) -> None:
+    with LocalCluster(odd, 2, 2, Mote) as cluster:
+        cluster.start(0, 1, OBSERVER)
+        cluster.wait_for_hours(0.5, 0, 1)
+    words = "--key", odd / "toy.key", "--out", odd / odd, "--stopped-early"
+    works("merge", odd / "toy.toml", odd / "observer", *words)
+    assert (odd / odd / "ledger.csv").exists()
+
+
+def test_a_torture_that_is_kept(odd, monkeypatch) -> None:
+    """A drawn scenario takes minutes, so a small one is played in its place."""
+    small = {"name": "t", "seed": 1, "hours": 4, "readings_per_hour": 8, "quorum": 3, "holders": 3}
+    small |= {"basin": {"motes": 8}, "radio": {"neighbours": 6, "loss": 0.0}, "flight": [{"at": 3.5}]}
+    whole = campaign._play_and_check
+    monkeypatch.setattr(
+        campaign, "_play_and_check", lambda play, _, at: whole(play, DrawnScenario(small, [], 0), at)
+    )
+    works("torture", "--seeds", 1, "--jobs", 1, "--keep", odd / odd)
+    assert (odd / odd / "seed-1/run/ledger.csv").read_text().count("\n") > 1

@@ -47,6 +47,9 @@ class Tight(Board):
 
 @pytest.fixture
 def board(tmp_path, monkeypatch):
+    slept_s = []
+    clock = SimpleNamespace(monotonic=lambda: len(slept_s) / 2, sleep=slept_s.append)
+    monkeypatch.setattr(logger_turns, "time", clock)
     with (board := Tight(tmp_path, monkeypatch)).stack:
         yield board
 
@@ -93,3 +96,16 @@ def test_a_waiting_command_does_not_hold_another_up_and_its_refusal_counts(board
         later = count(logger_turns.time.monotonic() + 121)
         monkeypatch.setattr(logger_turns, "time", SimpleNamespace(monotonic=lambda: next(later)))
     assert second.submit(b"2", 0 if cause == "time is up" else inf) and board.refusals == 1
+
+
+def test_a_long_file_gives_way_to_one_that_has_asked_for_a_turn(board, monkeypatch) -> None:
+    long, short, taken = board.command(), board.command(), []
+    for command in long, short:
+        with pytest.raises(NotAccepted):
+            command.submit(b"1", inf)
+    board.room = 2
+    monkeypatch.setattr(logger_turns.time, "sleep", lambda _: taken.append(short.submit(b"3", inf)))
+    long.submit(b"1", inf)
+    with pytest.raises(NotAccepted):
+        long.submit(b"2", inf)
+    assert len(taken) == 1

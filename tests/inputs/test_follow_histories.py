@@ -344,3 +344,16 @@ def test_a_handle_that_has_gone_stale_stops_no_later_row(tmp_path, monkeypatch, 
     monkeypatch.setattr(followed, "os", SimpleNamespace(**vars(os) | {"open": open_one, "fstat": fstat}))
     field.follow(steps())
     assert field.having("sealed") == field.written and "Stale" in field.said
+
+
+def test_expired_rows_go_again_once_the_newest_has_sealed_though_older_ones_wait(field) -> None:
+    def steps():
+        yield field.write(5)
+        field.fates["0-0"] = 0, "expired"
+        yield from range(30)
+        assert field.having("pending") == [1, 2, 3, 4]
+        field.fates["0-4"] = 4, "sealed"
+        yield from range(30)
+
+    field.follow(steps())
+    assert field.having("pending") == [1, 2, 3, 0]

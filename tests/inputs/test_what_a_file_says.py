@@ -15,6 +15,8 @@ ROW = "2025-01-01 06:00,1"
     [
         (f'"Fecha Tiempo, GMT-03:00",0\n{ROW}', ["UTC-3", "America/Santiago"]),
         (f"Reading time (UTC),0\n{ROW}", ["UTC", "Atlantic/Reykjavik"]),
+        (f"Time ISO 8601 (UTC),0\n{ROW}", ["UTC"]),
+        (f"# Site time zone: America/Anchorage\ntime,0\n{ROW}", ["UTC-9", "UTC-8", "America/Anchorage"]),
         (f"# utc_offset=UTC-03:00\ntime,0\n{ROW}", ["UTC-3"]),
         (f"# Time zone: AKST (UTC-9)\ntime,0\n{ROW}", ["UTC-9", "America/Anchorage"]),
         (f"# clock: UTC+1 in winter and UTC+2 in summer\ntime,0\n{ROW}", ["Europe/Oslo"]),
@@ -37,6 +39,8 @@ def test_a_zone_in_unclear_words_is_asked_for_and_only_that_one_is_taken(tmp_pat
         "# local time (not UTC)\ntime",
         "# the clock is 4 hours behind GMT\ntime",
         "# read out 2025-08-01 12:00 UTC+2\ntime",
+        "# Site: Antarctica/McMurdo\ntime",
+        "# Elevation +1200 m, aspect N/NE\ntime",
         "# UTM zone 33\ntime",
         "# time base 60 s\nlocal time",
     ],
@@ -53,6 +57,7 @@ def test_words_that_name_no_zone_of_the_rows_leave_it_to_the_user(tmp_path, head
         ("Units: C", "Units: F\ntime,0", True),
         ("# all in Celsius", "# all in Fahrenheit\ntime,0", True),
         ("", "# Units: °F\ntime,0", True),
+        ("", "# Units: °F", True),
         ("# Units: °C", "# Units: deg C\ntime,0", False),
         ("", "# Units: °C\ntime,0", False),
         ("# Units: °C", "# the air had 30 °F at this visit", False),
@@ -70,7 +75,13 @@ def test_no_one_unit_is_taken_for_parts_whose_titles_differ_in_it(tmp_path, firs
 
 @pytest.mark.parametrize("told", [[0, 0.5, 2], [2, 0.5, 0]])
 @pytest.mark.parametrize(
-    "cells", [{0: 0, -0.5: 0.5, -2: 2}, {200: 2, 50: 0.5, 0: 0}, {902: 0, 901.5: 0.5, 900: 2}]
+    "cells",
+    [
+        {0: 0, -0.5: 0.5, -2: 2},
+        {-0.5: 0.5, 0: 0, -2: 2},
+        {200: 2, 50: 0.5, 0: 0},
+        {902: 0, 901.5: 0.5, 900: 2},
+    ],
 )
 def test_a_long_tables_falling_depths_are_never_turned_over(tmp_path, told, cells) -> None:
     text = "time,depth,temperature\n" + "".join(f"2025-01-01T06:00Z,{one},{m}\n" for one, m in cells.items())

@@ -3,6 +3,9 @@
 import pytest
 
 from frostline.analysis import load
+from frostline.drone.archive import open_archive
+from frostline.formats import numbers
+from frostline.formats.reading import IN_DOUBT
 from tests.sites.camp import ONE, Camp, iso, table
 
 
@@ -53,11 +56,12 @@ def test_rows_that_were_stamped_too_late_are_withdrawn_by_the_true_time(camp, le
     assert values(camp) == [2] * 3
 
 
+@pytest.mark.parametrize("delay", [0, 0.4])
 @pytest.mark.parametrize("lead", [0, 2, 240])
-def test_a_mend_by_the_motes_own_time_spares_all_that_it_takes_later(camp, lead) -> None:
+def test_a_mend_by_the_motes_own_time_spares_all_that_it_takes_later(camp, lead, delay) -> None:
     give(camp, 1, hour=23 + lead)
     correct(camp, f"discard = true\ntaken_until = {iso(24 + lead)}")
-    give(camp, 2, "--again", hour=24 + lead)
+    give(camp, 2, "--again", hour=24 + lead + delay)
     camp.fly(24.5)
     give(camp, 3, hour=25, rows=range(3, 6))
     camp.fly(300)
@@ -82,3 +86,45 @@ def test_the_site_file_is_found_from_within_the_drones_folder(camp, monkeypatch,
     correct(camp, "offset = 1")
     monkeypatch.chdir(camp.folder / "drone")
     assert load(path).site.series("Ridge").iloc[0, 0] == 2
+
+
+@pytest.mark.parametrize("is_put_right", [False, True])
+def test_of_two_boots_the_one_whose_clock_the_visit_found_is_the_later(camp, is_put_right) -> None:
+    give(camp, 1, hour=27 if is_put_right else 24)
+    camp._counts[0] -= 256
+    give(camp, 2, hour=24 if is_put_right else 27)
+    camp.fly(25)
+    with open_archive(camp.folder / "drone/archive.sqlite", create=True, scratch=True) as archive:
+        rosters, visited_s = archive.rosters(), 25 * 3_600 + 60
+        rosters.set_s[0], rosters.jumps[0] = visited_s, [] if is_put_right else [(0, visited_s, 3 * 3_600)]
+        archive.keep_rosters(rosters)
+    correct(camp, 'keep = "last"')
+    assert values(camp) == [2] * 3
+
+
+def test_an_old_mend_spares_rows_whose_stamps_a_later_power_cut_put_in_doubt(camp) -> None:
+    give(camp, 1, hour=23)
+    correct(camp, f"discard = true\ntaken_until = {iso(24)}")
+    give(camp, 2, "--again", hour=24)
+    camp.fly(25)
+    camp._counts[0] += 1 << 20
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(numbers, "salt_of", lambda number, _: 2 * number | IN_DOUBT)
+        give(camp, 3, hour=0, rows=range(3, 5))
+    camp.fly(30)
+    assert values(camp) == [2, 2, 2, 3, 3]
+
+
+def test_a_code_that_has_not_occurred_is_not_silently_taken_for_freezing(camp) -> None:
+    camp.submit(0, table("0 (°F)", {0: 32, 1: 31.5}))
+    camp.fly()
+    camp.site.write_text(ONE.replace("every =", "error_codes = [0]\nevery ="))
+    assert 'add `unit = "F"`' in camp.export()
+
+
+@pytest.mark.parametrize("silent", [[], [0]])
+def test_a_mote_that_is_not_heard_again_may_have_taken_a_gaps_rows(camp, silent) -> None:
+    give(camp, 1, hour=24, rows=[22, 24, 25])
+    camp.fly(25)
+    camp.fly(25.5, silent=silent)
+    assert camp.gaps() == [(23, 24, 1, "not_offered_then" + " silent" * len(silent))]

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import click
 
-from frostline.cli.logger_turns import NO_ROOM
+from frostline.cli.logger_turns import NO_ROOM, NotItsTurn
 from frostline.cli.options import limit_s
 from frostline.cli.progress import status_line
 from frostline.errors import UserError
@@ -240,7 +240,8 @@ class LoggerFile:
                 offers.tell_of_a_wait(progress)
                 time.sleep(_LOOK_EVERY_S)
                 # A seal makes room, and to ask for one costs no refusal.
-                self._settle(source, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
+                if not isinstance(offers.failure, NotItsTurn):
+                    self._settle(source, min(_OFFER_EVERY_S, give_up_s - time.monotonic()))
 
         with status_line() as say:
             for _ in range(2):  # the second time, any that the mote lost meanwhile

@@ -7,12 +7,13 @@ it can be offered again though its file is gone.
 import time
 from collections import Counter, OrderedDict
 from contextlib import closing, suppress
-from itertools import count
+from itertools import chain, count
 from math import inf
 from pathlib import Path
 from typing import NoReturn
 
 from frostline.cli.logger_file import LoggerFile, Offers, Source, tell
+from frostline.cli.logger_turns import NotItsTurn
 from frostline.cli.options import print_result
 from frostline.errors import UserError
 from frostline.inputs.loggers.followed import Followed, Part
@@ -51,7 +52,7 @@ class Follower:
                 followed.note(+self._counts)
                 is_time = look % _ASK_EVERY_LOOKS == 0 or self._due
                 has_room = (is_time and self._settle()) or not self._offers.is_full
-                if has_room or look % _OFFER_EVERY_LOOKS == 0:
+                if has_room or isinstance(self._offers.failure, NotItsTurn) or look % _OFFER_EVERY_LOOKS == 0:
                     self._offer()
                 if self._trouble != self._taken.trouble:
                     tell(self._taken.trouble)
@@ -75,7 +76,8 @@ class Follower:
         fates: Counter[str] = Counter()
         until_s = time.monotonic() + _BUSY_S_MAX
         with suppress(UserError, *self._source.failures):
-            for payload, state in self._taken.settled(self._source.wait):
+            newest = self._taken.newest_sealed(self._source.wait) if self._expired else ()
+            for payload, state in chain(newest, self._taken.settled(self._source.wait)):
                 fates[state] += 1
                 if state == "sealed":
                     self._forget(payload)

@@ -2,12 +2,13 @@
 
 A gap is in the sensor's time, and a mote's account is in the time at which it took readings. A logger's rows
 are offered in order, so what a gap lacks was due between the readings on either side of it. But an older file
-may go in at any time, so any reading that is missing since may be of the gap too.
+may go in at any time, so any reading that is missing since may be of the gap too. So may any that a mote
+has taken since its last visit, if a flight has missed it.
 """
 
 from collections.abc import Iterator
 from itertools import pairwise
-from math import ceil, inf
+from math import ceil, floor, inf
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -68,13 +69,14 @@ class Causes:
         self._firsts_s, self._lasts_s = np.array([row[1:3] for row in self._rows]).reshape(-1, 2).T
         self._last_loss_s = max((row[2] for row in self._rows if row[0] == "missing"), default=None)
         silences, heard_s = (account.silences_in_service, account.heard_s or 0) if account else ([], 0)
+        self._is_unheard = heard_s < floor(flown_s)
         self._broken_s = min((from_s for from_s, until_s in silences if until_s <= heard_s), default=inf)
 
     def between(self, before: int | None, after: int | None, from_s: float) -> str:
         """Of a gap that begins at `from_s`."""
         cause = self._if_in_order(before, after)
         if "missing" in cause or self._last_loss_s is None or self._last_loss_s + self._start_s < from_s:
-            return cause
+            return f"{cause} silent" if cause == "not_offered_then" and self._is_unheard else cause
         return f"{cause} missing"
 
     def before(self, first: int) -> str:

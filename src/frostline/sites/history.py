@@ -25,7 +25,7 @@ from frostline.sites import records
 from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
 from frostline.sites.series import Flag, Raw, Series, has_a_slot, series_of
 from frostline.sites.stations import Channel, Deployment, Site, Station
-from frostline.sites.turns import taken_by_s, turns_of
+from frostline.sites.turns import NO_VISITS, Visits, taken_by_s, turns_of
 
 
 class Holdings(NamedTuple):
@@ -37,7 +37,7 @@ class Holdings(NamedTuple):
     flown_s: float  # the last take-off
     metadata: SurveyMetadata
     layouts: dict[int, NDArray[np.uint32]] | None = None  # of each reading, by mote that has been read
-    landings_s: Mapping[int, float] | None = None  # by flight
+    visits: Visits = NO_VISITS
 
     @classmethod
     def of(cls, archive: Archive, metadata: SurveyMetadata) -> "Holdings":
@@ -49,7 +49,7 @@ class Holdings(NamedTuple):
             flown_s,
             metadata,
             {},
-            archive.landings_s(),
+            Visits.of(archive),
         )
 
     def layouts_of(self, mote: int, readings: Readings | None = None) -> NDArray[np.uint32]:
@@ -116,7 +116,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     """Every step is on columns, since a station may have a million readings."""
     each = [holdings.columns_of(mote) for mote in station.motes]
     readings = Readings._make(reduce(iadd, parts, []) for parts in zip(*each, strict=True))
-    ats_s, by_s = np.array(readings.at_s, float), taken_by_s(readings, holdings.landings_s or {})
+    ats_s, by_s = np.array(readings.at_s, float), taken_by_s(readings, holdings.visits)
     found = np.concatenate(list(map(holdings.layouts_of, station.motes, each)))
     layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
     others = np.flatnonzero(~np.isin(found, list(layouts)))

@@ -39,7 +39,7 @@ class Raw(NamedTuple):
     deployments: NDArray[np.int64]  # its place among the station's, or -1 if none has that time
     in_doubt: NDArray[np.bool_]
     taken_s: NDArray[np.float64]  # when a mote last took it. NaN in a survey without dates
-    taken_by_s: NDArray[np.float64]  # the same, unless a flight had brought it home before that stamp
+    taken_by_s: NDArray[np.float64]  # the same, unless visits show that stamp to be wrong
     last_turns: NDArray[np.intp]  # its place in the order in which they were last taken
     values: NDArray[np.float64]  # a column for each of the station's fields
 
@@ -168,7 +168,8 @@ def _taken_before(raw: Raw, until_s: float) -> NDArray[np.bool_]:
         end = first + int(
             np.argmin(np.append((after_s[first:] >= 0) & (after_s[first:] < _AGAIN_WITHIN_S), False))
         )
-        if first and is_again[first:end].any():
+        was_ahead = raw.taken_by_s[rows[first - 1]] < raw.taken_s[rows[first - 1]]
+        if first and (is_again[first:end].any() or (was_ahead and is_again[first])):
             before[rows[first:]] = False
     return before
 
@@ -192,14 +193,22 @@ def _from_fahrenheit(codes_c: Sequence[float]) -> list[float]:
 def doubts_of_codes(station: Station, raw: Raw) -> list[str]:
     """A record does not say in which unit it was written, and a code may be declared after it was taken."""
     codes = [code for field in station.fields.values() for code in field.error_codes]
+    codes = [code for code in codes if not _from_fahrenheit([code])]  # or it was given as it is stored
     if station.kind != "borehole" or not codes:
         return []
-    places = raw.deployments[np.isin(raw.values, _from_fahrenheit(_in_celsius(codes, "F"))).any(axis=1)]
+    places = raw.deployments[np.isin(raw.values, [*codes, *_in_celsius(codes, "F")]).any(axis=1)]
+
+    def were_converted(values_c: NDArray[np.float64]) -> bool:
+        """Some are no whole thousandths of °C, and all are of °F."""
+        values_c = values_c[np.abs(values_c) <= MEASURED_C_MAX]
+        off_c, off_f = (np.abs(one - np.rint(one)) for one in (1_000 * values_c, 1_800 * values_c))
+        return bool((off_c > 0.05).any() and (off_f < 0.1).all())
+
     return [
-        f"{station.name} has error codes in °F on mote {one.mote}, and true values in °C may pass for them;"
+        f"{station.name} seems to log in °F on mote {one.mote}, and once in °C true values pass for codes;"
         ' add `unit = "F"` to that deployment'
         for place, one in enumerate(station.deployments)
-        if not one.unit and place in places
+        if not one.unit and place in places and were_converted(raw.values[raw.deployments == place])
     ]
 
 

@@ -1,28 +1,70 @@
 """When motes took a station's records, and in which order, though a clock may have been ahead.
 
 Consecutive numbers prove an order. No reading was taken after the flight that brought it home had landed.
-Stamps say the rest.
+One that is stamped later still is from before any boot whose clock that flight found right. One whose stamp
+is in doubt is from after the last visit that did not bring it. Stamps say the rest.
 """
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.drone.archive import Readings
+from frostline.drone.archive import Archive, Readings
 from frostline.drone.numbered import RIGHT_TO_S
+from frostline.drone.rosters import Rosters
 from frostline.formats.numbers import NUMBERS, number_in
 from frostline.formats.reading import salt_of
 
 
-def taken_by_s(readings: Readings, landings_s: Mapping[int, float]) -> NDArray[np.float64]:
-    """Each one's stamp, or else its flight's landing if that shows the stamp to be too late."""
-    ats_s = np.array(readings.at_s, float)
-    if not landings_s:
-        return ats_s
-    flights, its = np.unique(np.array(readings.flight, int), return_inverse=True)
-    landed_s = np.array([landings_s.get(one, np.inf) for one in flights.tolist()], float)[its]
-    return np.where(ats_s > landed_s + RIGHT_TO_S, landed_s, ats_s)
+class Visits(NamedTuple):
+    """What the drone's clock says of when readings were taken."""
+
+    landings_s: Mapping[int, float]  # by flight
+    heard_s: Mapping[int, Mapping[int, float]]  # by mote, and then by flight
+    right_since_s: Mapping[tuple[int, int], float]  # by both: its boot, if its clock had not been ahead since
+
+    @classmethod
+    def of(cls, archive: Archive) -> "Visits":
+        rosters = archive.rosters() or Rosters.at_deployment(0)
+        reports = {
+            mote: [row for row in its.reports if row.is_dated] for mote, its in archive.summaries().items()
+        }
+        return cls(
+            archive.landings_s(),
+            {mote: {row.flight: row.heard_s for row in rows} for mote, rows in reports.items()},
+            {
+                (mote, row.flight): row.booted_s
+                for mote, rows in reports.items()
+                for row in rows
+                if not row.vitals.clock_gaps
+                and all(until_s < row.booted_s for _, until_s, _ in rosters.jumps_of(mote))
+                and rosters.set_s.get(mote, 0) + RIGHT_TO_S >= row.heard_s
+            },
+        )
+
+
+NO_VISITS = Visits({}, {}, {})
+
+
+def taken_by_s(readings: Readings, visits: Visits) -> NDArray[np.float64]:
+    """Each one's stamp, or else the nearest time that the visits leave possible."""
+    by_s = np.array(readings.at_s, float)
+    if not (visits.landings_s and len(by_s)):
+        return by_s
+    motes, flights = np.array(readings.mote, np.int64), np.array(readings.flight, np.int64)
+    _, firsts, its = np.unique((motes << 32) + flights, return_index=True, return_inverse=True)
+    bounds_s = []
+    for mote, flight in zip(motes[firsts].tolist(), flights[firsts].tolist(), strict=True):
+        earlier_s = (at_s for one, at_s in visits.heard_s.get(mote, {}).items() if one < flight)
+        landing_s = visits.landings_s.get(flight, np.inf)
+        bounds_s.append(
+            (max(earlier_s, default=0), landing_s, visits.right_since_s.get((mote, flight), landing_s))
+        )
+    visited_s, landed_s, latest_s = np.array(bounds_s)[its].T
+    is_too_early = np.array(readings.are_in_doubt(), bool) & (by_s < visited_s)
+    return np.asarray(np.select([by_s > landed_s + RIGHT_TO_S, is_too_early], [latest_s, visited_s], by_s))
 
 
 def turns_of(readings: Readings, by_s: NDArray[np.float64]) -> NDArray[np.intp]:

@@ -403,7 +403,9 @@ def _with_titles_alike(
             firsts.append(cells)
         elif cells == above[header]:
             later = since
-        elif _key_of(cells) in map(_key_of, firsts[:TITLE_ROWS_MAX]):
+        elif _key_of(cells) in map(_key_of, firsts[:TITLE_ROWS_MAX]) or _OF_THE_VALUES_UNIT.fullmatch(
+            _key_of(cells).strip("#<( ")
+        ):
             later = [record]
         else:
             since.append(record)

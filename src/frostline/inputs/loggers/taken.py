@@ -59,6 +59,14 @@ class Taken:
             within_s = 0
             yield self._pending.popleft(), state
 
+    def newest_sealed(self, wait: Callable[[str, float], str]) -> Iterator[tuple[bytes, str]]:
+        """Likewise of the newest, if that has sealed. A backlog seals its fresh readings first."""
+        if self._pending:
+            reading, _ = self._known[digest := _digest(self._pending[-1])]
+            if wait(reading, 0) == "sealed":
+                self._note({digest: (reading, "sealed")})
+                yield self._pending.pop(), "sealed"
+
     def check(self, payloads: Iterable[bytes], fate: Callable[[str], str]) -> None:
         """Forgets those that expired, or that went with a wiped flash."""
         if not self._is_of_this_life:

@@ -27,7 +27,10 @@ _PLAIN_WORDS = re.compile(
     r"|sampled?|obs(erved|ervation)?|y+|m+|d+|h+|s+|ddthh|am|pm"
 )
 _BESIDE_A_ZONE = "local", "offset"
-_FROM_UTC = re.compile(r"\d|local|offset|\b(not|from|behind|ahead|minus|plus)\b", re.IGNORECASE)
+_FROM_UTC = re.compile(
+    r"[-+−–] ?\d|(?<!\d)(0?\d|1[0-4])(?!\d)|local|offset|\b(not|from|behind|ahead|minus|plus)\b",
+    re.IGNORECASE,
+)
 # Windows names a place with its winter's offset, as in (UTC-09:00) Alaska.
 _MAY_CHANGE = re.compile(r"dst|daylight|summer|sommer|\d/[-+]\d|:\d\d\) [a-z]{3}", re.IGNORECASE)
 _BARE_OFFSET = re.compile(
@@ -75,7 +78,10 @@ def stated_in(heading: str, titles: Iterable[str]) -> Stated:
 
 def against(told: tzinfo, heading: str, titles: Iterable[str], times: Sequence[datetime]) -> str:
     """A heading or title that mentions zones or offsets, however unclearly, but not the `told` one."""
-    for text in (heading, *(one for one in titles if _may_name_a_zone(one) and not _zones_in(heading)[0])):
+    for text in (
+        heading,
+        *(one for one in titles if _may_name_a_zone(one.replace("/", " ")) and not _zones_in(heading)[0]),
+    ):
         zones, rest = _zones_in(text)
         if _CLOCK.search(rest):  # so it is of some date in a title
             continue
@@ -83,6 +89,9 @@ def against(told: tzinfo, heading: str, titles: Iterable[str], times: Sequence[d
             zones = _offsets_meant_by(found[1])
         elif _FROM_UTC.search(rest):
             zones -= {UTC}
+        if told.utcoffset(None) is not None:  # a logger may keep either season's offset all year
+            seasons = [time.replace(month=month, day=1) for time in times[:1] for month in (1, 7)]
+            zones |= {timezone(one.utcoffset(time) or timedelta()) for one in zones for time in seasons}
         if _MAY_CHANGE.search(text):
             zones |= {told for time in times[:1] if timezone(_standard_offset(told, time)) in zones}
         if zones and any(
