@@ -38,6 +38,7 @@ A mote whose clock stands still has 1,500 frames for as long as that lasts, as p
 
 **A later mend.** A boot now takes the time of its last visit for the latest nonce, and an opening that is new but not the latest leaves five replies. So what was recorded before that visit costs the drone no try.
 To call those recordings old would have let replays keep out any drone whose clock is before the last visit. A sortie with such a clock now has three probes at once, where it had five.
+A drone whose clock is before its archive's last flight now dates its nonces from that flight (`tests/device/test_slow_drone_under_replays.py`). The latest of all its sorties would not do: after one fast clock, every later sortie would have the same date.
 
 **The tests.** `tests/mote/test_openings.py`, and `test_retired_motes_witness_no_order_of_pages` in `tests/store/test_runs.py`.
 

@@ -131,3 +131,11 @@ def test_a_mote_that_is_not_named_gets_neither_key(desk):
     assert desk.facts("--recover", "1-5")["roll_call"]["stands"]
     keys = desk.hosts[0].mote.keys
     assert (keys.key, keys.next_key) == (desk.hosts[0].config.mesh_key, b"")
+
+
+def test_a_recovery_hours_after_the_last_needs_no_mote_with_that_key_in_its_first_sortie(desk):
+    desk.wait(3 * 3_600)
+    wipe(desk, 0)
+    assert desk.facts("--trust-clock", "--sortie", "1/2", "--recover", "0-5", route=[0])["paused"]
+    assert recovers(desk, "--trust-clock", "--sortie", "2/2")
+    assert_all_seal_and_come_home(desk, range(6))

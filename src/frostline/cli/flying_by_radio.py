@@ -158,7 +158,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         if orders.named is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
         if not paused:
-            orders = _obey(orders, rosters, survey)  # in memory, until a mote answers
+            orders = _obey(orders, rosters, survey, link.now_s())  # in memory, until a mote answers
         motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
         if strangers := set(orders.give_key).difference(motes):
             raise UserError(
@@ -176,13 +176,16 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             is_recovery=is_recovery,
             vouched_for=vouched_for,
             calls_roll=orders.roll_call,
+            nonce_lead_s=max([0, *(one.at_s - link.now_s() for one in archive.flights()[-1:])]),
         )
         encounters = Encounters(
             link.call,
             link.now_s,
             orders.wait_s * speed,
             is_cut_short,
-            lambda heard, unheard: link.verify(partial(probe_for, survey, link.now_s()), heard, unheard),
+            lambda heard, unheard: link.verify(
+                partial(probe_for, survey, link.now_s() + setup.nonce_lead_s), heard, unheard
+            ),
             radios_sleep=survey.link_layer != DIRECT,
         )
         other_formats: dict[int, int] = {}
@@ -318,7 +321,7 @@ def _flight_that_goes_on(archive: Archive, survey: Survey, now_s: float, orders:
     return flight_to_repeat(archive, survey, now_s, orders.sortie, orders.changes)
 
 
-def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
+def _obey(orders: Orders, rosters: Rosters, survey: Survey, clock_s: float) -> Orders:
     """Change the record as the operator says. Return the orders with the roll call that this calls for."""
     # A key that waits has been given to motes, perhaps to those that are now retired.
     has_spoilt_a_key = rosters.next_key_epoch > rosters.key_epoch and set(orders.retire) - rosters.retired
@@ -326,7 +329,7 @@ def _obey(orders: Orders, rosters: Rosters, survey: Survey) -> Orders:
     rosters.retire(survey, orders.retire, None)
     rosters.retirement_marks.update((mote, secrets.randbits(_MARK_BITS)) for mote in orders.retire)
     if orders.recover is not None:
-        rosters.recover(survey, orders.recover)
+        rosters.recover(survey, orders.recover, clock_s)
         return orders._replace(roll_call=True)
     if orders.new_key_for is not None:
         if rosters.is_old:

@@ -75,6 +75,7 @@ class FlightSetup(NamedTuple):
     is_recovery: bool = False  # `rosters` was recovered for this very sortie, so no copy of it has flown
     vouched_for: Collection[int] = ()  # the operator's word that these may be given the key in use
     calls_roll: bool = True  # as in a `VisitContext`
+    nonce_lead_s: float = 0  # likewise
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -201,6 +202,7 @@ class Flight:
             take_off_s=date_of(self.at_s),
             flight=self.number,
             calls_roll=setup.calls_roll,
+            nonce_lead_s=setup.nonce_lead_s,
             last_report=self._last_report,
         )
         self.replaced.update(self.rosters.newly_replaced)
@@ -801,7 +803,14 @@ def find_a_mote(
     """
     survey, rosters, opened = setup.survey, setup.rosters, set[int]()
     context = VisitContext(
-        survey, rosters, link.now_s, 0, TRIES_PER_REQUEST, other_formats=other_formats, expect=setup.expect
+        survey,
+        rosters,
+        link.now_s,
+        0,
+        TRIES_PER_REQUEST,
+        other_formats=other_formats,
+        expect=setup.expect,
+        nonce_lead_s=setup.nonce_lead_s,
     )
 
     def replies(mote: int) -> bool:

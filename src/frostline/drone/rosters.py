@@ -42,6 +42,9 @@ _UNSENT_MAX = 4  # of each mote's visits by other teams
 _STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
 _LEAP = 16  # of versions and keys, at a recovery: over those that only motes which were not met have seen
+_KEY_COUNT_S = (
+    3 * HOUR_S
+)  # of the clock, for each count of a recovery's key. Ten years take under half of all
 # A mote that shows more is lying, and there would be no room above it.
 _VERSION_MAX = 1 << 15
 _EPOCH_MAX = 1 << 48
@@ -491,12 +494,14 @@ class Rosters:
             self.named_epoch = self.recovered_epoch = self.next_key_epoch
         return is_due
 
-    def recover(self, survey: Survey, named: Collection[int]) -> None:
+    def recover(self, survey: Survey, named: Collection[int], clock_s: float = 0) -> None:
         """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
 
         However sound the record looks, since only the operator may know that a newer one was lost.
+        The drone's clock only makes it likely that the key is above those of motes that it has yet to meet.
         """
-        members = self._name(survey, named)
+        count = min(max(date_of(clock_s), 0), LAST_S) // _KEY_COUNT_S
+        members = self._name(survey, named, count << _RANDOM_BITS)
         for mote in sorted(set(named) - members):  # a lost flight may have reinstated it
             self.note_speaking(survey, mote)
         self._void_since(0)
@@ -529,7 +534,7 @@ class Rosters:
         self._name(survey, named)
         self._presume_silent(survey, self.retired, None)
 
-    def _name(self, survey: Survey, named: Collection[int]) -> set[int]:
+    def _name(self, survey: Survey, named: Collection[int], least_epoch: int = 0) -> set[int]:
         """Retire all the others, and make a key. Return the motes that may have it."""
         _require_ids(survey, named, "keep")
         if (ids := min(self.known_ids, ids_max(survey.deployed))) > survey.motes:
@@ -545,7 +550,7 @@ class Rosters:
         # An id that no roll call has heard may be retired only since an earlier recovery did not know it.
         unheard = set(named) - self.added.union(range(survey.deployed))
         self.speaking |= unheard & self.retired
-        self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch)
+        self.next_key_epoch = max(self.next_key_epoch, self.strange_epoch, least_epoch)
         self.change_key(may_be_a_backup=True, leap=_LEAP)
         self.named, self.named_epoch, self.may_lack_retirements = members, self.next_key_epoch, False
         self.retire_the_unnamed(survey)

@@ -128,6 +128,7 @@ class VisitContext:
     take_off_s: int = 0
     flight: int = 0  # its number in the archive
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
+    nonce_lead_s: float = 0  # on a clock that is before the last flight, whose nonces would look recorded
     calls_roll: bool = True  # as far as it knows yet
     # A mote's last report by that time, and its own clock at its last visit:
     last_report: Callable[[int, float], tuple[Moment, float] | None] = lambda *_: None
@@ -199,7 +200,7 @@ class VisitClient:
         """All that the mote will learn of the time is that it lay within the last opening."""
         for _ in range(self._context.openings):
             self._began_s = self._context.now_s()
-            self._nonce = _nonce_at(self._began_s)
+            self._nonce = _nonce_at(self._began_s + self._context.nonce_lead_s)
             yield from self._open_once()
             earliest_s, latest_s = self._bracket_s
             if latest_s - earliest_s <= _PROMPT_S:
