@@ -11,6 +11,12 @@ These were suspected in 0.4.0, mostly by reading.
 | The guard against a replayed opening is too short; a stopped clock earns no replies | Both repeated: [M40](bug-m40-openings.md) |
 | A merge of another team's killed flight with a fast clock costs lasting verdicts | It did not repeat. `tests/drone/test_merged_kills.py` merges every commit of 24 flights, with right, fast and slow clocks. Nor did 45 drawn histories with such merges show it |
 | Other harm to a page than blanking it: a lost or stray write, a flipped bit, a copy that is cut off | None gave a wrong value or verdict at any page (`tests/drone/test_each_page_and_kill.py`) |
+| A full disk loses that a board has logged with no radio | It repeated: [M49](bug-m49-blind-on-a-full-disk.md) |
+| Clones with one life that different teams have met | It repeated: [M4](bug-m4-clones-of-two-teams.md) |
+| A copy in reach whose original answers first; advice to erase a sound flash after a dismissal | Both are cases of [the flight over several boards](bug-m4-one-board-a-flight.md), and pass since its mend |
+| To merge a found archive after a recovery moves the deadline back for good | It did not repeat in eight histories on a desk: 4 or 52 hours before the recovery, with and without a restart of all, from a backup or from nothing |
+| Both copies of a large record may lie on adjacent pages | Not tried. The loss of both now [leaves no verdict](bug-damage-brought-back-a-verdict.md), and a recovery goes on from it |
+| A merge of a damaged archive has readings that its export lacks | By reading only: a merge decodes the shares that the archive still has, and an export does not |
 | The upgrade needs more than 512 KB | True, by reading: two images, their MAC and new settings. A worn block makes it write that file again beside the first. The manual now asks for 2 MB |
 | An upgrade over days lets the old release expire pending readings | True, by reading: 0.2.0 and 0.3.0 expire by time, and no later release can change what they do. The upgrade already hands the drone the expired readings that are still on the flash. The manual now says to finish within a window |
 

@@ -1,5 +1,7 @@
 """What one team knows against a verdict outlasts the order of flights, and damage to any page."""
 
+import shutil
+
 import pytest
 
 from frostline.drone.archive import open_archive
@@ -112,3 +114,27 @@ def test_an_archive_with_no_checksums_outlasts_its_first_sector(tmp_path, sector
     with open_archive(tmp_path / "survey/drone/archive.sqlite") as archive:
         assert others and {one[:4] for one in archive.readings()} == {one[:4] for one in others}
         assert "complete" not in {one.verdict for one in archive.judged()}
+
+
+def test_another_teams_later_flights_do_not_hide_the_damage(tmp_path, monkeypatch):
+    def merge(other):
+        return frostline(
+            "archive", "merge", teams.desk.survey.parent, teams.path(other), "--out", tmp_path / "a"
+        ).stdout
+
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    teams.log(4)
+    teams.fly("a")
+    teams.copy("a", "backup")
+    hit(teams, "a", "flights")
+    for _ in range(2):
+        teams.fly("b", over=[0])
+    assert "DAMAGED" in merge("b") and "DAMAGED" not in merge("backup")
+
+
+def test_a_merge_finds_the_archive_where_the_first_guide_had_it(tmp_path, monkeypatch):
+    monkeypatch.chdir(unpack("0.2.0-coded", tmp_path))
+    shutil.copytree("drone", "backup")
+    assert "gained 0 flights" in frostline("archive", "merge", "survey", "backup").stdout
+    assert not (tmp_path / "survey/drone").exists()

@@ -27,6 +27,11 @@ from frostline.formats.dates import Calendar
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
 
+_STILL_DAMAGED = (
+    "DAMAGED: one of these archives was found damaged, and no other makes that good; merge a backup too, or"
+    " fly at once"
+)
+
 
 @click.group()
 def archive() -> None:
@@ -101,7 +106,7 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     if not (survey_file := survey_file_at(given)):
         raise UserError(f"{given} has no survey.toml; name the survey first, and then the other archives")
     survey = read_survey(survey_file)
-    folder = out or folder_to_merge_into(survey_file.parent, survey)
+    folder = out or folder_to_merge_into(survey_file.parent, survey, others)
     for other in others:
         if not other.is_file():
             raise UserError(f"{other}: there is no such archive")
@@ -111,15 +116,14 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
         merged = merge_archives(folder / ARCHIVE, others, survey, progress)
     own = note_merge(survey_file.parent, survey, folder, others)
     with open_archive(folder / ARCHIVE) as opened:
-        lines = [*_merge_lines(merged, opened, survey), *opened.damage(), *_gap_lines(opened)]
-        facts = (
-            merged._asdict() | merged.orders._asdict() | {"gaps": opened.gaps(), "damage": opened.damage()}
-        )
+        damage = opened.damage() or [_STILL_DAMAGED] * merged.is_still_damaged
+        lines = [*_merge_lines(merged, opened, survey), *damage, *_gap_lines(opened)]
+        facts = merged._asdict() | merged.orders._asdict() | {"gaps": opened.gaps(), "damage": damage}
     if own:
         lines.append(f"the survey's archive stays the one in {own}; if that is lost, fly with --out {folder}")
     rosters = merged.orders.rosters
     facts["needs_recovery"] = rosters is not None and rosters.is_old
-    del facts["orders"], facts["rosters"]
+    del facts["orders"], facts["rosters"], facts["is_still_damaged"]
     print_result(facts, lines, as_json)
     if facts["needs_recovery"]:
         sys.exit(INCOMPLETE)

@@ -98,10 +98,14 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
     return out
 
 
-def folder_to_merge_into(home: Path, survey: Survey) -> Path:
+def folder_to_merge_into(home: Path, survey: Survey, others: Collection[Path] = ()) -> Path:
     """Its archive may be the one that is to be restored, but a folder that is gone may be on a card."""
     noted = _noted_folders(home, survey)
     if not noted:
+        with suppress(UserError):
+            own = find_archive(home, survey)
+            if own.exists() and own.resolve() not in map(Path.resolve, others):  # which are only read
+                return own.parent
         return home if (home / ARCHIVE).exists() else home / DRONE_FOLDER
     if not noted[-1].is_dir() and noted[-1] != (home / DRONE_FOLDER).resolve():
         raise UserError(

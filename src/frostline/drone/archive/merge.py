@@ -54,6 +54,7 @@ class Merged(NamedTuple):
     voided: int  # flights that have lost some of their cover
     has_ended_a_flight: bool  # that waited for another sortie
     overruled_layout: str  # in words: how one team's differs from the one that counts
+    is_still_damaged: bool  # by what an archive was telling of. Another team's later flights do not end that
 
 
 def merge_archives(
@@ -74,12 +75,15 @@ def merge_archives(
                 fill(new, merge.contents(), progress)
                 flights, before = new.flights(), [flight for one in own for flight in one.flights()]
                 readings = sum(one.new_readings for one in flights) - sum(one.new_readings for one in before)
+                is_still_damaged = any(one.damage() for one in merge.unhealed)
                 is_ended = any(tip.paused for tip in merge.tips) and not new.paused()
             for archive in archives:
                 archive.tables.require_unchanged()
             stack.close()
     layout = max((name_differences(merge.places, tip.places) for tip in merge.tips), default="")
-    return Merged(len(flights) - len(before), readings, merge.orders, merge.voided, is_ended, layout)
+    return Merged(
+        len(flights) - len(before), readings, merge.orders, merge.voided, is_ended, layout, is_still_damaged
+    )
 
 
 class _Input:
@@ -166,6 +170,7 @@ class _Merge:
     def __init__(self, archives: Sequence[Archive], survey: Survey) -> None:
         are_checked = [not lacks_checksums(one.path) for one in archives]
         self._survey = survey
+        self.unhealed: list[Archive] = []  # of their last damage, as of `contents`
         self._all = list(map(_Input, archives, are_checked, keys_of(archives, are_checked)))
         sound = [one.branch for one in self._all if one.is_checked and one.is_whole]
         # The others can add only readings, which their MACs have checked, or else flipped bits.
@@ -319,6 +324,7 @@ class _Merge:
                 is_healed = whole or (ids not in (None, CONFINED) and ids == self._ids_of(then, first, last))
                 if what != STRUCTURE and not is_healed:
                     left.add((self._since(one.keys, flight), what, first, last, ids))
+                    self.unhealed += [one.archive] * (flight == one.archive.first_sound_flight())
                 healers += whole * (what == "missing")
         return sorted(left, key=repr), healers
 
