@@ -343,6 +343,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A45: a file's refused rows were not counted](bug-a45-refused-rows-of-a-file.md)
 - [A33: a boot that one flight had cleared was judged again](bug-a33-cleared-boots.md)
 - [A sortie or a kill swallowed a flight's warning](bug-swallowed-warnings.md)
+- [A flight that a missed one had put in doubt still put the deadline off](bug-doubted-deadline.md)
 - [A45: a clock that gained ended a silence too early](bug-a45-gaining-clock.md)
 - [A46: restarts alone made the archive name readings as `MISSING`](bug-a46-boots-invent-missing-readings.md)
 - [A47: sorties set no clock, and one mote undated them](bug-a47-sorties-and-clocks.md)

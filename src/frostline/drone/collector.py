@@ -393,7 +393,7 @@ class Collector:
         No mote's clock may date a loss for a verdict, so this bears only on the deadline.
         """
         archive, survey = self._archive, self._survey
-        fetched_s = unfetched_since_s(survey, archive.chain(), archive.damaged_hours())
+        fetched_s = unfetched_since_s(survey, archive.chain_if_upheld(), archive.damaged_hours())
         frontiers = [
             Frontier(page, 0 if one.at_s <= fetched_s else one.horizon_s)
             for one in earlier_frontiers(archive, self._flight)

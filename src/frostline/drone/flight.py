@@ -476,7 +476,7 @@ class Flight:
     def _note_fetched(self, cover: Cover) -> list[int]:
         """Move the deadline as far as this flight has earned. Return the motes that hold it back."""
         rosters, archive, survey = self.rosters, self._archive, self._survey
-        fetched_s = unfetched_since_s(survey, archive.chain(), archive.damaged_hours())
+        fetched_s = unfetched_since_s(survey, archive.chain_if_upheld(), archive.damaged_hours())
         if cover.since_s < inf and leaves_nothing(
             survey, self.at_s, self.decoder.claimed_since_s(), fetched_s
         ):

@@ -109,7 +109,7 @@ def _visited_before_s(
 
 def needed_s(archive: Archive, flight: int) -> float:
     """How far back a flight must cover to leave no new gap, and to confirm all that the last one did."""
-    chain = archive.chain()
+    chain = archive.chain_if_upheld()
     earlier = zip(chain.covers[:flight], chain.backs_s, strict=False)
     joins_s = [max(back_s, cover.until_s) for cover, back_s in earlier if back_s < inf]
     return min([archive.needed_s(), *joins_s[-1:]])
@@ -136,7 +136,7 @@ class Earlier(NamedTuple):
 
 def earlier_frontiers(archive: Archive, flight: int) -> list[Earlier]:
     """Those before damage are left out, since the archive may have lost what they fetched."""
-    covers, first = archive.chain().covers, archive.first_sound_flight()
+    covers, first = archive.chain_if_upheld().covers, archive.first_sound_flight()
     pages = defaultdict(list)
     for number, name in archive.frontiers():
         if first <= number < flight and covers[number].since_s < inf:

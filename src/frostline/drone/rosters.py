@@ -646,6 +646,8 @@ class Rosters:
         self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
         if self.claimed_s + 1 >= since_s:
             self.claimed_s = 0
+        if self.emptied_s + 1 >= since_s:  # until a landing has asked it of all that may have sealed
+            self.emptied_s = 0
 
     def note_emptied(self, survey: Survey, emptied_s: Mapping[int, float], has_left_nothing: bool) -> None:
         """With no cover, only all the motes that a seal may have counted can show that nothing is left."""

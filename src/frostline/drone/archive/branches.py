@@ -564,3 +564,5 @@ def _pool_doubts(merged: Rosters, records: Sequence[Rosters]) -> None:
     merged.reopened_s = min(voided_s, default=None)
     if merged.reopened_s is not None and merged.claimed_s + 1 >= merged.reopened_s:
         merged.claimed_s = 0
+    if merged.reopened_s is not None and merged.emptied_s + 1 >= merged.reopened_s:
+        merged.emptied_s = 0

@@ -120,10 +120,15 @@ class Dates:
         wrong = self.misdated & self._sorties.keys()
         return [self.undated[flight] for flight in wrong if _is_within(self._sorties[flight], clock_s)]
 
-    def fetched_s(self) -> float:
-        """A time by which the record says that nothing was left behind, unless a wrong clock had a part."""
+    def fetched_s(self, in_doubt_from_s: float = inf, has_emptied_all: bool = False) -> float:
+        """A time by which the record says that nothing was left behind, unless a wrong clock had a part.
+
+        After a missed flight any mote may have sealed, so it is then no use to have emptied only some.
+        """
         unshown = {sortie: one.shown_s - 2 for sortie, one in self._wrong.items()}
-        times_s = self._rosters.claimed_s, self._rosters.emptied_s
+        claimed_s, emptied_s = self._rosters.claimed_s, self._rosters.emptied_s
+        times_s = [at_s for at_s in (claimed_s, emptied_s) if at_s + 1 < in_doubt_from_s]
+        times_s += [emptied_s] * has_emptied_all
         sound_s = (
             at_s for at_s in times_s if not (_is_within(self._void, at_s) or _is_within(unshown, at_s))
         )

@@ -189,12 +189,6 @@ class Record:
         """By hour, from hour 0 to that of the last flight."""
         chain = self.chain()
         last = len(chain.covers) - 1
-        rosters = self._rosters()
-        # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
-        is_upheld = bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.newly_retired
-        if rosters.upholders is not None and (not is_upheld or self._is_just_merged(len(chain.covers))):
-            covers = doubted(chain.covers, rosters.in_doubt_from_s, rosters)
-            chain = CoverChain(covers, chain.unwatched_s)
         since = self.damaged_hours()
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()
@@ -280,8 +274,23 @@ class Record:
     def unwatched_hours(self) -> int:
         return sum(one.is_early for one in self.judged())
 
-    @remembered("flights", "rosters")
+    @remembered()
     def chain(self) -> CoverChain:
+        """What the flights have made sure of. Verdicts and the deadline both rest on this."""
+        chain, rosters = self.chain_if_upheld(), self._rosters()
+        # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
+        is_upheld = bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.newly_retired
+        if rosters.upholders is None or (is_upheld and not self._is_just_merged(len(chain.covers))):
+            return chain
+        emptied = (rosters.holders or set()) | rosters.retired
+        has_emptied_all = all(mote in emptied for (mote,) in self._run("SELECT mote FROM motes").fetchall())
+        fetched_s = self.dates().fetched_s(rosters.in_doubt_from_s, has_emptied_all)
+        covers = doubted(chain.covers, rosters.in_doubt_from_s, rosters)
+        return CoverChain(covers, chain.unwatched_s, fetched_s, chain.undated)
+
+    @remembered("flights", "rosters")
+    def chain_if_upheld(self) -> CoverChain:
+        """For a flight to build on. It gets a cover only once it has settled the doubt of a missed one."""
         rosters, covers = self._rosters(), self.dates().covers
         if rosters.reopened_s is not None:  # as a merge leaves it, for the next flight to write
             covers = doubted(covers, rosters.reopened_s, rosters)
@@ -293,7 +302,7 @@ class Record:
 
     def needed_s(self) -> float:
         """How far back the next flight must cover to leave no gap, but for those that were given up."""
-        chain = self.chain()
+        chain = self.chain_if_upheld()
         from_s = max(self.given_up_s(), chain.unwatched_s)
         needed_s = [chain.covered_until_s(from_s)]
         for flight, first_hour, last_hour in self._damaged_spans():
