@@ -8,6 +8,7 @@
 
 **The fix.** The record notes for each mote the latest time that it was about to send, and for each sortie until when those notes are whole. A later visit within that span is another team's.
 It also keeps which mote told of a missed visit, so a merge asks the same of each archive. To save each note before its request would have cost a write of the whole record at every visit. They go with the next save instead.
+A visit up to 20 s after the record's own passed too. That allowance is now only for an earlier release's.
 
 **The test.** `tests/drone/test_teams_in_the_air_at_once.py`.
 

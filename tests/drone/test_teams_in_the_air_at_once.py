@@ -64,3 +64,14 @@ def test_but_its_own_time_is_no_strangers_for_lack_of_a_reply(tmp_path, monkeypa
         teams.fly("a")
     assert teams.desk.hosts[3].mote.clock.visited_s > teams.told("a")["rosters"].set_s[3]
     assert "OLD ARCHIVE" not in teams.fly("a").stdout
+
+
+def test_nor_is_a_visit_its_own_for_coming_seconds_after_that(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    for team in "ab":
+        teams.desk.forget_archives()
+        teams.desk.fly("--trust-clock", out=team, route=[3])
+        teams.desk.wait(5)
+    teams.log(1)
+    assert "lacks a flight" in teams.fly("a", over=[3]).stdout

@@ -485,7 +485,8 @@ class VisitClient:
     def _is_of_another_flight(self, visited_s: int) -> bool:
         """Whether that visit was none of the record's. A recovery allows for those before it."""
         rosters = self._context.rosters
-        is_own = abs(visited_s - rosters.set_s.get(self.mote, 0)) <= _PROMPT_S
+        later_s = 0 if self.mote in rosters.sent_s else _PROMPT_S  # an earlier release's time may be inexact
+        is_own = -_PROMPT_S <= visited_s - rosters.set_s.get(self.mote, 0) <= later_s
         is_own |= rosters.may_have_sent(self.mote, visited_s, self._context.clock.began_s)
         is_own |= visited_s == rosters.before_recovery_s.get(self.mote)
         # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
