@@ -14,6 +14,7 @@ from frostline.formats.frames import (
 )
 from frostline.formats.hops import FRAGMENTS_MAX, Fragment
 from frostline.formats.page_log import COPY
+from frostline.formats.reading import TICK_S
 from frostline.mote.link.mac import Parcel
 from frostline.sim.flash import MemoryFlash
 from tests.support.mote_host import MoteHost
@@ -77,9 +78,9 @@ def test_two_peers_that_lack_the_same_do_not_hide_a_batch() -> None:
     assert pages_on(host.mote) == {ENTRY}
 
 
-def refill_among(own: list[RoundName], theirs: list[RoundName]) -> tuple[MoteHost, MoteHost]:
+def refill_among(own: list[RoundName], theirs: list[RoundName], at_s: int = 0) -> tuple[MoteHost, MoteHost]:
     """A mote that has rebooted and refilled, and one of its peers."""
-    host, *peers = (MoteHost(config=SURVEY.config_of(mote)) for mote in (0, *PEERS))
+    host, *peers = (MoteHost(None, at_s, SURVEY.config_of(mote)) for mote in (0, *PEERS))
     for one in host, *peers:
         for name in own if one is host else theirs:
             store_page(one.mote, name)
@@ -147,3 +148,12 @@ def test_copies_do_not_keep_a_rounds_cars_from_a_sleeping_radio() -> None:
     parcel.cars = [b"car"] * FRAGMENTS_MAX
     waiting.add(2, parcel)
     assert [len(one.cars) for one in waiting.queue_for(2).parcels] == [FRAGMENTS_MAX]
+
+
+@pytest.mark.parametrize("has_the_others", [False, True])
+def test_a_page_that_a_slow_clock_has_named_is_copied_too_and_only_once(has_the_others: bool) -> None:
+    slow, others = RoundName(5, 5), [one._replace(start_tick=one.start_tick + 50_000) for one in TWO_DAYS]
+    theirs = [RoundName(9, 9), *others[:70], slow, *others[70:]]
+    host, _ = refill_among(others * has_the_others, theirs, TICK_S * others[-1].start_tick)
+    assert pages_on(host.mote) == {slow, *others}
+    assert sum(slow.pack() in one.record for one in host.mote.state.store.copies.entries()) == 1

@@ -155,7 +155,7 @@ class Refill:
         names: list[bytes] = []
         self._since_tick, self._older, self._first = first_tick(state), 0, _BEFORE_ALL
         for held in state.holdings.since(state.now_s - state.store.room.copied_s):
-            if held.name < before and page_log.tick_in(held.name) >= self._since_tick:
+            if held.name < before and (held.tick >= self._since_tick or held.stream is state.store.copies):
                 names.append(held.name)
                 if len(names) > _LISTED_MAX:
                     self._older ^= digest_of(min(names))

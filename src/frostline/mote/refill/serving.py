@@ -78,8 +78,8 @@ class CopyServer:
         for held in state.holdings.since(state.now_s - state.store.room.copied_s, is_for_others=True):
             name, pages = held.name, pages + 1
             if name < first:
-                older ^= digest_of(name) if tick_in(name) >= request.since_tick else 0
-            elif name < before and tick_in(name) >= since_tick and mark_of(name, request.tag) not in marks:
+                older ^= digest_of(name) if held.tick >= request.since_tick else 0
+            elif name < before and held.tick >= since_tick and mark_of(name, request.tag) not in marks:
                 wanted[name] = held
                 if len(wanted) > _PAGES_AT_ONCE:
                     del wanted[min(wanted)]

@@ -15,8 +15,9 @@ from frostline.mote.store.watch import Watch
 class Held:
     """One share of one page. It is so many records from that position on."""
 
-    def __init__(self, name: bytes, stream: Stream, position: int) -> None:
+    def __init__(self, name: bytes, stream: Stream, position: int, tick: int) -> None:
         self.name = name
+        self.tick = tick  # its name's, or that of any own share before it, since an owner's clock may be slow
         self.stream = stream
         self.position = position
         self.records = 0
@@ -50,14 +51,15 @@ class Holdings:
         yield from self._in(store.copies, max(store.copies.start_by(since_s), withheld[1]), COPY)
 
     def _in(self, stream: Stream, start: int, kind: int) -> Iterator[Held]:
-        held = None
+        held, tick = None, 0
         for one in stream.entries(start, skips_unread=True):
             record = one.record
             if one.before:
                 held = None
             if record and one.is_sure and record[0] & (KIND_BITS | CANNOT_SEAL) == kind:
                 if record[0] & OPENS_SHARE:
-                    held = Held(page_log.name_in(record), stream, one.position)
+                    tick = max(tick * (kind == SHARE), page_log.tick_in(page_log.name_in(record)))
+                    held = Held(page_log.name_in(record), stream, one.position, tick)
                 if held and held.name == page_log.name_in(record):
                     held.records += 1
                     if record[0] & CLOSES_SHARE:
