@@ -15,4 +15,8 @@
 | A misread while pending readings are moved | Each sector, in three ways and four histories | It lost readings, and [is mended](bug-m35-small-damage.md) |
 | Two worn blocks of registers cost a mote its marks at every boot | One to three such blocks | It repeated, and [is mended](bug-m35-small-damage.md) |
 | One lasting bad block keeps a mote from noting what is fetched | Reading only | It does, on purpose: the block may come back with readings that no drone has. Visits are longer, and pages from before the window go before fetched readings. Nothing of the window goes for it |
+| A refill skips pages that were led under a slow clock | One such page among two days' | [S28](bug-s28-slow-names-are-not-refilled.md) |
+| Seals are late while many motes refill (K11, upkeep seed 5010) | The seed, with no refills and with a larger reserve | On radios that are always on, a peer gave copies until about 100 frames were left, too few to relay a backlog. Relays' budgets held back 25 rounds, and 5 with no refills. On later code, where the seed was in time, it was 19, and 4 with a reserve larger by 400. Every mote now keeps 500, so a region refills more slowly |
+| A refill's copies vanish (K11, wear seed 5037) | Each erasure of copies was traced | The mote was a busy source with a full flash and no page shown to be old. Copies go before its own sealed readings, which may be the last of their kind. That is open under S4. The first guess, that old pages outlasted new copies, was [a fault too](bug-newest-copies-went-first.md), but not this one |
+| A mote stays `behind` too long (K11, wear seed 9601) | The seed | That no longer shows. Its seals are still late, with ten of 16 motes wiped: S8 |
 | A restart for a block that reads again leaves doubted times uncorrected | Reading only | As any restart does. Those readings keep their mark of doubt |

@@ -157,3 +157,13 @@ def test_a_page_that_a_slow_clock_has_named_is_copied_too_and_only_once(has_the_
     host, _ = refill_among(others * has_the_others, theirs, TICK_S * others[-1].start_tick)
     assert pages_on(host.mote) == {slow, *others}
     assert sum(slow.pack() in one.record for one in host.mote.state.store.copies.entries()) == 1
+
+
+def test_a_peer_keeps_frames_to_relay_a_backlog() -> None:
+    request = repairing().said(CopyRequest)[-1]
+    peer = MoteHost(config=SURVEY.config_of(request.to))
+    store_page(peer.mote, ENTRY, 8)
+    while not peer.said(NoCopy):
+        peer.hear(0, request)
+        peer.wait(5)
+    assert 450 < peer.mote.radio.budget.bulk_left() <= 500

@@ -22,13 +22,13 @@ _PAGES_AT_ONCE = 16
 _DIGEST_BITS = (1 << 21) - 1  # three bytes of a frame
 _RESERVE_FRAMES = 100
 _CALLS_RESERVE = 800  # frames, for a turn on the backbone where links are lossy
-_ASKING_RESERVE = 500  # for the mote that asks, since no other can stand in for it, as one can for a peer
+_RESERVE_MIN = 500  # for a backlog. The mote that asks keeps no more, since no other can stand in for it
 
 
 def has_frames_to_spare(radio: Transceiver, is_asking: bool = False) -> bool:
     """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames."""
-    for_calls = (_ASKING_RESERVE if is_asking else _CALLS_RESERVE) if radio.is_addressed else 0
-    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, for_calls)
+    least = _CALLS_RESERVE if radio.is_addressed and not is_asking else _RESERVE_MIN
+    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, least)
     return radio.budget.bulk_left() > reserve
 
 
