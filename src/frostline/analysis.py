@@ -62,7 +62,7 @@ _OF_A_MOTE = ["name", "longitude", "latitude", "x", "y"]
 def load(
     path: str | PathLike[str],
     *,
-    motes: Iterable[int | str] | None = None,
+    motes: Iterable[int | str] | int | None = None,
     depths: Sequence[float] = (),
     start: str | datetime | None = None,
     site: str | Path | None = None,
@@ -73,7 +73,7 @@ def load(
     whose readings are wanted; all by default. `depths` in metres, and `start`, the time of hour 0, are needed
     only if the survey does not declare them. `site` is the site file, by default `site.toml` beside it.
     """
-    motes = [motes] if isinstance(motes, str) else motes  # one name, and not its letters
+    motes = [motes] if isinstance(motes, str | int) else motes  # one name, and not its letters
     hour_0 = None if start is None else checked_start(start, "start")
     archive, given = archive_at(Path(path)), SurveyMetadata(hour_0, probe=probe_at(list(depths)))
     return SurveyData(archive, given, motes, site_at(site, Path(path), archive), survey_at(Path(path)))

@@ -228,5 +228,6 @@ def test_a_period_of_no_fixed_length_is_refused(tmp_path: Path, every: str) -> N
 def test_one_name_is_not_read_letter_by_letter(tmp_path: Path) -> None:
     path = flown(tmp_path)
     assert load(path, motes="HEF-1").readings.equals(load(path, motes=[0]).readings)
+    assert load(path, motes=0).readings.equals(load(path, motes=[0]).readings)
     with pytest.raises(UserError, match="no mote '010'"):
         load(path, motes="010")

@@ -106,3 +106,16 @@ def test_but_rows_that_share_a_date_still_need_their_times(tmp_path) -> None:
     told = Told(zone_named("UTC"), by_heading={"T": 0}, time_column="date")
     with pytest.raises(UserError, match="rows share a date"):
         read(tmp_path, "date,T,time\n2025-01-10,1,063000\n2025-01-10,2,183000\n", told)
+
+
+@pytest.mark.parametrize("words", [("AKST", "AKDT"), ("CEST", "CET"), ("MEZ", "MESZ")])
+def test_no_one_offset_is_taken_for_parts_of_two_seasons(tmp_path, words) -> None:
+    text = "".join(f"# Times in {word}\ntime,0\n{ROW}\n" for word in words)
+    with pytest.raises(UserError, match="line 4 is another header"):
+        read(tmp_path, text, Told(zone_named("UTC-9")))
+
+
+@pytest.mark.parametrize(("heading", "depth_m"), [("depth_m", 5), ("Depth (m)", 5), ("depth_mm", 0.005)])
+def test_no_title_rescales_depths_whose_heading_has_their_unit(tmp_path, heading, depth_m) -> None:
+    text = f"# snow depth in cm is in the diary\ntime,{heading},temperature\n2025-01-01,5,1\n"
+    assert read(tmp_path, text).channels == [depth_m]

@@ -3,6 +3,7 @@
 A new sign of a cut must pass here. A habit belongs here unless a cut file could well have the same bytes.
 """
 
+import re
 from datetime import UTC, datetime, timedelta
 from random import Random
 
@@ -83,12 +84,15 @@ class Whole:
         if self.shape == "fields":
             names = {f"{depth} (°C)": str(depth) for depth in self.depths}
             told = told._replace(by_heading=names, field_units=dict.fromkeys(names.values(), "°C"))
-        return read(folder, "".join(separator.join(row + [""] * ends) + "\n" for row in self.rows()), told)
+        rows = self.rows()
+        if separator != "," and self.shape != "fields" and self.rng.random() < 0.5:  # those have thousands
+            rows = [[re.sub(r"^(-?\d+)\.(?=[^.]*$)", r"\1,", cell) for cell in row] for row in rows]
+        return read(folder, "".join(separator.join(row + [""] * ends) + "\n" for row in rows), told)
 
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_whole_file_is_taken_with_the_right_values(tmp_path, shape) -> None:
-    for seed in range(400):
+    for seed in *range(400), 433, 522:  # the last two have as many decimal commas as separators
         if not (whole := Whole(Random(seed), shape)).true:
             continue
         found = whole.read(tmp_path)

@@ -128,3 +128,13 @@ def test_a_mote_that_is_not_heard_again_may_have_taken_a_gaps_rows(camp, silent)
     camp.fly(25)
     camp.fly(25.5, silent=silent)
     assert camp.gaps() == [(23, 24, 1, "not_offered_then" + " silent" * len(silent))]
+
+
+def test_an_export_that_is_submitted_again_has_no_value_corrected_twice(camp) -> None:
+    give(camp, 1, hour=24)
+    correct(camp, "offset = 0.5")
+    camp.fly()
+    camp.export()
+    assert not camp.submit(0, (camp.out / "site/boreholes/Ridge.csv").read_text(), hour=26).exit_code
+    camp.fly(27)
+    assert values(camp) == [None] * 3 and set(camp.load().site.flags("Ridge")[0]) == {"conflict"}

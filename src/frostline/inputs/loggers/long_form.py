@@ -17,6 +17,7 @@ from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
+_IN_METRES = re.compile(r"(?<![a-z])(m|met(re|er)s?)(?![a-z])", re.IGNORECASE)
 OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
 
@@ -63,13 +64,14 @@ def widened(
     if told_depths and len(told_depths) == len(depths):
         fullest = max(rows, key=lambda one: len(one[2]))[2]
         depths = _in_turn(list(fullest), depths, told_depths, path)
-    table.titles.append(" ".join(row[depth[0]] for row in (table.headings, *table.below)))
+    table.titles.insert(0, of_depths := " ".join(row[depth[0]] for row in (table.headings, *table.below)))
+    in_metres = " m" if _IN_METRES.search(of_depths) else ""  # whatever a title says
     table.titles.extend(f"{heading}, perhaps in {unit}" for unit, heading in said.hints_against("C").items())
     return Table(
         table.titles,
         [
             *(" ".join(row[place] for row in (table.headings, *table.below)) for place in times),
-            *map(str, depths),
+            *(f"{one}{in_metres}" for one in depths),
         ],
         [],
         tuple(range(len(times))),

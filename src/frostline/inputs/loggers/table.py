@@ -27,7 +27,7 @@ from frostline.inputs.loggers.units import (
     said_of,
     unit_spelt,
 )
-from frostline.inputs.loggers.zones import stated_in, zone_named
+from frostline.inputs.loggers.zones import is_of_another_season, stated_in, zone_named
 from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, number_in, records_of, separator_of
 from frostline.inputs.text import read_lines, read_text
 
@@ -413,7 +413,7 @@ def _with_titles_alike(
             title, titles = _text_of(its), list(map(_text_of, firsts[:TITLE_ROWS_MAX]))
             if title in titles:
                 continue
-            if not states_units and has_another_unit(title, titles):
+            if (not states_units and has_another_unit(title, titles)) or is_of_another_season(title, titles):
                 raise _another_header(path, line)
             if any(
                 stated_in("", [title])

@@ -42,6 +42,7 @@ _OF_A_ZONE = re.compile(
     r"|(?i:(?<![a-z])(time.?zone|zeitzone|fuseau|tz|local|daylight|standard time|summer time)(?![a-z]))|时区"
     r"|(?i:часовой пояс|fuso orario|[hf]uso hor[aá]rio|zona horaria|tids[sz]one?|aikavyöhyke)"
 )
+_SEASON = re.compile("[SD]?[TZ]$")
 _OF_TIMES = re.compile(
     r"(?<![a-z])(times?(?!.?(series|step|interval))|timestamps?|clock|heure|hora|tid|время)(?![a-z])"
     r"|zeit(?!reihe)|时间",
@@ -121,6 +122,17 @@ def abbreviation_against(words: str, times: Iterable[datetime]) -> str:
             seasons = {str(time.replace(month=month, day=1).tzname()) for month in (1, 7)}
             return min(seasons & found, default="")
     return ""
+
+
+def is_of_another_season(later: str, titles: Iterable[str]) -> bool:
+    """Whether a later part's title has AKDT where the first's have AKST, CEST for CET, or the reverse."""
+
+    def abbreviations(title: str) -> set[str]:
+        return set() if _CLOCK.search(title) else {one[1] for one in _OF_A_ZONE.finditer(title) if one[1]}
+
+    first = {word for title in titles for word in abbreviations(title)}
+    places = {_SEASON.sub("", word) for word in first}
+    return any(_SEASON.sub("", word) in places for word in abbreviations(later) - first)
 
 
 def _may_name_a_zone(title: str) -> bool:
