@@ -17,6 +17,7 @@ These were suspected in 0.4.0, mostly by reading.
 | To merge a found archive after a recovery moves the deadline back for good | It did not repeat in eight histories on a desk: 4 or 52 hours before the recovery, with and without a restart of all, from a backup or from nothing |
 | Both copies of a large record may lie on adjacent pages | Not tried. The loss of both now [leaves no verdict](bug-damage-brought-back-a-verdict.md), and a recovery goes on from it |
 | A merge of a damaged archive has readings that its export lacks | By reading only: a merge decodes the shares that the archive still has, and an export does not |
+| An upgrade of many hosts | Tried once on one machine: three hosts of 0.4.0 with 24 motes, and their observer, were restarted on this release in turn. `check` found every promise kept |
 | The upgrade needs more than 512 KB | True, by reading: two images, their MAC and new settings. A worn block makes it write that file again beside the first. The manual now asks for 2 MB |
 | An upgrade over days lets the old release expire pending readings | True, by reading: 0.2.0 and 0.3.0 expire by time, and no later release can change what they do. The upgrade already hands the drone the expired readings that are still on the flash. The manual now says to finish within a window |
 
