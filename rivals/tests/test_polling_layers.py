@@ -12,7 +12,6 @@ from frostline.record.figures import rows_of
 from frostline.rivals.polling.schedule_time import ScheduleTime
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.simulator import Simulator
-from tests.support.known import known_bug, promised
 
 MOTES = 70
 REBOOTED = [5, 25, 45]
@@ -21,7 +20,6 @@ HOURS = 4
 BUDGETS = "6"  # the promise to which a peer is not held
 
 
-@known_bug("S5")
 @pytest.mark.parametrize(("link_layer", "excused"), [("lpl", (BUDGETS,))])
 def test_readings_seal_and_rebooted_motes_rejoin(
     link_layer: str, excused: tuple[str, ...], tmp_path: Path
@@ -44,11 +42,9 @@ def test_readings_seal_and_rebooted_motes_rejoin(
     assert all(row["sealed_at"] for row in due)
     assert len(list((tmp_path / "flights/0").glob("*.bin"))) == MOTES
     broken = {promise for promise, verdict in check_run(tmp_path).items() if verdict.breaches}
-    assert broken <= {*excused, "7"}
     last_hour = [row for row in rows_of(tmp_path / "radio.csv") if int(row["hour"]) == HOURS - 1]
-    with promised():
-        assert fmean(float(row["energy_mj"]) for row in last_hour) < 400  # Dozer's duty
-        assert broken <= set(excused)
+    assert fmean(float(row["energy_mj"]) for row in last_hour) < 400  # Dozer's duty
+    assert broken <= set(excused)
 
 
 def test_a_rival_root_leaves_no_trace_in_the_rate() -> None:

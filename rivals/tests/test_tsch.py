@@ -4,7 +4,6 @@ from pathlib import Path
 
 from frostline.csv_files import rows_of
 from frostline.rivals.tsch.frames import LinkAck, open_ack
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 
 RADIO = {"neighbours": 8, "loss": 0.1, "link_layer": "tsch"}
@@ -26,14 +25,11 @@ def test_it_seals_asleep_and_every_mote_answers_the_drone(tmp_path: Path) -> Non
     assert "scanning" not in {row["kind"] for row in rows_of(tmp_path / "kinds.csv")}  # none fell out of step
 
 
-@known_bug("S5")
 def test_motes_whose_clocks_jump_get_back_in_step(tmp_path: Path) -> None:
     jump = {"kind": "skew", "at": 0.5, "motes": list(range(0, MOTES, 4)), "hours": 0.1167}
     play_mesh(tmp_path, radio=RADIO, hours=3, fault=[jump])
     assert "scanning" in {row["kind"] for row in rows_of(tmp_path / "kinds.csv")}
-    assert len(late := unsealed_before(tmp_path, 1.5)) <= 3
-    with promised():
-        assert not late
+    assert not unsealed_before(tmp_path, 1.5)
 
 
 def test_an_acknowledgement_is_good_only_in_its_own_slot() -> None:

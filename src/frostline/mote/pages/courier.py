@@ -518,8 +518,11 @@ class Transfer:
                 )
             self.sendings, self.sent_s = self.sendings + 1, courier.timers.now_s
             patience_ms = max(courier.patience_ms, courier.radio.answer_ms, SHARER_MS * self._sharers)
+            patience_ms = max(patience_ms, int(2_000 * courier.radio.layer.latency_s(self.hop)))
             wait_ms = patience_ms * (2 + self._tries) // 2  # since repeats slow all down
-            courier.timers.after(max(min(wait_ms, _BACKED_OFF_MS), patience_ms) / 1_000, self._look)
+            if not courier.radio.is_addressed:  # where each call must wake a mote, they would jam the channel
+                wait_ms = max(min(wait_ms, _BACKED_OFF_MS), patience_ms)
+            courier.timers.after(wait_ms / 1_000, self._look)
         courier.radio.post(parcel, self.hop)
 
     def _on_called(self) -> None:
