@@ -11,7 +11,7 @@ from frostline.mote.link_layers.csl.peers import Peer
 from frostline.mote.link_layers.csl.timing import FOLLOW_UP, FOLLOW_UP_SAMPLES, SLOW, STANDBY, period_of
 
 _JUST_HEARD: Final = ticks(2)
-_SLOW_PERIOD: Final = period_of(SLOW)
+_SLOW_PERIOD: Final = period_of(SLOW - 1)  # whose callers, once they have collided, take it to be slow
 
 
 class Sampler:
