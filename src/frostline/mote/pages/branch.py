@@ -565,7 +565,7 @@ class Branch:
         has_trains = self._mote.radio.budget.bulk_left() > _KEPT_FRAMES // 4 or not self.terms
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX if has_trains else _SHORT_PARTS_BYTES)
         cargo = (
-            affordable(self.cargo, self._own_affords(), self._lifted_count, fresh_in(self._lifted))[
+            affordable(self.cargo, self._lifts(), self._lifted_count, fresh_in(self._lifted))[
                 : self._spare_frames()
             ]
             if self.cargo
@@ -600,6 +600,13 @@ class Branch:
         """The readings that this mote can pass on, and so can each relay below that a seal needs."""
         large = [child.affords for child in self._children if 4 * child.motes() > self._mote.config.quorum]
         return min(large + [self._own_affords()])
+
+    def _lifts(self) -> int:
+        """A relay that limits the page lifts little more than its branch's part, or it could serve none."""
+        affords, motes = self._own_affords(), self.motes()
+        if affords >= self._mote.page_readings or 4 * motes <= self._mote.config.quorum:
+            return affords
+        return min(affords, 5 * affords * motes // (4 * max(self.wave.forecast.reach, 1)))
 
     def _own_affords(self) -> int:
         whole = 1 + self._mote.config.quorum // 3  # about so many pieces are as long as the page

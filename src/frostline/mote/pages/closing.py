@@ -245,6 +245,8 @@ class Closing:
         mote, sums, tally = self._mote, self._sums, self._tally
         if self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
             return False
+        if self.can_seal and self._affords() < min(len(self._branch.cargo), mote.page_readings // 2):
+            return False  # each turn takes frames of the relay that has too few
         is_heavy = (
             self._is_fading() and 2 * sums[FRESH] > mote.page_readings
         )  # for a trunk that needs helpers
