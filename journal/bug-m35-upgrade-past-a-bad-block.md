@@ -10,6 +10,8 @@
 A daemon already starts anew when a bad block reads again. That start puts the block into the saved image, adds the readings that are new to it, each with its seal, and only then lets the block go.
 The owner's name may be in the unread block, so a flash whose readings are all another mote's is refused.
 
+**Faults of that fix.** An independent test of the mote found two. The daemon called those readings `unknown`, and now says to ask again. And if that start found no room, nothing tried again. The running daemon now does.
+
 **Options that lost.**
 | option | why not |
 | --- | --- |

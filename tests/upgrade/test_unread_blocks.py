@@ -5,9 +5,11 @@ import os
 import shutil
 from contextlib import closing, contextmanager, suppress
 from itertools import count
+from pathlib import Path
 
 import pytest
 
+from frostline.device import daemon
 from frostline.device.first_image import prepare_flash
 from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
@@ -15,8 +17,9 @@ from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id, sign_reading
-from frostline.mote.store.store import NoRoom
+from frostline.mote.store.store import NoRoom, Store
 from frostline.upgrade.former_mote import SEALED, FormerMote
+from tests.support.bench import free_radio
 from tests.support.mote_host import MoteHost
 from tests.support.stored import held
 from tests.upgrade.test_power_cuts import Power, PowerCut, cut_files, mote_of
@@ -112,3 +115,25 @@ def test_another_motes_flash_is_refused_though_its_name_is_unread(tmp_path):
     with pytest.raises(UserError, match="wrong key"), started(folder, [0]):
         pass
     assert folder.flash.read_bytes() == other
+
+
+def test_a_daemon_calls_none_unknown_and_takes_them_in_once_it_has_room(tmp_path, monkeypatch):
+    def no_room(*_):
+        raise NoRoom
+
+    def run(made):
+        before = [made._fate(one).get("state") for one in fates]
+        monkeypatch.setattr(Store, "add_reading", add)
+        made._tend()
+        told.extend([before, [made._fate(one).get("state") for one in fates]])
+
+    folder, told, add = mote_of("0.3.0-coded", 3, tmp_path), [], Store.add_reading
+    fates = fates_in(folder.flash.read_bytes())
+    with started(folder, [0], 1_000):
+        pass
+    monkeypatch.setattr(Store, "add_reading", no_room)
+    monkeypatch.setattr(daemon.Daemon, "run", run)
+    monkeypatch.chdir(tmp_path)
+    daemon.run_daemon(folder.path, free_radio(), None, Path("sock"))
+    assert None in told[0] and "unknown" not in told[0]
+    assert set(told[1]) <= {"pending", "sealed"} and not folder.unread.exists()

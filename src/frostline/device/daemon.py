@@ -31,6 +31,7 @@ from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_open
 from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, Undatable, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
+from frostline.device.unread_blocks import take_in_unread
 from frostline.errors import UserError
 from frostline.formats.call import is_call, pack_call
 from frostline.formats.health import pack_battery
@@ -154,6 +155,7 @@ class Daemon:
         self._binding = binding = binding or Binding(folder.settings, settings)
         self._settings = settings
         self._flash = flash
+        self._take_in_unread = partial(take_in_unread, folder, settings.config, flash)
         config = settings.config
         sleeps = config.link_layer != DIRECT
         coprocessor = (
@@ -252,6 +254,9 @@ class Daemon:
         self.notify([])
         self._setting.tend()
         self._binding.tend()
+        if self._flash.kept_blocks - self._flash.bad_blocks:  # so they wait for room
+            with suppress(OSError, UserError):
+                self._take_in_unread(mote.state)
         self._keys.tend(mote.clock.monotonic_s)
         self._outages.note()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
@@ -336,13 +341,14 @@ class Daemon:
                 return {"state": state}
             if self._own.is_sealed(reading):
                 return {"state": "sealed"}
-            if self._mote.state.store.chip.unread:
+            if self._mote.state.store.chip.unread or self._flash.kept_blocks:
                 raise OSError("it may be in a segment that cannot be read")
         except OSError:
             with suppress(UserError):
                 if state := self._fates.state_of(reading):
                     return {"state": state}
-            return {"error": f"the flash failed: {self._flash.last_error}; ask again later"}
+            why = self._flash.last_error or "a block waits to be upgraded"
+            return {"error": f"the flash failed: {why}; ask again later"}
         except UserError as error:
             return {"error": str(error)}
         return {"state": "unknown"}

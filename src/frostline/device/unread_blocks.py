@@ -47,8 +47,8 @@ class Unread(NamedTuple):
 
 
 def recall_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash) -> Unread:
-    flash.kept_blocks = frozenset()
     if not folder.unread.exists():
+        flash.kept_blocks = frozenset()
         return Unread()
     raw = folder.unread.read_bytes()
     if raw[-_MAC_BYTES:] != _mac_of(body := raw[:-_MAC_BYTES], config):
@@ -69,21 +69,23 @@ def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, form
     _keep(folder, config, flash, Unread(former, blocks))
 
 
-def take_in_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash) -> None:
-    """At each start, before the mote boots. What fails is tried again at the next."""
+def take_in_unread(
+    folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, state: State | None = None
+) -> None:
+    """At each start, before the mote boots. What fails is tried again with the running mote's `state`."""
     unread = recall_unread(folder, config, flash)
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):
         with suppress(OSError, UserError, NoRoom):
             image = _with_block(unread.image, block, flash.read(block * BLOCK_BYTES, BLOCK_BYTES))
-            _add_readings(FormerMote(unread.image), FormerMote(image), config, flash)
+            into = state or State(config, flash, room_of(config), 0, Telemetry())
+            _add_readings(FormerMote(unread.image), FormerMote(image), into)
             _keep(folder, config, flash, rest := Unread(image, unread.blocks - {block}))
             unread = rest
-    if unread.blocks:
+    if unread.blocks and not state:
         _log.warning("blocks %s of the flash wait to be upgraded, with their readings", sorted(unread.blocks))
 
 
-def _add_readings(before: FormerMote, after: FormerMote, config: MoteConfig, flash: DeviceFlash) -> None:
-    state = State(config, flash, room_of(config), 0, Telemetry())
+def _add_readings(before: FormerMote, after: FormerMote, state: State) -> None:
     own = state.store.readings
     had = {reading_in(one.record): one.position for one in own.stream.entries() if one.record}
     for key, one in after.readings.items():
