@@ -6,7 +6,7 @@
 
 **The cause.** Any last flight with a cover was taken to have allowed for the doubt.
 
-**The fix.** That is not assumed between a merge of branches and the next flight. What a flight has really found harmless is in the record, and stands.
+**The fix.** That is not assumed between a merge of branches and the next flight. The first fix knew of the merge only by its table of branches, which a restore after damage dropped. The record now shows it too, by having no upholders. What a flight has really found harmless is in the record, and stands.
 
 **The test.** `tests/drone/test_merged_doubts.py`.
 

@@ -79,8 +79,11 @@ def test_a_team_that_knew_of_no_missed_flight_upholds_nothing(tmp_path, monkeypa
     for team, motes in [("a", [9]), ("b", [0, 1, 2, 3])][::order]:
         assert ("lacks a flight" in teams.fly(team, over=motes).stdout) == (team == "a")
     teams.merge("a", "b")
+    teams.copy("a", "backup")
     hit(teams, "a", *tables)
     assert not teams.told("a")["readings"]
+    teams.assert_true("a")
+    teams.merge("a", "backup")
     teams.assert_true("a")
 
 

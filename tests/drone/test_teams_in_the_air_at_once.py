@@ -6,7 +6,7 @@ from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.formats.visit import TimeSync
 from tests.drone.teams import Teams
 from tests.support import desk
-from tests.support.statements import Killed, killed_at_commit
+from tests.support.statements import Killed, killed_after_reports, killed_at_commit
 
 
 @pytest.fixture
@@ -75,3 +75,28 @@ def test_nor_is_a_visit_its_own_for_coming_seconds_after_that(tmp_path, monkeypa
         teams.desk.wait(5)
     teams.log(1)
     assert "lacks a flight" in teams.fly("a", over=[3]).stdout
+
+
+@pytest.mark.parametrize("end", ["it upholds the record", "it is killed"])
+def test_nor_for_coming_before_the_sorties_last_visit(tmp_path, monkeypatch, end):
+    def call(link, excused, real=desk._Link.call):
+        if link._route == [6, 7] and 6 in excused:
+            teams.desk.wait(600)
+            teams.fly("b", over=[3])
+        return real(link, excused)
+
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    monkeypatch.setattr(desk._Link, "call", call)
+    if "killed" in end:
+        with killed_after_reports([7]):
+            teams.desk.fly("--trust-clock", out="a", route=[6, 7])
+    else:
+        teams.fly("b", over=[0])
+        teams.desk.forget_archives()
+        teams.desk.fly("--trust-clock", out="a", route=range(8))
+        assert teams.told("a")["rosters"].upheld_s
+    assert teams.told("a")["rosters"].upholders is None
+    teams.log(1)
+    teams.fly("a", over=[3])
+    assert teams.told("a")["rosters"].upholders is not None

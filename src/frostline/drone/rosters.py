@@ -177,6 +177,7 @@ class Rosters:
     too_high: set[bytes] = field(default_factory=set)  # the digests of such rosters that it cannot go above
     known_ids: int = 0  # the most that such a roster has shown the survey to have, or a recovery has known
     recovered_epoch: int = 0  # of the key that its last recovery made
+    upheld_before_s: int | None = None  # if motes have since upheld it, each as of its own visit
     before_recovery_s: dict[int, int] = field(default_factory=dict)  # by mote: the last visit that it told of
     recovered_version: int = 0  # of its roster, above all that its flight met. Or 0, from an earlier release
     named: set[int] | None = None  # the only motes that get keys, since the operator has named them
@@ -299,10 +300,13 @@ class Rosters:
         if self.clocks.setter_of(self.in_the_air_s, at_s, sortie, None) is not None:
             self.set_by[mote] = at_s, sortie
 
-    def note_sending(self, mote: int, at_s: int, sortie: int) -> None:
+    def note_opening(self, at_s: int, sortie: int) -> None:
+        """Of a visit, before it saves anything. Neither it nor a later one will send an earlier time."""
+        self.sent_until_s[sortie] = at_s - 1
+
+    def note_sending(self, mote: int, at_s: int) -> None:
         """Before the time goes, since its reply may be lost. A kill may lose this too."""
         self.sent_s[mote] = max(at_s, self._last_sent_s(mote))
-        self.sent_until_s[sortie] = at_s - 1
 
     def note_landing(self, sortie: int) -> None:
         if sortie in self.in_the_air_s:
@@ -341,6 +345,13 @@ class Rosters:
             )
         is_undated = self.recovered_epoch and not self.upheld_s  # an earlier release's recovery
         return self.doubted_until_s(mote) if is_undated else self.upheld_s
+
+    def came_after_upholding(self, mote: int, visited_s: int) -> bool:
+        """Whether the mote had that visit after it had upheld the record, though perhaps before all had."""
+        if self.upheld_before_s is None or mote in self.retired:
+            return False
+        told_s = (until_s for _, until_s in self.unsent_s.get(mote, []))
+        return visited_s > max(self.upheld_before_s, self._last_sent_s(mote), *told_s)
 
     def note_missed_flight(self, visited_s: int, take_off_s: int, after_s: int = 0) -> bool:
         """It may have called the roll, and retired motes. Return whether this is news.
@@ -412,6 +423,7 @@ class Rosters:
             presumed |= {mote for mote in self.retired if mote in self.standing}
             for mote in sorted(presumed & self.retired - self.newly_retired):
                 self._doubt_silence(survey, mote)
+        self.upheld_before_s = self.upheld_s if self.upheld_before_s is None else self.upheld_before_s
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         self.shown_ids = {}
         return True
@@ -508,7 +520,7 @@ class Rosters:
         version = max(self.standing.version, self.strange_version) + _LEAP
         self.open = [_unknown_rosters(survey, version)]
         self.presumed_closed, self.outdated_by, self.is_lost, self.is_forked = [], set(), False, False
-        self.upholders, self.recovered_version = None, version
+        self.upholders, self.upheld_before_s, self.recovered_version = None, None, version
         self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
         self.added.update(mote for mote in members if mote >= survey.deployed)
         self.standing = self._roster_of(survey, version, members)

@@ -247,6 +247,8 @@ class VisitClient:
         """Hand over the standing roster if the mote lacks it, any change of key, and the time."""
         context = self._context
         rosters = self._context.rosters
+        if context.backup_check:
+            rosters.note_opening(self._bracket_s[0], context.clock.began_s)
         is_believed = not rosters.is_shut_out(self.mote)
         if is_believed:
             self._note_report()
@@ -303,7 +305,7 @@ class VisitClient:
             context.keep_news(rosters.note_jump(self.mote, self.report.wall_s, nearest_s))
         sync = visit.TimeSync(*bracket_s, newest=newest)
         if bracket_s != NO_TIME_S and context.backup_check:
-            rosters.note_sending(self.mote, sync.earliest_s, context.clock.began_s)
+            rosters.note_sending(self.mote, sync.earliest_s)
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
         is_twin = bool(self.freshness.marks & visit.IS_TWIN)
@@ -491,7 +493,8 @@ class VisitClient:
         is_own |= visited_s == rosters.before_recovery_s.get(self.mote)
         # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
         is_own |= visited_s < min(rosters.set_s.get(self.mote, 0), rosters.tells_ids_s)
-        return not is_own and visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
+        is_late = visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
+        return not is_own and (is_late or rosters.came_after_upholding(self.mote, visited_s))
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""

@@ -280,6 +280,7 @@ class Record:
         chain, rosters = self.chain_if_upheld(), self._rosters()
         # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
         is_upheld = bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.newly_retired
+        is_upheld &= bool(rosters.upholders)  # of whom a merge of two records leaves none
         if rosters.upholders is None or (is_upheld and not self._is_just_merged(len(chain.covers))):
             return chain
         emptied = (rosters.holders or set()) | rosters.retired
