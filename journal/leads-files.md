@@ -33,3 +33,4 @@ Each came from reading, or had been seen once.
 | Some files with semicolons and decimal commas are refused | Repeated, in 2 of 3,000 drawn files: the library that finds the separator chose the comma. It is not asked if every line has a semicolon, or a tab, and every comma is between digits |
 | An export that is submitted again is corrected twice | Its values conflict with the first ones, and are flagged (`tests/sites/test_turns.py`). If those were withdrawn, nothing tells it from a logger's file |
 | `load(motes=3)` ends in a `TypeError` | One id now counts as a list of it |
+| The fuzzer of visits ends in an `IndexError`, at seeds 24 and 26 | A lying reply had the drone ask for copies, and a mote that is replayed from a file had no such stream. It now has an empty one (`tests/drone/test_replayed_streams.py`). No command gets there, since such a mote never says that it has copies |

@@ -111,7 +111,8 @@ class AnswerView:
 
     def __init__(self, roster_version: int, page_items: bytes, reading_items: bytes) -> None:
         self._roster_version = roster_version
-        self._items = [list(page_log.parse_items(raw)) for raw in (page_items, reading_items)]
+        # By stream. A file has its copies among its pages.
+        self._items = [list(page_log.parse_items(raw)) for raw in (page_items, reading_items, b"")]
 
     def report(self) -> OpenReply:
         return OpenReply(FORMAT, self._roster_version, False, 0, 0, 0, 0, b"")
