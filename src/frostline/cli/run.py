@@ -2,6 +2,7 @@
 
 import signal
 import sys
+from collections.abc import Callable
 from contextlib import ExitStack
 from itertools import count
 from pathlib import Path
@@ -144,11 +145,16 @@ def sim(
     if processor:
         require_countable(resolved, hours)
     caution_about(resolved.survey(protocol, b""))
-    with claimed(out, overwrite), capture(pcap, resolved.link_layer) as sniff, ExitStack() as stack:
+    with (
+        claimed(out, overwrite) as make_way,
+        capture(pcap, resolved.link_layer) as sniff,
+        ExitStack() as stack,
+    ):
         meter = None
         if processor:
             with progress_bar("finding the busiest motes", pilot_hours(resolved, hours)) as show_hour:
                 meter = stack.enter_context(ProcessorMeter(pilot_of(resolved, protocol, hours, show_hour)))
+        make_way()
         with progress_bar(resolved.name, resolved.last_hour(hours)) as show_hour:
             simulator = (meter.simulator if meter else Simulator)(resolved, out, protocol, tap=tap_for(sniff))
             checker = Monitor.attached_to(simulator) if monitor else None
@@ -180,8 +186,8 @@ def demo(out: Path | None, overwrite: bool, hour_seconds: float | None) -> None:
     out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
     resolved = load_scenario(_DEMO)
     click.echo(f"{len(resolved.basin):,} mote processes, {resolved.hours:g} survey hours")
-    with claimed(out, overwrite):
-        _play_on_processes(resolved, out, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
+    with claimed(out, overwrite) as make_way:
+        _play_on_processes(resolved, out, make_way, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
     print_summary(out)
 
     motes = len(resolved.basin)
@@ -237,8 +243,8 @@ def run(
 
     resolved = load_scenario(scenario, protocol).on_radio(radio, link_layer)
     caution_about(resolved.survey(protocol, b""))
-    with claimed(out, overwrite):
-        _play_on_processes(resolved, out, protocol, hours, hour_seconds, port, pcap)
+    with claimed(out, overwrite) as make_way:
+        _play_on_processes(resolved, out, make_way, protocol, hours, hour_seconds, port, pcap)
     print_summary(out, as_json)
 
 
@@ -264,6 +270,7 @@ def _stop(_number: int, _frame: object) -> None:
 def _play_on_processes(
     resolved: "ResolvedScenario",
     out: Path,
+    make_way: Callable[[], None],
     protocol: str,
     hours: float | None = None,
     hour_seconds: float | None = None,
@@ -282,7 +289,9 @@ def _play_on_processes(
     title = f"{resolved.name}: {len(resolved.basin):,} mote processes"
     try:
         with capture(pcap, resolved.link_layer) as sniff, progress_bar(title, hours) as show_hour:
-            lag = run_on_processes(resolved, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff)
+            lag = run_on_processes(
+                resolved, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff, make_way
+            )
     except RunFailed as failure:
         raise click.ClickException(f"the run failed: {failure}") from failure
     if warning := lag.warning():

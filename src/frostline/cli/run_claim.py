@@ -1,16 +1,23 @@
-"""`--overwrite`: taking a folder for a new run, in place of the run that is there."""
+"""`--overwrite`: taking a folder for a new run, in place of the run that is there.
+
+Nothing is deleted while the new run may still be refused, and nothing that a run did not write.
+"""
 
 import fcntl
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
 from frostline.errors import UserError, writing
 from frostline.record.log import EVENTS
+
+if TYPE_CHECKING:
+    from frostline.formats.survey import Survey
 
 overwrite_option = click.option(
     "--overwrite",
@@ -20,8 +27,11 @@ overwrite_option = click.option(
 
 
 @contextmanager
-def claimed(run: Path, overwrite: bool) -> Iterator[None]:
-    """Hold the folder while a run is played, since only that tells it from one that was interrupted."""
+def claimed(run: Path, overwrite: bool) -> Iterator[Callable[[], None]]:
+    """Hold the folder while a run is played, since only that tells it from one that was interrupted.
+
+    What it yields deletes the earlier run.
+    """
     with writing(run):
         run.mkdir(parents=True, exist_ok=True)
     folder = os.open(run, os.O_RDONLY)
@@ -31,18 +41,17 @@ def claimed(run: Path, overwrite: bool) -> Iterator[None]:
         except BlockingIOError as error:
             raise UserError(f"{run} already holds a run that is going on; choose another --out") from error
         if (run / EVENTS).exists():  # without a log it is no run's, and its survey.toml may hold a real key
-            _make_way(run, overwrite)
-        yield
+            survey = _require_replaceable(run, overwrite)
+            yield lambda: _delete(run, survey)
+        else:
+            yield lambda: None
     finally:
         os.close(folder)
 
 
-def _make_way(run: Path, overwrite: bool) -> None:
-    """Files that are not the run's stay."""
-    from frostline.cli.drone_folder import delete_drone_folder
-    from frostline.drone.whereabouts import DRONE_FOLDER
+def _require_replaceable(run: Path, overwrite: bool) -> "Survey | None":
     from frostline.formats.survey_file import read_survey
-    from frostline.record.run_folder import RUN_FILES, home_of
+    from frostline.record.run_folder import foreign_files, home_of
 
     if home_of(run).exists():
         raise UserError(f"{run} is a live mesh, which is never overwritten; choose another --out")
@@ -55,6 +64,16 @@ def _make_way(run: Path, overwrite: bool) -> None:
         raise UserError(
             f"{run} holds a real survey's keys, which are never overwritten; choose another --out"
         )
+    if foreign := foreign_files(run):
+        raise UserError(f"{foreign[0]} is not the run's, but its folder must go; move it elsewhere")
+    return survey
+
+
+def _delete(run: Path, survey: "Survey | None") -> None:
+    from frostline.cli.drone_folder import delete_drone_folder
+    from frostline.drone.whereabouts import DRONE_FOLDER
+    from frostline.record.run_folder import RUN_FILES
+
     # Beside a new run, the drone's folder and the report would pass for its own.
     delete_drone_folder(run / DRONE_FOLDER, survey)
     for name in RUN_FILES:

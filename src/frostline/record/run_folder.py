@@ -8,6 +8,7 @@ by which a copy that was cut short is known.
 
 import fcntl
 import json
+import re
 import shutil
 from collections.abc import Iterable, Iterator
 from itertools import zip_longest
@@ -55,7 +56,17 @@ _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.cs
 _LATER_FILES = "hosts.csv", "report.html", PROCESSOR_FILE
 # The log is last, so that a folder whose deletion was cut short is still known for a run's.
 RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", *_LATER_FILES, MOTE_EVENTS, EVENTS
+_IN_ITS_FOLDERS = re.compile(
+    rf"(flash/\d+\.(bin|at-.*)|flights/\d+/(\d+\.bin|answers\.csv|{ROSTERS}|{COVERED}|{NEW_KEY}))(\.part)?"
+)
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
+
+
+def foreign_files(run: Path) -> list[Path]:
+    """Those in its own folders that no run writes. A folder that is a link loses none."""
+    folders = [run / name for name in RUN_FILES if (run / name).is_dir() and not (run / name).is_symlink()]
+    files = (path for folder in folders for path in folder.rglob("*") if not path.is_dir())
+    return sorted(path for path in files if not _IN_ITS_FOLDERS.fullmatch(path.relative_to(run).as_posix()))
 
 
 class RunFolder:

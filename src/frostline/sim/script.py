@@ -57,13 +57,19 @@ class Script:
 
 
 def new_run_folder(
-    path: Path, scenario: ResolvedScenario, survey: Survey, runner: str, durable: bool = False
+    path: Path,
+    scenario: ResolvedScenario,
+    survey: Survey,
+    runner: str,
+    durable: bool = False,
+    make_way: Callable[[], None] = lambda: None,
 ) -> RunFolder:
     """Claim the folder, and write what is known before the start. `runner` is a word for run.json."""
     if scenario.board and scenario.board.bytecode_us and runner != "sim":
         raise UserError("only `frostline sim` can count bytecodes; use that, or leave bytecode_us out")
     radio = survey.link_layer, scenario.board
     started = Started(0.0, scenario.name, scenario.seed, survey.protocol, runner, faults.COLUMNS, *radio)
+    make_way()
     folder = RunFolder.create(path, started, durable)
     with writing(path / "survey.toml"):
         write_survey(path / "survey.toml", survey)

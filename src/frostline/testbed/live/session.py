@@ -184,9 +184,7 @@ class LiveSession:
             for _ in range(min(len(server.submissions), _SUBMISSIONS_A_STEP_MAX)):
                 self._submit(server.submissions.popleft())
             return True
-        self._backend.watch()
-        while self._killed:
-            self._reboot(self._killed.pop(0))
+        self._reboot_the_killed()
         # One command at an instant, because the run's files do not tell the order of things within one.
         command = server.commands.popleft() if server.commands else None
         result = self._carry_out(command) if command else None
@@ -278,6 +276,11 @@ class LiveSession:
         self._runner.queue.run_until(fault.at_s)  # it may end at once
         return fault.began(fault.at_s)
 
+    def _reboot_the_killed(self) -> None:
+        self._backend.watch()
+        while self._killed:
+            self._reboot(self._killed.pop(0))
+
     def _reboot(self, mote: int) -> None:
         """Its process was killed from outside, which is a crash. If its flash went too, it is a wipe
         besides."""
@@ -347,6 +350,8 @@ class LiveSession:
 
     def _record_flight(self, called: Roster | None) -> None:
         """Visit every mote for all that it has, for the checker. No mote hears of `called` from this."""
+        self._reboot_the_killed()  # or the record would have them up, and silent
+        self._backend.settle()
         motes = [mote for mote in self._pool.addresses if called is None or mote in called]
         flights = self._state.flights
         retired = self._rosters.retired.difference(*(flight.retire for flight in flights))

@@ -40,6 +40,7 @@ def run_on_processes(
     first_port: int | None = None,
     on_progress: Callable[[float], None] = lambda hour: None,
     sniff: Sniffer | None = None,
+    make_way: Callable[[], None] = lambda: None,
 ) -> Lag:
     """Run to the end. After Ctrl-C or an error, the folder holds the run so far."""
     end_s = scenario.last_hour(hours) * HOUR_S
@@ -53,7 +54,7 @@ def run_on_processes(
     with MotePool(
         scenario.basin, out / "flash", time_scale.top_rate, first_port, in_lock_step=in_lock_step
     ) as pool:
-        folder = new_run_folder(out, scenario, survey, "processes")
+        folder = new_run_folder(out, scenario, survey, "processes", make_way=make_way)
         queue = EventQueue()
         backend: ProcessBackend | LockStepBackend
         meter: Meter
