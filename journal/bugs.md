@@ -457,6 +457,9 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [Leads on the archive, the upgrade and the opening of visits](leads-archive.md)
 - [T54: one bad block stopped a logger's file for good](bug-t54-untold-fate-stops-a-file.md)
 - [Leads on the clients and the files](leads-files.md)
+- [T59: overwriting a run deleted too much, and too soon](bug-t59-overwrite-deletes-too-much.md)
+- [T60: a mote that was killed during a flight passed for a breach](bug-t60-killed-under-the-drone.md)
+- [T61: a second observer took part of a run's record](bug-t61-second-observer.md)
 - [K8: nothing sealed on the emulated devices](bug-k8-emulated-devices.md)
 - [K3: a clock that jumped unseen put a silence in the wrong place](bug-k3-unchecked-times.md)
 - [M4: one board's report accounted for another's readings](bug-m4-accounts-of-two-boards.md)

@@ -43,10 +43,15 @@ class ObserverService:
         self._outbox = outbox
         self._drone_client = drone_client
         self._visiting = Lock()
+        self._observer = "", 0.0  # and the time up to which it is taken to be at work
 
     def answer(self, request: rpc.HostRequest) -> object:
         self.asked_wall_s = time.monotonic()
         if isinstance(request, rpc.FetchEvents):
+            observer, until_wall_s = self._observer
+            if observer != request.observer and self.asked_wall_s < until_wall_s:
+                return observer
+            self._observer = request.observer, self.asked_wall_s + 2 * request.wait_wall_s
             return self._outbox.fetch(request.stored, request.wait_wall_s)
         with self._visiting:
             return self._visit(request.requests)

@@ -5,12 +5,14 @@ its state is that log and the flights' answers, so it may be killed at any time 
 """
 
 import fcntl
+import socket
 import time
 from collections.abc import Sequence
 from concurrent.futures import FIRST_EXCEPTION, Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 from pathlib import Path
 from threading import Event, Lock
+from typing import Any
 
 from frostline.atomic_write import sync
 from frostline.errors import UserError
@@ -32,6 +34,7 @@ from frostline.testbed.process import machine
 
 LOG_NAME = "observer.jsonl"
 _RETRY_WALL_S = 0.5
+_FETCHED: Any = list[OutboxEntry] | str
 
 
 class Observer(ExitStack):
@@ -91,14 +94,20 @@ class Observer(ExitStack):
 
     def _fetch_events(self, host: int) -> None:
         reports: list[OutboxEntry] = []
+        own = f"{socket.gethostname()}:{self._home.resolve().as_uri()}"
         with closing(self._channel_to(host)) as channel:
             while not self._stopping.is_set():
-                request = FetchEvents([report.id for report in reports], self._patience_wall_s / 2)
+                request = FetchEvents([report.id for report in reports], self._patience_wall_s / 2, own)
                 try:
-                    reports = channel.ask(request, list[OutboxEntry])
+                    reply: list[OutboxEntry] | str = channel.ask(request, _FETCHED)
                 except Unreachable:
                     time.sleep(_RETRY_WALL_S)
                 else:
+                    if isinstance(reply, str):
+                        raise UserError(
+                            f"another observer keeps this run's record, on {reply}; stop it first"
+                        )
+                    reports = reply
                     self._store(*reports)
 
     def _store(self, *events: ObserverEvent) -> None:

@@ -33,6 +33,7 @@ class FetchEvents(msgspec.Struct, tag=True):
 
     stored: list[tuple[int, int]]  # the ids of events that are now on the observer's disk
     wait_wall_s: float
+    observer: str = ""  # its machine and folder. If another is at work, the reply is that one's
 
 
 class VisitMotes(msgspec.Struct, tag=True):
