@@ -24,3 +24,4 @@ A wipe before the first visit, or after the last, leaves the same archive as non
 A borehole is compared only at the depths that its series has.
 
 **A later test** gave a mote the rows of a gap, and killed it. The cause was still only `not_offered_then`. It now has `silent` too while the last flight has not heard that mote (`tests/sites/test_turns.py`).
+**A test of the manual's commands** found that a scenario's report, which had come to count by the archive, did so by a damaged one too. It then says so, and counts by the run's answers again (`tests/report/test_damaged_archive.py`).

@@ -11,3 +11,5 @@
 **An independent test of this mend** found that one flipped bit then had every pending row taken twice. After such a fault the client now looks for the reading on the mote's flash (`testbed/live/kept.py`).
 
 **Tests.** `tests/sites/test_own_rows.py`, `tests/inputs/test_follow_histories.py` and `tests/live/test_waits.py`.
+
+**A test of the manual's commands** found that only rows of a file counted as lost after damage. `reading` now says so too, and its wait ends (`tests/live/test_waits.py`).

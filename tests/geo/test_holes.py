@@ -68,7 +68,7 @@ def glims(shape, line_type: str, date: str = "2015-08-26T00:00:00"):
         ([(ICE - ROCK, {"use": "ice"}), (ISLAND, {"use": "ice"}), (ROCK, {"use": "exclude"})], 80),
         *(
             ([(ICE, {"line_type": "glac_bound", "use": ""}), (ROCK, {"line_type": "", "use": use})], 80)
-            for use in ("exclude", "hole")
+            for use in ("exclude", "hole", "rock outcrop")
         ),
     ],
 )

@@ -59,6 +59,15 @@ def test_rows_that_may_have_gone_with_a_block_are_offered_again(tmp_path: Path) 
             mesh.inject("corrupt", motes=[0], blocks=8)
 
 
+def test_a_wait_ends_once_damage_has_taken_the_reading(tmp_path) -> None:
+    with live_mesh(tmp_path, hour_seconds=60) as mesh:
+        mesh.inject("partition", motes=[0], for_hours=1e5)
+        reading = mesh.submit(0, b"frost").id
+        mesh.inject("corrupt", motes=[0], blocks=64)
+        done = program("reading", mesh.run, reading, "--wait", timeout=PATIENCE_S)
+        assert done.returncode == 1 and "its source has lost it" in done.stdout
+
+
 def test_rows_that_outlive_damage_are_not_taken_twice(tmp_path) -> None:
     (path := tmp_path / "logger.csv").write_text("time,0\n2026-08-01T00:00Z,1\n")
     with live_mesh(tmp_path, hour_seconds=60) as mesh:

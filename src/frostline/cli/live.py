@@ -99,7 +99,8 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
         minutes = 60 * (reading.settled_at - reading.at)
         line = f"{reading.id} {reading.state} at {when(reading.settled_at)}, after {minutes:.0f} minutes"
     else:
-        lost = "is destroyed" if reading.source_destroyed else "has lost it" if reading.source_wiped else ""
+        is_gone = reading.source_wiped or reading.source_damaged
+        lost = "is destroyed" if reading.source_destroyed else "has lost it" if is_gone else ""
         hopeless = f"; its source {lost}, so it cannot seal" if lost else ""
         line = f"{reading.id} pending since {when(reading.at)}{hopeless}"
     print_result(reading, [line], as_json)

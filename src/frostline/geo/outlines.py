@@ -178,7 +178,7 @@ def _grounds_and_holes(
     if _GLACIER not in kinds:
         return _by_their_fields(features, path)
     kinds = [  # one that the user has added has none
-        kind or min(_GLIMS_HOLES) * bool(_said_by(one) & _HOLES)
+        kind or min(_GLIMS_HOLES) * bool(_named_by(one) & _HOLES)
         for one, kind in zip(features, kinds, strict=True)
     ]
     if unknown := set(kinds) - {_GLACIER, "", *_GLIMS_HOLES, *_GLIMS_OTHERS}:
@@ -205,8 +205,7 @@ def _by_their_fields(
     inner = {one for one, other in pairs if rims[one].area < rims[other].area}
     is_hole = []
     for number, one in enumerate(features):
-        said = _said_by(one)
-        named = {word for text in said if "glacier" not in text for word in re.findall("[a-z]+", text)}
+        said, named = _said_by(one), _named_by(one)
         is_hole.append(bool(said & _NO_GROUND or (number in inner and named & _HOLES)))
     if all(is_hole):
         return shapes, []
@@ -227,6 +226,12 @@ def _said_by(feature: Feature) -> set[str]:
     fields = feature.attributes.items()
     ticked = {key.lower() for key, value in fields if (_word(value) or value) in _TICKED}
     return ticked | {_word(value) for _, value in fields}
+
+
+def _named_by(feature: Feature) -> set[str]:
+    return {
+        word for text in _said_by(feature) if "glacier" not in text for word in re.findall("[a-z]+", text)
+    }
 
 
 def _word(value: object) -> str:

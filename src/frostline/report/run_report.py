@@ -1,6 +1,7 @@
 """A run's report: everything that the page says, worked out from the run's folder alone."""
 
 import json
+import logging
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -75,7 +76,7 @@ class RunReport:
         """The readings, if they are known, and when the next flight is due.
 
         A scenario's flights are the drone's own. A live mesh records more of each flight than the drone took,
-        for the checker, so there the archive tells. So does one that has all of a scenario's flights.
+        for the checker, so there the archive tells. So does a sound one that has all of a scenario's flights.
         """
         path, survey, now_s = archive_at(self.record.path), self.record.survey, self.record.hours * HOUR_S
         by_the_record = in_answers, next_flight(survey, chain_of(self.record), now_s)
@@ -87,6 +88,11 @@ class RunReport:
                 any(abs(one.at * HOUR_S - at_s) < 1 for at_s in flown_s) for one in self.record.flights
             )
             if not is_live(self.record.path) and not (has_all and archive.is_of(survey)):
+                return by_the_record
+            archive.check()
+            if archive.damage() and not is_live(self.record.path):  # whose page says so
+                words = "frostline: %s is damaged, so what came home is counted by the flights' answers"
+                logging.getLogger("frostline").warning(words, path)
                 return by_the_record
             due = next_flight(survey, archive.chain(), now_s, archive.damaged_hours())
             return {found.reading for found in archive.readings()}, due

@@ -282,7 +282,8 @@ class LiveMesh:
         while True:
             oldest_s = read_checkpoint(self.run).now_s - overdue_s
             reading = self.reading(reading_id)
-            is_hopeless = reading.source_destroyed or reading.source_wiped or reading.at * HOUR_S < oldest_s
+            is_lost = reading.source_destroyed or reading.source_wiped or reading.source_damaged
+            is_hopeless = is_lost or reading.at * HOUR_S < oldest_s
             if reading.state != "pending" or is_hopeless or time.monotonic() >= give_up_s:
                 return reading
             self._pause()
