@@ -41,6 +41,12 @@ With all the fixes, one seed of 12 has 11 late at 5 s, none has any at 2.5 s, an
 
 **What it costs.** The first turn after a mote has died closes up to a crossing later, or minutes on poor links. An outcome is sometimes two bytes longer.
 
+## Two faults of links that this brought out
+| how it showed | cause | fix |
+| --- | --- | --- |
+| On the rivals `lpl` and `lpl-timed`, turns had a handful of motes | A frame may wait seconds for its neighbour to wake, and was repeated after 100 ms. The new cap of 10 s then kept the channel jammed | A mote waits twice what its link layer says a frame may take, and there the cap does not hold. The cases of `lpl` and `tsch` that were marked S5 now pass |
+| In `test_hints`, one link delivered nothing in three trials, though it was in step | Six callers met at every sample of a dozing mote. They then tried its follow-up samples, which it took only in standby | It takes them while it dozes too |
+
 ## What is left
 - **S1** is now a want of frames. With half of all frames lost, the relays of 300 sleeping motes afford pages of 11 to 42 readings where 68 come, and those of 1,200 that listen afford 72 to 142 of 360. Reports and answers outnumber fragments there.
 - **After a day's partition** of sleeping motes on lossy links, clocks have drifted apart, and lone motes took four hours or more to be found. A sweep each hour would find them, at five times a usual hour's energy. A test holds motes that are cut off to twice, so that was not tried.

@@ -413,6 +413,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [K28 and S5: sleeping groups forgot their only link, or never found it](bug-k28-a-forgotten-neck.md)
 - [S5, S1 and S11: pages closed without the same motes, turn after turn](bug-s5-latecomers.md)
 - [M21: a contact of one round carried no stored reading](bug-m21-one-round-of-contact.md)
+- [K25 and S27: an overloaded mesh sealed far less than it can](bug-k25-overload-stops-seals.md)
 - [M52: a twin was counted in the turns that it led](bug-m52-a-twin-that-leads.md)
 - [The round's checks that had been eased, judged again](loosened-checks-round.md)
 - [M46: a reboot forgets frames that the flash could not count](bug-m46-frames-that-nothing-counts.md)

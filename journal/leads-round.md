@@ -21,4 +21,4 @@ The drone does not count it for earlier pages either. That keeps the promise, an
 | In a dense mesh on `csl`, a reading of the first hour seals late | 18 seeds of 64 motes on the board's radio, with 30, 45 and 63 neighbours, after [the mends of the closing](bug-s5-latecomers.md) | The longest wait was 55 minutes. The first runs' settings were not recorded |
 | A relay whose clock is slow holds others up | Four clocks of 24 were stepped back every five minutes for 38 hours | At a half and a tenth of the pace, none of 911 readings was late. Clocks that gained nothing ran out of frames, and cut seven motes off. Promise 6 demands that, and it is [K27](bug-k27-a-stopped-clock.md) |
 | A full table gives up a link across a neck | Its ends were rebooted | It repeated, and [is mended](bug-k28-a-forgotten-neck.md) |
-| Hardly anything seals during two uploads | Eight motes at k = 24, uploads of 1,500 or 2,500 rows to two, with and without a wipe of all, on two seeds, simulated | Every two hours sealed at least 35 readings, and mostly 160 to 240, where the usual load is 46 |
+| Hardly anything seals during two uploads | Eight motes at k = 24, uploads of 1,500 or 2,500 rows to two, with and without a wipe of all, on two seeds, simulated | Every two hours sealed at least 35 readings, and mostly 160 to 240, where the usual load is 46. A lasting overload of every mote [did stop seals](bug-k25-overload-stops-seals.md) |

@@ -22,7 +22,8 @@ from frostline.mote.refusals import Refusals
 from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
-from frostline.mote.store.readings import age_s, reading_in
+from frostline.mote.store.readings import READING_FOOTPRINT, age_s, reading_in
+from frostline.mote.store.room import READING_SEGMENTS_MIN
 from frostline.mote.store.spreading import Company, Spreading
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry, Segment
@@ -31,6 +32,7 @@ from frostline.mote.time.stamps import Stamper
 
 CHOSEN_MAX = 960  # readings for one round. Half of them fill any page
 _UNSPENT_MAX = 128
+_HEAVY_TURNS = 8
 _YOUNG, _WAITING, _STORED = range(3)  # the kinds of pending reading, in the order of their claims to a round
 _RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
@@ -70,6 +72,8 @@ class Source:
         self._unanswered = 0  # rounds in a row, since `_unanswered_s`
         self._unanswered_s = self._clock.monotonic_s
         self._decided_s = -inf  # of the last round that had its readings
+        self._heavy_turns, self._heavy_s = 0, 0.0  # with no whole window between two, and the last of them
+        self._is_long_overloaded = False  # as no upload leaves it
         self._recall_sent()
         self._readings.before_drop = self._retell_segment
         self.retell()
@@ -111,6 +115,8 @@ class Source:
         salt, at_s = self.stamps.stamp(numbers.salt_of(self.next_number, follows_refusal), ago_s, is_in_doubt)
         raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
         try:
+            if self.crowds_pages():
+                raise NoRoom
             is_upload = self._usual.tokens(self._state.now_s) < 1
             self._store.add_reading(raw, self._state.now_s, is_upload)
         except NoRoom:
@@ -127,6 +133,17 @@ class Source:
         self._note_counted(self._refusals.note_taken(payload))
         self._has_refused = False
         return reading_id(raw)
+
+    def crowds_pages(self) -> bool:
+        """Under overload both pages and pending readings run ahead, and would leave no room for any seal.
+
+        So as much again as the pages are ahead is kept for them.
+        """
+        store, room = self._store, self._store.room
+        has_many = self.pending_count * READING_FOOTPRINT > READING_SEGMENTS_MIN * room.segment_bytes
+        if not (self._is_long_overloaded and has_many):
+            return False
+        return store.page_room_bytes(self._state.now_s) < room.spare_bytes - store.spare_bytes()
 
     def note_refusal(self, payload: bytes, reason: str, ago_s: float, will_retry: bool) -> None:
         """Of a reading that was offered up to so long ago. It is durable if the flash allows."""
@@ -326,6 +343,15 @@ class Source:
         if self._unanswered:
             self._unanswered = 0
             self._save_sent()
+
+    def note_load(self, is_overloaded: bool, is_heavy: bool) -> None:
+        """Of a turn. It `is_heavy` if it was offered twice the usual number of new readings."""
+        now_s = self._clock.monotonic_s
+        if now_s > self._heavy_s + self._config.window_s:
+            self._heavy_turns = 0
+        if is_overloaded and is_heavy:
+            self._heavy_turns, self._heavy_s = min(self._heavy_turns + 1, _HEAVY_TURNS), now_s
+        self._is_long_overloaded = is_overloaded and self._heavy_turns == _HEAVY_TURNS
 
     def expect_company(self, motes: int) -> None:
         self._spreading.expect(motes)

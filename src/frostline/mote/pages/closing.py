@@ -91,6 +91,7 @@ class Closing:
         self._most_bytes = store.room.batch_bytes + store.spare_bytes() // batches
         self._sealing = self._plan_to_seal(self._most_bytes, self._sums[DOUBTING])
         self.can_seal = self._sealing is not None
+        self._is_crowded = self.can_seal and mote.source.crowds_pages()
 
     def _layout(self, with_absent: bool) -> tuple[int, bytes]:
         """The terms' ids and gaps. Absent members have places if that can be, since they may yet come."""
@@ -216,6 +217,8 @@ class Closing:
         usual_bytes = _USUAL_PERIODS * mote.config.stripes * mote.period_s * store.room.hour_bytes // HOUR_S
         room_bytes = max(store.page_room_bytes(mote.state.now_s) - HEAD_BYTES_MAX, 0)
         fitting = min(room_bytes, SUMS_BYTES_MAX) // (plan.batch_bytes + WIDTH_BYTES_MAX)
+        if self._is_crowded:
+            return min(max(usual_bytes // _USUAL_PERIODS // store.room.filled_bytes, 1), fitting)
         return min(1 + (usual_bytes + store.spare_bytes()) // store.room.batch_bytes, fitting)
 
     def _is_sparse(self) -> bool:
@@ -243,7 +246,7 @@ class Closing:
 
     def _should_hurry(self, taken: int) -> bool:
         mote, sums, tally = self._mote, self._sums, self._tally
-        if self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
+        if self._is_crowded or self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
             return False
         if self.can_seal and self._affords() < min(len(self._branch.cargo), mote.page_readings // 2):
             return False  # each turn takes frames of the relay that has too few

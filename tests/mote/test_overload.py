@@ -1,0 +1,42 @@
+"""A mesh that is offered more than its flash or its neck can carry goes on sealing."""
+
+from collections import Counter
+from itertools import permutations
+
+import pytest
+
+from frostline.csv_files import write_rows
+from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
+from tests.mote.test_schedules import traffic
+from tests.support.known import known_bug, promised
+from tests.support.small_mesh import play_mesh
+
+
+@pytest.mark.parametrize(("hourly", "hours"), [(1_200, 20), pytest.param(3_000, 14, marks=known_bug("K25"))])
+def test_pending_readings_leave_room_for_pages(tmp_path, hourly, hours):
+    offers = traffic(tmp_path, [(number / hourly, number % 9) for number in range(hourly * hours - 1)])
+    survey = {"motes": 9, "k": 100, "quorum": 6, "holders": 4, "window_hours": 12}
+    run = play_mesh(tmp_path / "run", neighbours=5, loss=0, hours=hours, traffic=offers, **survey)
+    sealed = Counter(one.sealed_at_s // HOUR_S for one in run.ledger if one.sealed_at_s)
+    with promised():
+        assert min(sealed[hour] for hour in range(hours)) >= survey["k"]
+
+
+@pytest.mark.parametrize("seed", [1, 2, pytest.param(3, marks=known_bug("S27"))])
+def test_a_loaded_neck_seals_a_third_of_its_capacity(tmp_path, seed):
+    """Mote 26 joins two files of motes, over links that deliver 60%."""
+    pairs = list(permutations(range(53), 2))
+    links = [(a, b, 0.6) for a, b in pairs if 26 in (a, b) and abs(a - b) <= 2]
+    links += [(a, b, 1) for a, b in pairs if (a - 26) * (b - 26) > 0 and abs(a - b) <= 4]
+    write_rows(tmp_path / "motes.csv", "id,x,y", [(mote, 50 * mote, 0) for mote in range(53)])
+    write_rows(tmp_path / "links.csv", "src,dst,delivery", sorted(links))
+    files = {
+        "basin": {"layout": str(tmp_path / "motes.csv")},
+        "radio": {"links": str(tmp_path / "links.csv")},
+        "traffic": traffic(tmp_path, [(number / 510, number * 7 % 53) for number in range(3_059)]),
+    }
+    survey = {"k": 520, "quorum": 26, "holders": 12, "window_hours": 12, "flash_bytes": 2 << 20}
+    run = play_mesh(tmp_path / "run", seed=seed, hours=6, **survey, **files)
+    sealed = sum((one.sealed_at_s or 0) > 1.5 * HOUR_S for one in run.ledger)
+    with promised():
+        assert sealed / 4.5 >= 0.6 * FRAMES_PER_HOUR / 3
