@@ -21,10 +21,10 @@ No reader can end that, since the bytes are exactly those of a true seal. To dou
 | four more bytes in each record, left blank until the seal | 90 bytes a reading for 86, so 4% fewer can be pending | lost. It would also have made an upload's limit (S10) worse |
 | the mark takes the place of the source's id, which moves to the segment's headers | none | kept |
 
-The mark is the flag and those 19 bits, which derive from the record and its position, and all must be exact. The length and the minute lie between them, under the checksum.
-So one stretch of noise must get seven bytes right, but for the one bit that a reader mends. A torn mark is pending, and the next seal finishes it.
+The mark is the flag and those 19 bits, which derive from the record and its position, and all but one must be right. At first all had to be, and an independent test showed that one flipped bit then undid a seal. The length and the minute lie between them, under the checksum.
+So one stretch of noise must get seven bytes right, but for the one bit that a reader mends. A torn mark that lacks more is pending, and the next seal finishes it.
 The first guess was that the id has three whole bytes. They also hold five bits of the salt, and a store-level test with small salts hid that.
 `tests/store/test_marks.py` tries every value of every byte, every stretch of zeros, ones and noise, torn marks, each flipped bit and drawn salts.
 A segment that 0.4.0 began keeps the one byte until it is full. A pending reading that is moved out of it gets a mark.
 
-**What it costs.** No flash. A flip of any of the mark's 27 bits makes a sealed reading pending again. The register holds eight rows. With more bad places than that among the pending readings, some stay pending.
+**What it costs.** No flash. A flip of two of the mark's 27 bits makes a sealed reading pending again. The register holds eight rows. With more bad places than that among the pending readings, some stay pending.

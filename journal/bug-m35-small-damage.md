@@ -41,7 +41,19 @@ Drawn histories (`tests/store/test_passing_faults.py`) then found one more: the 
 **Registers that stay unreadable** stopped the logging for good. After three hourly tries they now count as lost, as if erased, and the mote logs on with its clock and roster in doubt. To do so at once would let a passing error cost the mote its new key.
 Two blocks that the registers had left, but that were too worn to erase, made every boot distrust its marks. Only the blocks that are kept can now show damage. A flash that is all noise passed for a wiped one, and is now told as damage too.
 
+**Faults that an independent test then found,** on real daemons. Their tests are in the same files, and in `tests/device/test_worn_flash.py`.
+
+| fault | fix |
+| --- | --- |
+| A flash that is a file wrote a whole block back, with whatever it had just misread | It writes only the bytes that were programmed |
+| A block that one boot misread counted as free, and was erased next | A boot that misses a segment of readings uses the likeliest places last, and looks at each again before it does, and hourly. Pending readings that it finds are moved. Sealed ones are not |
+| The hourly count stopped at the oldest pending reading, and so missed a later segment | After any damage it goes to the end |
+| A segment expired while a sector was misread, and those readings were never told | One such segment at a time is set aside for up to three hours |
+| Registers that came back displaced the newer ones, with their key and clock. That came with the three hours | The new ones are numbered above any old one |
+| Registers that came back in part kept the mote from logging for good | The three hours end either way |
+
 **What is left.**
+- A full mote may need the place of a block that is still misread. And when it moves the pending readings of its oldest segment, after their window, it drops those that it misreads, untold.
 - Those three hours of refusals, which begin again at each restart.
 - Readings of the two minutes before a restart are not yet in the marks. If that boot misreads them, they are just what a torn write leaves, or a write that never began. To mark each at once would double the writes.
 - Over eight rows of seals that their own flags cannot take. A row cannot span damage, or it would seal what was only misread. To move the readings would erase sealed ones that no drone has fetched. A larger register only moves the limit. So they wait.

@@ -21,7 +21,8 @@ def fail_at(patch, call, address):
     real = getattr(os, call)
 
     def failing(descriptor, what, offset):
-        if 0 <= address - offset < (what if call == "pread" else len(what)):
+        start, size = (offset, what) if call == "pread" else (offset - offset % BLOCK_BYTES, BLOCK_BYTES)
+        if 0 <= address - start < size:  # a disk writes whole pages
             raise OSError(errno.EIO, "Input/output error")
         return real(descriptor, what, offset)
 
@@ -43,9 +44,23 @@ def test_it_logs_and_seals_past_a_block_that_takes_no_writes(board, monkeypatch,
     assert for_the_drone(board) == set(readings) and not board.mote.source.pending_count
 
 
+def test_a_write_does_not_make_a_passing_misread_last(board, monkeypatch):
+    def misread(descriptor, size, offset, real=os.pread):
+        data = real(descriptor, size, offset)
+        return bytes(byte ^ 0x55 * (at in wrong) for at, byte in enumerate(data, offset))
+
+    readings = {board.offer() for _ in range(30)}
+    start = board.mote.state.store.readings.stream.segments[0].place * BLOCK_BYTES
+    wrong = range(start + 512, start + 1024)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", misread)
+        readings.add(board.offer())
+    assert for_the_drone(board) == readings
+
+
 def test_or_that_fails_only_at_the_sync(board, monkeypatch):
     def write(descriptor, data, offset, real=os.pwrite):
-        lost.append(offset == bad)
+        lost.append(offset // BLOCK_BYTES == bad)
         return len(data) if lost[-1] else real(descriptor, data, offset)
 
     def sync(_):
@@ -53,7 +68,7 @@ def test_or_that_fails_only_at_the_sync(board, monkeypatch):
         if has_lost:
             raise OSError(errno.EIO, "Input/output error")
 
-    lost, bad = [], board.mote.state.store.chip.free[1] * BLOCK_BYTES
+    lost, bad = [], board.mote.state.store.chip.free[1]
     monkeypatch.setattr(os, "pwrite", write)
     monkeypatch.setattr(os, "fdatasync", sync)
     readings = {board.offer() for _ in range(150)}

@@ -114,6 +114,24 @@ def test_if_that_lasts_it_logs_on_and_loses_nothing_when_they_come_back(blocks, 
     assert held(host) == dict.fromkeys(readings, False) and host.mote.source.pending_count == len(readings)
 
 
+@pytest.mark.parametrize("passes_early", [False, True])
+def test_registers_that_come_back_do_not_displace_those_that_followed_them(passes_early):
+    host = MoteHost(flash := PartlyUnreadable(deployed()))
+    write_blocks(host, 9)
+    flash.failing = {
+        block * BLOCK_BYTES + at for block in blocks_of(registers_of(host)) for at in range(BLOCK_BYTES)
+    }
+    host = host.reboot()
+    flash.failing = set() if passes_early else flash.failing
+    host.wait(3 * HOUR_S)
+    host.offer()
+    host.tell_time(host.clock_s + 2 * HOUR_S)
+    flash.failing = set()
+    host = host.reboot()
+    assert host.mote.clock.wall_s == pytest.approx(host.clock_s + 2 * HOUR_S, abs=5)
+    assert host.mote.state.store.blocks_written < 20
+
+
 def test_the_drone_has_not_fetched_what_could_not_be_read():
     host = MoteHost(BadFlash(deployed()))
     for _ in range(120):

@@ -12,8 +12,7 @@ from tests.store.chips import Logger
 from tests.support.stored import address_of, held, overwrite
 from tests.upgrade.test_full_flashes import boot
 
-MARK_BITS = bytes.fromhex("ff0000007ffff0")  # of an entry
-MARK_BYTES = len(MARK_BITS)
+MARK_BYTES = 7  # with the length and the minute, which lie within it
 
 
 def three_pending(payload_bytes):
@@ -59,25 +58,26 @@ def test_a_torn_mark_is_no_seal_and_can_be_finished():
         logger = sound.copy()
         logger.flash.overwrite(address, torn.to_bytes(MARK_BYTES))
         readings = logger.boot().readings
-        logger.check()
-        assert readings.seal(position) and not readings.stream.flagged_elsewhere
+        if (torn ^ mark).bit_count() > 1:
+            logger.check()
+            assert readings.seal(position) and not readings.stream.flagged_elsewhere
         assert logger.boot().readings.pending_count == 2
 
 
 @pytest.mark.parametrize("is_sealed", [False, True])
-def test_a_flipped_bit_loses_no_reading_and_keeps_none_from_sealing(is_sealed):
+def test_a_flipped_bit_loses_no_reading_and_no_seal(is_sealed):
     sound, position, addresses = three_pending(8)
     record = sound.store.readings.stream.entry_at(position).record
     if is_sealed:
         sound.store.readings.seal(position)
-    for address, of_mark in zip(addresses, MARK_BITS.ljust(len(addresses), b"\0"), strict=True):
+    for address in addresses:
         for bit in range(8):
             logger = sound.copy()
             logger.flash.overwrite(address, bytes([logger.flash.read(address, 1)[0] ^ 1 << bit]))
             readings = logger.boot().readings
             one = readings.stream.entry_at(position)
             assert one.record == record
-            assert one.is_flagged == (is_sealed and not of_mark >> bit & 1)
+            assert one.is_flagged == is_sealed
             readings.seal(position)
             assert logger.boot().readings.stream.entry_at(position).is_flagged
 

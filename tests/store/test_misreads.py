@@ -143,3 +143,57 @@ def test_a_boot_that_misreads_the_newest_readings_loses_none(monkeypatch, wrong,
     logger.check()
     logger.boot()
     logger.check()
+
+
+@pytest.mark.parametrize("wrong", WRONG)
+def test_nor_one_that_misreads_all_of_a_later_segment_while_nothing_seals(monkeypatch, wrong):
+    logger = Logger(blank(FLASH_BYTES))
+    for _ in range(50):
+        logger.log()
+    logger.store.tidy(logger.now_s)
+    with monkeypatch.context() as patch:
+        misread(patch, logger.flash, address_of(logger.store.readings.stream, BLOCK_BYTES), WRONG[wrong])
+        logger.boot().readings.advance_settled()
+    logger.store.try_bad_blocks()
+    logger.check()
+
+
+@pytest.mark.parametrize("logs", ["never", "meanwhile", "afterwards"])
+@pytest.mark.parametrize("block", range(3))
+@pytest.mark.parametrize("wrong", WRONG)
+def test_nor_one_that_misreads_a_whole_block(monkeypatch, wrong, block, logs):
+    logger = Logger(blank(FLASH_BYTES))
+    for _ in range(100):
+        logger.log()
+    logger.store.tidy(logger.now_s)
+    start = address_of(logger.store.readings.stream, block * BLOCK_BYTES)
+    with monkeypatch.context() as patch:
+        for sector in range(start, start + BLOCK_BYTES, SECTOR_BYTES):
+            misread(patch, logger.flash, sector, WRONG[wrong])
+        logger.boot()
+        seal_and_settle(logger)
+        logger.log_segments(2 * (logs == "meanwhile"))
+    logger.log_segments(2 * (logs == "afterwards"))
+    logger.store.try_bad_blocks()
+    logger.store.tidy(logger.now_s)
+    logger.check()
+
+
+@pytest.mark.parametrize("passes", [True, False])
+@pytest.mark.parametrize("wrong", WRONG)
+def test_an_expiry_waits_some_hours_for_readings_that_are_misread(monkeypatch, wrong, passes):
+    logger = Logger(blank(FLASH_BYTES))
+    logger.log_segments(3)
+    del logger.store.chip.free[3:]
+    misread(monkeypatch, logger.flash, address_of(logger.store.readings.stream, SECTOR_BYTES), WRONG[wrong])
+    logger.log_segments(6)
+    assert logger.expired
+    if passes:
+        monkeypatch.undo()
+    for _ in range(3):
+        logger.store.try_bad_blocks()
+        logger.take_expired()
+        logger.log_segments(1)
+    assert not logger.store.chip.unread
+    if passes:
+        logger.check()

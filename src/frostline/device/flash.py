@@ -201,6 +201,7 @@ class FileFlash(_Device):
     def __init__(self, path: Path, descriptor: int, size: int = FLASH_BYTES) -> None:
         super().__init__(path, descriptor, size)
         self._unsynced: dict[int, bytes] = {}  # by block
+        self._touched: dict[int, tuple[int, int]] = {}  # of each of those: the start and end of its changes
         self._failed_syncs = 0  # in a row
         self._known: dict[int, bytes] = {}  # each block, as `check` first read it or it was last written
         self._half_written: set[int] = set()  # by a `sync` that failed, so they may hold the old or the new
@@ -242,11 +243,17 @@ class FileFlash(_Device):
         blocks = ImageFlash(b"".join(map(self._block, numbers)))
         blocks.program(offset % BLOCK_BYTES, data)
         for place, number in enumerate(numbers):
-            self._unsynced[number] = blocks.read(place * BLOCK_BYTES, BLOCK_BYTES)
+            start = offset - number * BLOCK_BYTES
+            self._change(number, blocks.read(place * BLOCK_BYTES, BLOCK_BYTES), start, start + len(data))
 
     def erase(self, block: int) -> None:
         self._check_not_kept(block)
-        self._unsynced[block] = ERASED * BLOCK_BYTES
+        self._change(block, ERASED * BLOCK_BYTES, 0, BLOCK_BYTES)
+
+    def _change(self, number: int, block: bytes, start: int, end: int) -> None:
+        before = self._touched[number] if number in self._unsynced else (start, end)
+        self._touched[number] = max(min(start, before[0]), 0), max(end, before[1])
+        self._unsynced[number] = block
 
     def sync(self) -> None:
         self.check()
@@ -254,8 +261,10 @@ class FileFlash(_Device):
             for number in list(self._unsynced):
                 self._half_written.add(number)
                 block = self._unsynced.pop(number)
-                self._write(number * BLOCK_BYTES, block)
-                self._known[number] = self._unsynced[number] = block
+                (start, end), known = self._touched[number], self._known.get(number, block)
+                self._write(number * BLOCK_BYTES + start, block[start:end])  # the rest may have been misread
+                self._known[number] = known[:start] + block[start:end] + known[end:]
+                self._unsynced[number] = block
             self._changed_ns = os.fstat(self._descriptor).st_mtime_ns
             self._make_durable()
         self._half_written -= self._unsynced.keys()

@@ -29,6 +29,7 @@ _READ_TRIES = 32  # a visit takes thousands of reads
 _PROBES = 4  # of other blocks, which must all work at once. A flaky chip seldom passes
 _PROBE_STRIDE = 29  # segments. Neighbours wear together, and this has no factor in common with 63
 _BAD_BLOCKS_MAX = 8  # that one piece of work passes over
+_USED = 2  # by this boot, which therefore knows that nothing in it is wanted once it is free
 _PIECE_BYTES = 64  # in which a bad block is read
 _BLOCKS_MAX = 1 << 27  # half of what a position's five bytes can tell
 _STAMP_S_MAX = (1 << 30) - 1  # 34 years
@@ -124,9 +125,10 @@ class Chip:
         self.is_frozen = False  # it must not be written
         self.failures = 0  # calls that were given up
         self.is_damaged = False  # a reader has missed a block, or an entry that had been flagged
+        self.is_wanted: Callable[[int], bool] | None = None  # asked of a place that seemed free at the boot
         self._flash = flash
         self._on_failure = on_failure
-        self._is_blank = bytearray(SEGMENTS)  # by place: this boot has erased it
+        self._is_blank = bytearray(SEGMENTS)  # by place: 1 if this boot has erased it, or `_USED`
 
     def address_of(self, place: int, block: int) -> int:
         return (place * self.blocks_each + block % self.blocks_each) * BLOCK_BYTES
@@ -288,7 +290,9 @@ class Chip:
         if not self.free:
             raise OSError("the flash is full")
         place = self.free[0]
-        was_blank, self._is_blank[place] = self._is_blank[place], 0
+        if self.withdraw(place):
+            raise BadBlock("the boot misread this segment")
+        was_blank, self._is_blank[place] = self._is_blank[place] == 1, _USED
         try:
             if not was_blank:
                 self._blank(place)
@@ -298,9 +302,17 @@ class Chip:
             raise
         return self.free.pop(0)
 
+    def withdraw(self, place: int) -> bool:
+        """From the free ones, if it turns out to be wanted."""
+        if self._is_blank[place] or self.is_wanted is None or not self.is_wanted(place):
+            return False
+        self.free.remove(place)
+        return True
+
     def release(self, place: int) -> None:
         """It is free even if this raises, unless it is worn."""
         self.free.append(place)
+        self._is_blank[place] = _USED
         try:
             self._blank(place)
             self._is_blank[place] = 1

@@ -4,7 +4,7 @@ The checksum also covers a *seed*, which says where the entry belongs. So bytes 
 use of a block, or are quoted inside another record, are never taken for an entry. It does not cover the flag,
 which is written blank and may be set later, to a value that neither zeros nor ones can give.
 
-Noise can, so a reading is sealed by a *mark*: the flag and 19 more bits, which must all be exact. Those take
+Noise can, so a reading is sealed by a *mark*: the flag and 19 more bits, all right but one. Those take
 the place of its source's id, which is *common* to its segment, and is in that segment's headers instead.
 The checksum is of the record as it was given, and so holds whatever becomes of the mark.
 """
@@ -66,7 +66,9 @@ def marked(record: bytes, seed: int) -> bytes:
 
 
 def has_mark(data: bytes, record: bytes, seed: int) -> bool:
-    return data[0] == _KEPT_BIT and _bits_in(data) == _mark_of(record, seed)
+    return data[0] != 0xFF and is_cleared(
+        (data[0] ^ _KEPT_BIT) << 19 | (_bits_in(data) ^ _mark_of(record, seed)) >> 4
+    )
 
 
 def unpack(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:

@@ -250,6 +250,9 @@ class Readings:
         finally:
             chip.is_damaged |= was_damaged
 
+    def has_damage(self, segment: Segment) -> bool:
+        return self._read_through(segment, self.stream.end)[0] >= 0
+
     def is_all_sealed(self, segment: Segment) -> bool:
         return not self.pending_in(segment) and self._read_through(segment, self.stream.end) == (-1, 0)
 
@@ -260,7 +263,7 @@ class Readings:
 
     def look_again(self) -> None:
         """Now and then. Readings that seemed damaged are pending again if they can be read."""
-        for segment in self._unsettled_before(self._reached):
+        for segment in self._unsettled_before(self.stream.end if self._chip.is_damaged else self._reached):
             start = self.stream.start_of(segment)
             if start >= self.expired:
                 found = sum(1 for _ in self._unflagged_in(segment.number, 0, True))

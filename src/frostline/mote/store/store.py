@@ -13,6 +13,7 @@ from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
+from frostline.formats.ordering import stably_sorted
 from frostline.formats.page_log import NAMED_BYTES, name_in
 from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
@@ -32,7 +33,10 @@ _MARKS = ">QQQIQBB"
 _MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
 PAGES_STREAM = PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
-_VAIN_TRIES_MAX = 3  # an hour apart, after which registers that cannot be read count as lost
+_VAIN_TRIES_MAX = 3  # an hour apart, after which what cannot be read counts as lost
+_HISTORY_BLOCKS = 1 << 21  # more than the registers ever write. A later history begins at a greater multiple
+_HISTORY_S = 60 * 24 * HOUR_S
+_HISTORIES_MAX = 60
 _FREE_MIN = 2  # before a stream of data may take one
 
 
@@ -122,14 +126,20 @@ class Store:
             chip.is_damaged = True
             own.doubt_end(self._last_reading)
         self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
+        if len(own.segments) < self._own_segments or own.has_lost_newest:  # which may only be misread
+            chip.free = stably_sorted(reversed(chip.free), key=chip.has_entries)  # the likeliest go last
+            chip.is_wanted = self._has_come_back
         visits = b"" if self.registers.is_damaged else self.registers.get(registers.VISITS)
         self.ages = Ages(room, self.pages, own, self.copies, note, visits)
         self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
         self._streams = streams
-        self._vain_tries = 0
+        self._vain_tries = 0  # to read the registers
+        self._damaged_expiries = 0  # in a row
+        self._is_expiry_put_off = False  # until the next hourly try
         self._newest_reading = self._last_reading  # its position, which the next `tidy` saves
         self._missed_reading = self._last_reading  # the last whose loss is no news
         self._has_named_expired = True  # all of them, when it last tried
+        self._was_expiry_damaged = False  # though no read failed
         self._copied_bytes = 0  # in a refill that has yet to end
         self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
         self.has_data = any(stream.segments for stream in streams[PAGES:])
@@ -146,7 +156,8 @@ class Store:
     @property
     def blocks_written(self) -> int:
         """Since the flash was blank. Each costs one erase, sooner or later."""
-        return sum([-(-stream.end // BLOCK_BYTES) for stream in self._streams])
+        blocks = [-(-stream.end // BLOCK_BYTES) for stream in self._streams]
+        return blocks[REGISTERS] % _HISTORY_BLOCKS + sum(blocks[PAGES:])
 
     def save_marks(self) -> None:
         readings = self.readings
@@ -324,6 +335,13 @@ class Store:
 
     # Erasure
 
+    def _has_come_back(self, place: int) -> bool:
+        with suppress(BadBlock):
+            if (header := self.chip.header_in(place)) and header.stream == READINGS:
+                self.readings.stream.displaced += bytes((place,))
+                return True
+        return False
+
     def _take_in_displaced(self, now_s: int) -> None:
         """Such a segment is erased only once the stream has each of its pending readings."""
         stream = self.readings.stream
@@ -372,20 +390,26 @@ class Store:
 
     def try_bad_blocks(self) -> None:
         """Now and then."""
+        self._try_frozen()
         self.chip.try_worn()
+        self._is_expiry_put_off = False
         self._take_back_expired()
         self.readings.look_again()
-        if self.chip.is_frozen and not any(map(self._can_read, self.chip.unread)):
-            self._vain_tries += 1
-            self.chip.is_frozen = self._vain_tries < _VAIN_TRIES_MAX
+        for place in list(self.chip.free):
+            self.chip.withdraw(place)
 
-    def _can_read(self, place: int) -> bool:
-        return succeeds(lambda: self.chip.header_in(place, True), tries=1)
+    def _try_frozen(self) -> None:
+        """The new registers must outrank the old, should those come back."""
+        self._vain_tries += self.chip.is_frozen
+        if self.chip.is_frozen and self._vain_tries >= _VAIN_TRIES_MAX:
+            self.chip.is_frozen = False
+            history = 1 + min(self.newest_stamp_s // _HISTORY_S, _HISTORIES_MAX)
+            self._streams[REGISTERS].skip(history * _HISTORY_BLOCKS)
 
     def _take_back_expired(self) -> bool:
         """A segment that was set aside, and can be read again. Its sensor is then told, and it is erased."""
         chip = self.chip
-        for place in [] if self.has_expired else list(chip.unread):
+        for place in [] if self.has_expired or self._is_expiry_put_off else list(chip.unread):
             try:
                 chip.read_through(place)
                 header = chip.header_in(place)
@@ -462,10 +486,11 @@ class Store:
 
     def expired_readings(self) -> Iterator[Entry]:
         """Those of which the sensor must be told before `drop_expired`."""
-        failures = self.chip.failures
-        for segment in self._expired():
+        failures, expired = self.chip.failures, self._expired()
+        for segment in expired:
             yield from self.readings.unsealed_of(segment)
         self._has_named_expired = self.chip.failures == failures
+        self._was_expiry_damaged = self._has_named_expired and any(map(self.readings.has_damage, expired))
 
     @property
     def has_expired(self) -> bool:
@@ -473,9 +498,13 @@ class Store:
         return bool(segments) and self.readings.stream.start_of(segments[0]) < self.readings.expired
 
     def drop_expired(self) -> None:
-        """No sensor has been told of what could not be read, so that stays."""
+        """No sensor has been told of what could not be read, so that stays. Damage does for some hours."""
         for segment in self._expired():
-            if self._has_named_expired:
+            self._damaged_expiries += self._was_expiry_damaged
+            may_wait = self._damaged_expiries <= _VAIN_TRIES_MAX and not self.chip.unread
+            self._is_expiry_put_off |= (waits := self._was_expiry_damaged and may_wait)
+            if self._has_named_expired and not waits:
+                self._damaged_expiries *= bool(self.chip.unread)
                 self.readings.drop(segment)
             else:
                 self.readings.stream.set_aside(segment)
