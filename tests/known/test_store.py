@@ -38,7 +38,8 @@ def test_readings_seal_at_nine_bad_places_behind_one_that_stays_pending():
     logger = Logger(blank(FLASH_BYTES))
     readings, positions = logger.store.readings, [logger.log() for _ in range(18)]
     for position in positions[1::2]:
-        logger.flash.overwrite(address_of(readings.stream, position), b"\0")
+        for of_mark in 0, 5:
+            logger.flash.overwrite(address_of(readings.stream, position) + of_mark, b"\0")
     with promised():
         assert all(map(readings.seal, positions[1::2]))
 
