@@ -47,7 +47,7 @@ Two blocks that the registers had left, but that were too worn to erase, made ev
 | --- | --- |
 | A flash that is a file wrote a whole block back, with whatever it had just misread | It writes only the bytes that were programmed |
 | A block that one boot misread counted as free, and was erased next | A boot that misses a segment of readings uses the likeliest places last, and looks at each again before it does, and hourly. Pending readings that it finds are moved. Sealed ones are not |
-| The hourly count stopped at the oldest pending reading, and so missed a later segment | After any damage it goes to the end |
+| The hourly count stopped at the oldest pending reading, and so missed a later segment | After any damage it goes to the end. A segment in which a boot found damage is read whatever its count, or its readings passed for spread meanwhile |
 | A segment expired while a sector was misread, and those readings were never told | One such segment at a time is set aside for up to three hours |
 | Registers that came back displaced the newer ones, with their key and clock. That came with the three hours | The new ones are numbered above any old one |
 | Registers that came back in part kept the mote from logging for good | The three hours end either way |

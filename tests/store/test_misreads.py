@@ -154,8 +154,9 @@ def test_nor_one_that_misreads_all_of_a_later_segment_while_nothing_seals(monkey
     with monkeypatch.context() as patch:
         misread(patch, logger.flash, address_of(logger.store.readings.stream, BLOCK_BYTES), WRONG[wrong])
         logger.boot().readings.advance_settled()
-    logger.store.try_bad_blocks()
     logger.check()
+    logger.store.try_bad_blocks()
+    assert logger.store.readings.pending_count == 50
 
 
 @pytest.mark.parametrize("logs", ["never", "meanwhile", "afterwards"])

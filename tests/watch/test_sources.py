@@ -98,10 +98,12 @@ def test_an_hour_of_which_the_logger_still_has_rows_is_not_complete(desk: Desk) 
 
 def test_refusals_stand_beside_the_verdicts_and_leave_no_period_whole(desk: Desk) -> None:
     taken, offered = 0, 3_600
+    desk.hosts[0].mote.state.store.room.pending_max //= 4  # since these rows take a quarter of the room
     for row in reversed(range(offered)):  # so that the series reaches the hour's end
         with suppress(Refused):
             hand_over(desk, past_hour(desk), {row / 60: 1})
             taken += 1
+    assert 0 < taken < offered
     desk.until(4)
     desk.fly()
     with pytest.warns(SurveyWarning, match=f"REFUSED: motes 0 refused {offered - taken:,} readings"):

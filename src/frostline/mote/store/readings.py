@@ -105,6 +105,8 @@ class Readings:
                 and self._may_have_pending(segment.number)
             ):
                 self._count(self.stream.start_of(segment), 1)
+            if self._chip.is_damaged and not self.pending_in(segment) and self.has_damage(segment):
+                self._pending[segment.number] = 0  # so that `pending` still reads it
 
     def _count(self, position: int, more: int) -> None:
         number = position // self.stream.segment_bytes
@@ -267,7 +269,8 @@ class Readings:
             start = self.stream.start_of(segment)
             if start >= self.expired:
                 found = sum(1 for _ in self._unflagged_in(segment.number, 0, True))
-                self._count(start, max(found - self.pending_in(segment), 0))
+                if found > self.pending_in(segment):
+                    self._pending[segment.number] = found
         if all(
             self._read_through(one, self._reached)[0] < 0 for one in self._unsettled_before(self._reached)
         ):
