@@ -15,6 +15,7 @@ A later test found the same after a recovery with a slow clock. The record now k
 A mote cannot show which it is: a flight whose clock is in doubt hands out keys and leaves no date, and the key is put to use through its neighbours. To surpass it could give a thief the new key, so the drone asks for the operator's word again.
 The time in place of some random bits would order the keys only while every clock is right, and two copies of a record could then make the same one more easily.
 The clock now gives the *count* a floor instead, of one for each three hours, and all the random bits stay. A later recovery so has the higher key unless the earlier one had to leap, which adds two days, or a clock was wrong. The order is then as arbitrary as it always was.
+The roster's version has no such floor, as an independent test showed. So a later sortie still stops at a roster that was made since the earlier recovery, which it cannot tell from another team's since the first sortie.
 
 That mend at first broke every recovery of a live mesh, whose drone notes no keys given, so that all seemed outdone. `tests/live/test_resuming.py` showed it.
 

@@ -11,6 +11,7 @@ A daemon already starts anew when a bad block reads again. That start puts the b
 The owner's name may be in the unread block, so a flash whose readings are all another mote's is refused.
 
 **Faults of that fix.** An independent test of the mote found two. The daemon called those readings `unknown`, and now says to ask again. And if that start found no room, nothing tried again. The running daemon now does.
+The same test found that a sector which was misread, with no error, was erased with its readings. A block that looks damaged is now kept too, until it reads whole. So lasting damage costs that block for good, and the daemon then calls no fate `unknown`. None is kept if that would make over eight, and a misread that looks like a torn write or a blank is not seen.
 
 **Options that lost.**
 | option | why not |

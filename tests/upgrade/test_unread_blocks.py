@@ -137,3 +137,24 @@ def test_a_daemon_calls_none_unknown_and_takes_them_in_once_it_has_room(tmp_path
     daemon.run_daemon(folder.path, free_radio(), None, Path("sock"))
     assert None in told[0] and "unknown" not in told[0]
     assert set(told[1]) <= {"pending", "sealed"} and not folder.unread.exists()
+
+
+@pytest.mark.parametrize("size", [512, BLOCK_BYTES], ids=["a sector", "the block"])
+@pytest.mark.parametrize("starts", [1, 2])
+def test_so_do_those_that_were_misread_with_no_error(tmp_path, monkeypatch, size, starts):
+    def read(file, length, offset, real=os.pread):
+        return bytes(
+            byte ^ 0x55 * (0 <= at - first < size)
+            for at, byte in enumerate(real(file, length, offset), offset)
+        )
+
+    folder = mote_of("0.2.0-one-full", 0, tmp_path)
+    fates = fates_in(old := folder.flash.read_bytes())
+    first = old.index([*FormerMote(old).readings.values()][30].raw) // size * size
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", read)
+        for _ in range(starts):
+            with started(folder) as boot:
+                assert fates.keys() - held(boot())
+    with started(folder) as boot:
+        assert has_each_once_with_no_false_seal(boot(), fates) and not folder.unread.exists()

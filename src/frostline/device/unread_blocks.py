@@ -1,10 +1,10 @@
-"""Blocks of a former release that its upgrade could not read.
+"""Blocks of a former release that its upgrade could not read, or may have misread.
 
 The upgrade goes on without them, as if they were lost. But the error may pass. So a file of the mote's folder
 names them, with the rest of the former flash, which has the fates of their readings. These things hold:
 
 - The file is written before the flash is, and a block that it names is never erased.
-- A block leaves the file only once it has been read, and today's store has each of its readings.
+- A block leaves the file only once it has been read whole, and today's store has each of its readings.
 
 Its codewords are left out, since the mote vouches for nothing from before its upgrade.
 """
@@ -14,7 +14,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from frostline.device.files import sync_folder, write_private
-from frostline.device.flash import DeviceFlash
+from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
 from frostline.device.folder import MoteFolder
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
@@ -26,7 +26,7 @@ from frostline.mote.state import State
 from frostline.mote.store.readings import reading_in
 from frostline.mote.store.store import NoRoom
 from frostline.upgrade.former_mote import SEALED, FormerMote
-from frostline.upgrade.ring import unused_from
+from frostline.upgrade.ring import damaged_blocks, unused_from
 
 _MAC_BYTES = 8
 
@@ -63,6 +63,10 @@ def recall_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash) ->
 def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, former: bytes) -> None:
     """Before an upgrade from that image writes anything."""
     blocks = frozenset(block for block in flash.bad_blocks if block < unused_from(former))
+    # A first image that was cut short has nothing to give.
+    damaged = set() if folder.first_image.exists() else damaged_blocks(former) - blocks
+    if len(flash.bad_blocks) + len(damaged) <= BAD_BLOCKS_MAX:
+        blocks |= damaged
     readings = FormerMote(former).readings if blocks else {}  # since its owner's name may be unread
     if readings and not any(_is_own(one.raw, config) for one in readings.values()):
         raise UserError(f"wrong key: the flash {flash.path} has another mote's readings; give it its own")
@@ -77,9 +81,12 @@ def take_in_unread(
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):
         with suppress(OSError, UserError, NoRoom):
             image = _with_block(unread.image, block, flash.read(block * BLOCK_BYTES, BLOCK_BYTES))
+            if image == unread.image and block in damaged_blocks(image):
+                continue
             into = state or State(config, flash, room_of(config), 0, Telemetry())
             _add_readings(FormerMote(unread.image), FormerMote(image), into)
-            _keep(folder, config, flash, rest := Unread(image, unread.blocks - {block}))
+            rest = Unread(image, unread.blocks - ({block} - damaged_blocks(image)))
+            _keep(folder, config, flash, rest)
             unread = rest
     if unread.blocks and not state:
         _log.warning("blocks %s of the flash wait to be upgraded, with their readings", sorted(unread.blocks))

@@ -58,7 +58,7 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
     # The former release may have run again since those were saved.
     if is_former(held) and not (old and {*read_ring(seen).records} <= {LOSS, *read_ring(old).records}):
         note_unread(folder, config, flash, held)
-        old, new = held, upgraded(held, config, flash.bad_blocks)
+        old, new = held, upgraded(held, config, flash.kept_blocks.union(flash.bad_blocks))
     first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
     if is_former(first):
         bits = int.from_bytes(first)

@@ -43,6 +43,20 @@ def unused_from(image: bytes) -> int:
     return BLOCKS if _is_committed(image[numbers[-1] * BLOCK_BYTES + _ROOM_END]) else len(numbers)
 
 
+def damaged_blocks(image: bytes) -> set[int]:
+    """Those that lack a record which was durable, or are missing from the ring and are not blank."""
+    numbers, damaged = _numbers_in(image), set()
+    for number in numbers:
+        block = image[number % BLOCKS * BLOCK_BYTES :][:BLOCK_BYTES]
+        if any(record == LOSS for _, record in _entries_in(block[:_ROOM_END], number * BLOCK_BYTES)):
+            damaged.add(number)
+        if number + 1 not in numbers and _is_committed(block[_ROOM_END]):
+            damaged.add(number + 1)
+    damaged.update(set(range(min(numbers, default=0), max(numbers, default=0))).difference(numbers))
+    places = {number % BLOCKS for number in damaged}
+    return {place for place in places if image[place * BLOCK_BYTES :][:BLOCK_BYTES].strip(b"\xff")}
+
+
 def read_ring(image: bytes) -> Ring:
     numbers = _numbers_in(image)
     records: list[bytes] = []
