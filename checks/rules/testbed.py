@@ -68,9 +68,10 @@ def at_most_1500_frames(record):
 
 
 def _most_gained(record, mote, hour):
-    """Hours, by its clock, within any 60 minutes that end in that hour."""
+    """Hours, by its clock, within any 60 minutes that end in that hour. A jump frees one budget at most."""
     jumps = [one for one in record.hit(mote, {"skew"}, hour - 1, hour + 1) if one.hours > 0]
-    return max((sum(one.hours for one in jumps if 0 <= one.at - first.at < 1) for first in jumps), default=0)
+    gains = (sum(min(one.hours, 1) for one in jumps if 0 <= one.at - first.at < 1) for first in jumps)
+    return max(gains, default=0)
 
 
 def on_for_at_most_72_s(record):

@@ -54,6 +54,7 @@ def test_a_killed_flight_closes_a_gap_only_if_it_had_landed_after_calling_all(
         ({5.5: -3}, 1),
         ({3.9: 9, 6.1: 9}, 1),
         ({5.5: 0.5}, 2),
+        ({5.5: 60}, 2),
         ({4.2: 1, 5.8: 1}, 2),
         ({5.2: 1, 5.8: 1}, 3),
     ],

@@ -196,11 +196,13 @@ def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the
     assert comes_home_without(desk, readings[0], 0)
 
 
+@pytest.mark.parametrize("is_told", [True, False])
 def test_however_often_a_link_has_blinked_two_rounds_in_a_row_carry_a_reading(
-    desk: Desk, monkeypatch
+    desk: Desk, monkeypatch, is_told
 ) -> None:
     """Also if no wave tells the source who is there, as when the owner has no frames to flood again."""
-    monkeypatch.setattr(Spreading, "expect", lambda *_: None)
+    if not is_told:
+        monkeypatch.setattr(Spreading, "expect", lambda *_: None)
     part(desk, 2, 0, 1)
     reading = desk.awake()[0].offer()
     part(desk, 2, 0, 1)
@@ -208,7 +210,7 @@ def test_however_often_a_link_has_blinked_two_rounds_in_a_row_carry_a_reading(
     for _ in range(5):
         share_one_round(desk)
         part(desk, 2, 0, 1)
-    assert desk.hosts[1].mote.state.store.pages.end == stored
+    assert (desk.hosts[1].mote.state.store.pages.end != stored) == is_told
     share_one_round(desk)
     part(desk, 1)
     assert comes_home_without(desk, reading, 0, 1)
