@@ -32,6 +32,8 @@ _WIPES = "ROLL_CALLS=1 ADDED=2 NEED_MAX=1 TALLIES=1 FAULTY=2"
 _MORE_WIPES = "ROLL_CALLS=2 ADDED=1 NEED_MAX=1 TALLIES=1 FAULTY=1"
 _FIVE = "MOTES=5 ROLL_CALLS=1 ADDED=2 TALLIES=1 FAULTY=2"
 _TWINS = "TWIN=1 DEVICES=5 REBOOTS=1 WAVES=2"
+_HALF = "HALF=1 FAULTY=1 CARRIES=1"
+_UNTOLD = "UNTOLD=1 FAULTY=1 CARRIES=1"
 _CARRIED = "FAULTY=2 CARRIES=1"
 _RETIRED = "ROLL_CALLS=1 RETIREMENTS=2 ADDED=2 NEED_MAX=1 TALLIES=1"
 _GIVEN_UP = "GIVES_UP=1 PAGES=2 TALLIES=1 FAULTY=1"
@@ -166,6 +168,15 @@ SEARCHES = (
     _finds("verdicts", "mutant-any-run-reaches", _CARRIED, _FALSE_COMPLETE),
     _finds("verdicts", "mutant-any-visit-ends-a-stretch", _CARRIED, _FALSE_COMPLETE),
     _finds("verdicts", "mutant-one-run-fewer", _CARRIED, _FALSE_COMPLETE),
+    _holds("verdicts", "half", _HALF),
+    _holds("verdicts", "half-all-faulty", "HALF=1 FAULTY=3 CARRIES=1 EARLY=0"),
+    _finds("verdicts", "mutant-any-mote-is-cleared", _HALF, _FALSE_COMPLETE),
+    _finds("verdicts", "mutant-one-vote-seals", _HALF, _FALSE_COMPLETE),
+    _finds(
+        "verdicts", "half-less-one", "HALF=1 FAULTY=3 CARRIES=1 EARLY=0 MUTANT_ONE_RUN_FEWER", _FALSE_COMPLETE
+    ),
+    _holds("verdicts", "untold", _UNTOLD),
+    _finds("verdicts", "mutant-mark-outlasts-a-boot", _UNTOLD, "is told no time", _FALSE_COMPLETE),
     _finds("verdicts", "goal-restarts-in-turn", "FAULTY=3", "boots", "boots", "boots"),
     _finds("verdicts", "goal-frontier-moves", _CARRIED),
     _holds("keys", "two-changes", ""),

@@ -22,6 +22,12 @@
 #ifndef EARLY /* whether there is a page A */
 #define EARLY 1
 #endif
+#ifndef HALF /* a quorum is all three, and a seal takes two. The drone meets all, and must fetch every vote for X */
+#define HALF 0
+#endif
+#ifndef UNTOLD /* a visit may tell no time. The drone then knows the mote's boot again by its mark */
+#define UNTOLD 0
+#endif
 
 #define MOTES 3
 #define QUORUM 2
@@ -45,11 +51,19 @@ byte last_vote[MOTES]; /* in its true history */
 byte assigned;         /* the last page that has been */
 byte voters;           /* of X */
 byte frontier;         /* the last page of the chain that the archive has settled, or 0 */
+byte fetched;          /* with HALF: the motes whose shares of X some flight has had */
+byte opening[MOTES];   /* with UNTOLD: the entries that were the first of a boot, and NOW if the next will be */
+byte marked;           /* with UNTOLD: the motes whose present boot was met */
 
+hidden byte whole_covering, whole_closing, lacks_none;
 hidden byte met, seen, chain, start, stop, slot, mote, in_run, covering, closing, covers, closes, is_past;
 hidden byte is_complete, is_settled, settled;
 
+#ifdef MUTANT_ONE_VOTE_SEALS
+#define IS_SEALED (voters != 0)
+#else
 #define IS_SEALED (MOTES - HAS(voters, 0) - HAS(voters, 1) - HAS(voters, 2) < QUORUM)
+#endif
 
 /* A break before the first entry says nothing. */
 inline tidy(m) {
@@ -58,6 +72,7 @@ inline tidy(m) {
 
 inline append(m, s) {
     entries[m] = entries[m] | BIT(s);
+    opening[m] = (opening[m] | HAS(opening[m], NOW) << s) & BELOW(NOW);
     breaks[m] = (breaks[m] | HAS(breaks[m], NOW) << s) & BELOW(NOW);
     tidy(m)
 }
@@ -73,6 +88,10 @@ inline vote(m, s) {
 inline boot(m, s) {
     printf("mote %d boots with its entries before slot %d\n", m, s);
     entries[m] = entries[m] & BELOW(s);
+    opening[m] = opening[m] & entries[m] | UNTOLD << NOW;
+#ifndef MUTANT_MARK_OUTLASTS_A_BOOT
+    marked = marked & ~BIT(m);
+#endif
 #ifndef MUTANT_BOOT_IS_NO_BREAK
     breaks[m] = breaks[m] | BIT(NOW);
 #endif
@@ -83,6 +102,7 @@ inline boot(m, s) {
 inline lose(m, s) {
     printf("mote %d loses slot %d\n", m, s);
     entries[m] = entries[m] & ~BIT(s);
+    opening[m] = opening[m] & ~BIT(s);
 #ifndef MUTANT_HOLE_IS_NO_BREAK
     slot = (entries[m] | BIT(NOW)) & ~BELOW(s);
     breaks[m] = breaks[m] | (slot & ~(slot - 1));
@@ -108,6 +128,8 @@ inline end_run() {
 inline judge_stretch() {
     covering = 0;
     closing = 0;
+    whole_covering = 0;
+    whole_closing = 0;
     is_past = 0;
     for (mote : 0 .. MOTES - 1) {
         if
@@ -120,12 +142,21 @@ inline judge_stretch() {
                 :: HAS(breaks[mote], slot) -> end_run()
                 :: else
                 fi;
-                in_run = in_run | entries[mote] & BIT(slot)
+                in_run = in_run | entries[mote] & BIT(slot);
+                /* The run that the last boot opened is dated as by a visit. */
+                in_run = in_run | (HAS(marked, mote) && (opening[mote] & BELOW(NOW)) >> slot == 1) << VISIT
             }
             covers = covers || BEGINS_BEFORE; /* the last run */
             end_run();
             covering = covering + (covers || closes);
             closing = closing + closes;
+#ifdef MUTANT_ANY_MOTE_IS_CLEARED
+            lacks_none = 1;
+#else
+            lacks_none = HAS(entries[mote], PAGE_X) || !HAS(seen, PAGE_X) || start >= PAGE_X || stop < PAGE_X;
+#endif
+            whole_covering = whole_covering + (covers || closes || lacks_none);
+            whole_closing = whole_closing + (closes || lacks_none);
 #ifdef MUTANT_ANY_VISIT_ENDS_A_STRETCH
             is_past = is_past || (HAS(entries[mote], stop) && (entries[mote] & VISITS))
 #else
@@ -140,21 +171,23 @@ inline judge_stretch() {
 #ifdef MUTANT_LAST_RUNS_SETTLE
     closing = covering;
 #endif
-    is_complete = is_complete && (covering >= QUORUM || is_past);
-    is_settled = is_settled && (closing >= QUORUM || is_past)
+    /* Two are a quorum, or with HALF the half that names every page. */
+    is_complete = is_complete && (covering >= QUORUM && (!HALF || whole_covering == MOTES) || is_past);
+    is_settled = is_settled && (closing >= QUORUM && (!HALF || whole_closing == MOTES) || is_past)
 }
 
 inline fly(pages) {
     met = 0;
     seen = 0;
     for (mote : 0 .. MOTES - 1) {
-#ifndef GOAL_RESTARTS_IN_TURN
+#if !defined(GOAL_RESTARTS_IN_TURN) && !HALF
         if
         :: HAS(entries[mote], PAGE_X)
         :: else -> met = met | BIT(mote); seen = seen | entries[mote]
         fi
 #else
         met = met | BIT(mote);
+        fetched = fetched | (HALF && HAS(entries[mote], PAGE_X)) << mote;
         seen = seen | entries[mote]
 #endif
     }
@@ -177,7 +210,7 @@ inline fly(pages) {
     assert(!(is_complete && IS_SEALED && breaks[0] && breaks[1] && breaks[2]));
 #else
     if
-    :: is_complete && IS_SEALED -> printf("`complete` is false\n"); assert(false)
+    :: is_complete && IS_SEALED && (voters & ~fetched) -> printf("`complete` is false\n"); assert(false)
     :: else
     fi;
 #endif
@@ -217,6 +250,7 @@ inline fly(pages) {
     VOTE(m, PAGE_A) VOTE(m, PAGE_X) VOTE(m, PAGE_B) VOTE(m, PAGE_C) WRONGLY(m) \
     FAULT(m, VISIT) FAULT(m, PAGE_A) FAULT(m, VISIT_AFTER_A) FAULT(m, PAGE_X) FAULT(m, PAGE_B) FAULT(m, PAGE_C) \
     :: d_step { m < FAULTY -> boot(m, NOW) } \
+    :: d_step { UNTOLD && assigned < PAGE_X -> printf("mote %d is told no time\n", m); marked = marked | BIT(m) } \
     :: d_step { assigned < PAGE_X -> printf("mote %d is visited\n", m); \
                 in_run = (entries[m] & ~BIT(VISIT) -> VISIT_AFTER_A : VISIT); append(m, in_run) }
 
