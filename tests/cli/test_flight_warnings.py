@@ -60,6 +60,12 @@ def test_nor_if_the_only_one_told_cannot_pass_it_on(desk, last):
     assert ("the key is NOT changed yet" in said) != (last == "sound")
 
 
+def test_but_it_is_if_both_halves_of_a_split_mesh_were_told(desk):
+    desk.apart = {3, 4, 5}
+    desk.wait(8 * 3600)
+    assert "key: number 1 is in use" in desk.fly("--trust-clock", "--new-key").stdout
+
+
 def test_no_sortie_swallows_a_mote_that_the_file_lacks(desk):
     old = desk.survey.read_bytes()
     desk.provision("--add", 1)

@@ -9,7 +9,7 @@ MEASURING_S = 15 * 60  # after its boot, a mote's Hellos take about so long to t
 
 
 def messengers(archive: Archive, told: Set[int], members: Set[int]) -> set[int]:
-    """Those whose own links lead on to most of the members, or who cannot yet tell.
+    """All of them, if they and their links reach most of the members. Otherwise those who cannot yet tell.
 
     A link is listed for hours after it has gone, so the first step is only by the mote's own word.
     """
@@ -19,11 +19,12 @@ def messengers(archive: Archive, told: Set[int], members: Set[int]) -> set[int]:
         if mote in members and link.neighbour in members:
             joined[mote].add(link.neighbour)
             joined[link.neighbour].add(mote)
-    left, most = set(members), set[int]()
-    while left and not most:
-        part = newest = {left.pop()}
-        while newest := {other for mote in newest for other in joined[mote]} & left:
-            part, left = part | newest, left - newest
-        most = part if 2 * len(part) > len(members) else most
+    reached = set(told)
+    newest = {other for mote in told for other in own[mote]} & members - reached
+    while newest:
+        reached |= newest
+        newest = {other for mote in newest for other in joined[mote]} - reached
+    if 2 * len(reached & members) > len(members):
+        return set(told)
     measured = {mote for mote, report in archive.last_health().items() if report.vitals.up_s >= MEASURING_S}
-    return {mote for mote in told if mote not in measured or own[mote] & most}
+    return set(told) - measured
