@@ -61,7 +61,7 @@ def test_a_cure_that_an_unconfirmed_fast_clock_meets(tmp_path, monkeypatch):
     assert boards.kinds_from_now() == {"unchecked"}
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 45])
 def test_drawn_turns_of_two_boards(tmp_path, monkeypatch, seed):
     """From when the drone has come back to the first."""
     rng = random.Random(seed)

@@ -130,7 +130,7 @@ def test_a_visit_that_tells_no_time_ends_a_second_board_too(tmp_path, monkeypatc
     assert boards.kinds_from_now() == (set() if radios[0] else {"unchecked"})
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 22, 23, 25, 39, 44])
 def test_one_board_never_passes_for_two(tmp_path, monkeypatch, seed):
     field, rng, images = Field(tmp_path, monkeypatch), random.Random(seed), []
     field.log(2, 0)

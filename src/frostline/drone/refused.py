@@ -73,7 +73,8 @@ def refusals_of(
         is_possible = any(map(spell.meets, unwatched)) or any(spell.meets(one) for one, _ in counted)
         span = spell[:2] if is_possible or not unwatched else (unwatched[0][0], unwatched[-1][1])
         named.append(Refusal(*span, left[spell]))
-    known = [*((one, [0]) for one in (*named, *told)), *counted]
+    any_leads_s = [0, *(one[2] for one in jumps if may_be_of_two_boards)]  # either may have had each
+    known = [*((one, any_leads_s) for one in (*named, *told)), *counted]
     untold = [
         span
         for span in marked

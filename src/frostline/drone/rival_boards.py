@@ -133,7 +133,8 @@ def _shown_by(one: Sighting, dating: Dating) -> Iterator[Rival]:
         from_s = min(from_s, then_s := dating.earliest_s(other))
         if dating.is_dated(one.at):  # whatever its clock has gained, its uptime may have gained too
             lead_s = max(one.its_clock_s - one.at.clock_s, 0)
-            is_sure = was_up_at(then_s, one.at.clock_s, up_s - lead_s)
+            by_both_s = min(then_s, other_clock_s) if other_clock_s >= 0 else then_s  # that drone may be fast
+            is_sure = was_up_at(by_both_s, one.at.clock_s, up_s - lead_s)
             is_possible |= was_up_at(then_s, one.at.clock_s, up_s)
         if not (dating.is_dated(one.at) and dating.is_dated(other)):
             is_possible |= was_up_at(other_clock_s, one.its_clock_s, up_s)

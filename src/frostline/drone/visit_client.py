@@ -397,6 +397,12 @@ class VisitClient:
         left_s = last.visits_s[1] if last and is_unset else set_s
         is_new = lives[0] != lives[1]
         differs = lacks_a_visit != self._lacks_a_saved_visit(left_s) and visited_s <= set_s + _PROMPT_S
+        if last and not lacks_a_visit:  # a kill may have kept that visit's setting from the record
+            differs &= abs(visited_s - set_s) <= _PROMPT_S < abs(visited_s - last.at.clock_s)
+        elif (
+            visited_s and sortie_at(rosters.in_the_air_s, visited_s) is None
+        ):  # another team's clock was slow
+            differs &= visited_s + self.opened_s - self.report.wall_s + _PROMPT_S < set_s
         if self._are_boards_told_apart or not (
             is_new or (differs and not self._is_of_another_flight(visited_s))
         ):

@@ -363,7 +363,11 @@ class Record:
     def earliest_s(self, visit: Moment) -> float:
         """Its true time, or a bound on that."""
         filed = self.dates().covers[visit.flight : visit.flight + 1]  # unless damage has taken its row
-        return visit.clock_s if self.is_dated(visit) else sum(one.at_s for one in filed)
+        return (
+            visit.clock_s
+            if self.is_dated(visit)
+            else min(sum(one.at_s for one in filed), max(visit.clock_s, 0))
+        )
 
     def latest_s(self, visit: Moment, its_clock_s: float) -> float:
         """A merge files a flight with no date too early, so one of the two clocks must allow the bound."""
