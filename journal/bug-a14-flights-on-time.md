@@ -45,7 +45,7 @@ Once its clock is trusted, a flight now notes when it met each such boot, by the
 It costs about 25 bytes of the record for each such mote. The tests are in `tests/drone/test_untold_time.py`.
 
 **A bare quorum with a restarted mote.** Six of nine were met, and one had restarted, so only five covered that stretch. But a seal takes the votes of most of a roster. So half of all motes, if they have lost nothing, name every page that sealed there. A mote that has all those pages has lost no vote that matters, and now counts (`Coverage._horizons_of_stretches`).
-No one mote's word that a page did not seal is taken for this. `model/verdicts.pml` already proves the first step, since its quorum of two is half of its three motes. With one witness fewer, `tests/drone/test_half_stayed_up.py` finds a false `complete` in two histories. It changes nothing where a quorum is at most half of the motes.
+No one mote's word that a page did not seal is taken for this. `model/verdicts.pml` has this rule as `HALF`, and the dating by a mark as `UNTOLD`, each [with mutants](page-round.md#the-models). With one witness fewer, `tests/drone/test_half_stayed_up.py` finds a false `complete` in two histories. It changes nothing where a quorum is at most half of the motes.
 
 **Why three cases stay.** In each, one cover would have to end at its flight's take-off, and the next begin at a loss that this flight or an earlier one dated, with no page to show the order.
 Suppose that a page was called before that loss, and the motes that then lost it had voted. The others vote after their last visit, and it seals. The last flight meets only those that lost it. Every answer is the same as in the tests, and `complete` would be false.

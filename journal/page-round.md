@@ -252,6 +252,9 @@ A faulty mote may fail any number of times. A page needs one row or two, but onl
 | `verdicts-two-faulty` | 3 pages, 2 faulty | 5,232,728 | 23 |
 | `verdicts-all-faulty` | 2 pages, 3 faulty | 69,246 | 2 |
 | `verdicts-four-pages` | 4 pages, 1 faulty | 5,458,462 | 24 |
+| `verdicts-half` | a quorum of 3, 3 pages, 1 faulty | 1,554,849 | 9 |
+| `verdicts-half-all-faulty` | a quorum of 3, 2 pages, 3 faulty | 361,423 | 4 |
+| `verdicts-untold` | visits that tell no time, 3 pages, 1 faulty | 8,550,392 | 35 |
 
 Each mutant breaks one rule, within bounds under which the real rules hold, and Spin must find the shortest trail that tells its story.
 
@@ -297,6 +300,10 @@ Each mutant breaks one rule, within bounds under which the real rules hold, and 
 | `verdicts-mutant-any-run-reaches` | the verdict: and ends after it | 14,321 | 3 |
 | `verdicts-mutant-any-visit-ends-a-stretch` | the verdict: a visit dates only earlier votes | 72,745 | 3 |
 | `verdicts-mutant-one-run-fewer` | the verdict: a quorum | 1,498 | 3 |
+| `verdicts-mutant-any-mote-is-cleared` | the verdict: a restarted mote has every page that half name | 13,082 | 2 |
+| `verdicts-mutant-one-vote-seals` | the verdict: a seal takes most of a roster | 4,842 | 2 |
+| `verdicts-half-less-one` | the verdict: half of all motes | 3,487 | 3 |
+| `verdicts-mutant-mark-outlasts-a-boot` | the verdict: a mark is of one boot | 196,754 | 2 |
 
 Eight goals must be reached, so that the rules do not hold by doing nothing: a seal after a roll call, a seal by another owner, two pages that seal, a rebooted mote that counts again,
 votes in overlapping waves, a vote with no echo, `complete` after all have restarted in turn, and a frontier that moves.
