@@ -17,6 +17,10 @@
 **An option that lost.** Three more columns in every health report would change the table and its closed blocks, for figures that almost never change.
 
 **Wrong guess.** That the next dated flight bounds an undated one. After a merge that flight may be the other team's, and earlier. Four of the twelve drawn histories of one board then showed two.
+Thirty-five more seeds then showed a lone board as two in fifteen. A kill had kept a setting from the record, or another team's clock was slow or fast, or a merge had filed an undated flight too late. Each is now allowed for, and a seed of each is in the test.
+
+**A test of this mend** found two more. Damage to both copies of the record took the sightings, and the time was whole again. All time before such a loss is now `unchecked`, for every id.
+And a true board that was wiped just after a flight had met its copy was never named, since the record then had the copy's life. The sighting of a copy now keeps the original's.
 
 **What is left.** A board that has restarted since the other was met, and is the only one to be met from then on, passes for a wipe or a rollback.
 

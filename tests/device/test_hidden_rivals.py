@@ -4,8 +4,9 @@ import random
 
 import pytest
 
-from tests.device.test_other_boards import FIRST, SECOND
+from tests.device.test_other_boards import FIRST, SECOND, started
 from tests.device.test_rival_boards import Boards, with_two_lives
+from tests.drone.archives import spoil
 from tests.support.statements import Field, killed_at_commit
 
 
@@ -47,6 +48,31 @@ def test_refusals_from_before_a_visit_to_a_copy(tmp_path, monkeypatch):
         boards.fly("--trust-clock")
         boards.swap()
     assert sum(one.readings for one in boards.accounts()[0].refusals) == 1
+
+
+def test_a_lost_record_does_not_make_their_time_whole(tmp_path, monkeypatch):
+    boards = with_two_lives(tmp_path, monkeypatch)
+    boards.fly("--trust-clock")
+    boards.swap()
+    boards.log_on_both()
+    boards.fly("--trust-clock")
+    spoil(boards.path, b'"sightings"')
+    boards.fly("--trust-clock", "--recover", "0-5")
+    boards.hold()
+    assert boards.taken_s.keys() - boards.home
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_visit_to_a_copy_hides_no_wipe_of_its_original(tmp_path, monkeypatch, is_wiped):
+    boards = Boards(tmp_path, monkeypatch, (FIRST, SECOND))
+    boards.log_on_both()
+    boards.fly("--trust-clock")
+    boards.swap()
+    if is_wiped:
+        (tmp_path / "motes/0/flash").unlink()
+        boards.start(0)
+        boards.hosts[0].mote.attach_board(started(tmp_path / "motes/0", FIRST).answer_drone)
+    assert boards.facts("--trust-clock")["replaced"] == [0] * is_wiped
 
 
 def test_a_cure_that_an_unconfirmed_fast_clock_meets(tmp_path, monkeypatch):

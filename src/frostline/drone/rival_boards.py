@@ -50,6 +50,7 @@ class Sighting(NamedTuple):
     lives: tuple[int, ...] = ()  # of the flash before, and of this one
     visits_s: tuple[int, ...] = ()  # the last that each of those remembered
     uptime: Uptime | None = None
+    own_life: int | None = None  # of the mote's flash, when a copy was first met in its place
 
 
 class Rival(NamedTuple):

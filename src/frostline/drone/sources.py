@@ -110,6 +110,8 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
     ]
     ground = _Ground(archive.window_s(), archive.numbered_s(), damaged_s, max(landings_s.values(), default=0))
     ground = ground._replace(slow=rosters.clocks.doubts(rosters.in_the_air_s, only_of_the_dated=True))
+    lost_s = archive.rosters_lost_s()
+    forgotten = [Rival(0, lost_s, False, None)] if lost_s else []
     listed = (row.mote for row in archive.motes()) if archive.last_health() else ()
     return {
         mote: _account_of(
@@ -118,7 +120,7 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
             rosters.awaited.get(mote),
             rosters.jumps_of(mote),
             ground,
-            rivals_of(rosters.sightings.get(mote, ()), archive),
+            rivals_of(rosters.sightings.get(mote, ()), archive) + forgotten,
         )
         for mote in sorted({*summaries, *rosters.refusals, *rosters.awaited, *listed})
     }

@@ -357,8 +357,15 @@ class VisitClient:
         self.had_stopped = is_another and b"" != self._dismissal == rosters.boards_of(self.mote).dismissal
         own = rosters.boards_of(self.mote).own
         parted_s = min((yield from self._last_visit_s()), rosters.set_s.get(self.mote, 0))
+        follows_a_copy = rosters.boards_of(self.mote).other is not None
         if is_another:  # which has stopped by now
-            rosters.note_sightings(self.mote, self._sighting("dismissed", parted_s, told[1:]))
+            own_life = None if follows_a_copy else rosters.lives.get(self.mote)
+            found = self._sighting("dismissed", parted_s, told[1:])._replace(own_life=own_life)
+            rosters.note_sightings(self.mote, found)
+        elif follows_a_copy and told[1:] == own:
+            lives = [one.own_life for one in rosters.sightings.get(self.mote, []) if one.own_life]
+            if lives and lives[-1] != self.report.life:
+                self._note_replaced()
         elif own and told[1:] not in (b"", own):
             rosters.note_sightings(self.mote, self._sighting("moved", parted_s, own))
         self._are_boards_told_apart = is_another or rosters.boards_of(self.mote).other is not None

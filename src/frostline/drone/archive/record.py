@@ -118,6 +118,11 @@ class Record:
         was_damaged = self._run("SELECT 1 FROM damage WHERE what = 'rosters'").fetchone()
         return bool(was_damaged) and self.rosters() is None
 
+    def rosters_lost_s(self) -> float:
+        """Damage has taken all that the record of rosters knew before this."""
+        (flight,) = self._run("SELECT max(flight) FROM damage WHERE what = 'rosters'").fetchone()
+        return 0 if flight is None else self.landings_s().get(flight, inf)
+
     def start(self) -> datetime | None:
         """When hour 0 was. A scenario that names no `start` has no such time."""
         row = self._run("SELECT unix_s FROM start").fetchone()
