@@ -16,4 +16,4 @@ Each was judged against the promises, by someone who had not eased it. [Why they
 | `test_made_up_motes`, and two cases of a dying root, likewise | Still marked | They stay as strict. That page says what a mend would take |
 
 One rule asks less than it did. Once a twin has given up its id, the archive calls that id silent until its flash is erased, since one board's numbers prove nothing of the other's readings.
-D29 and D34 took that for a false silence, 824 times in that history. They now excuse it from the flight that names the twin to the first that finds it erased, and only if the recorder has made a twin.
+D29 and D34 took that for a false silence, 824 times in that history. Once a flight has named the twin, they now excuse the time from the last visit before the recorder made it, to the first that finds it erased.

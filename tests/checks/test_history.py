@@ -172,6 +172,24 @@ def test_a_daemons_word_of_a_stall_excuses_no_silence(tmp_path: Path, was_seen: 
     assert ("D29 a sound source is not silent" in found) != was_seen
 
 
+@pytest.mark.parametrize(("made_at", "is_excused"), [(0.2, True), (1, False), (None, False)])
+def test_a_twin_excuses_no_silence_from_before_it(tmp_path: Path, made_at, is_excused: bool) -> None:
+    facts = LANDED | {"at": 2, "twins": [0], "next_flight": {"due_at": 14, "flash_until": 99}}
+    flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": facts}
+    (later := tmp_path / "later").mkdir()
+    exported = AROUND_A_LOST_ONE["exported"]
+    write_table(later / "readings.csv", "reading,mote,at,payload", exported)
+    write_table(later / "missing.csv", "mote,kind,from,until,readings", [(0, "silent", 0, "", "")])
+    more = [
+        *AROUND_A_LOST_ONE["more"][1:],
+        *([event(made_at, "fault", fault="twin", motes=[0])] if made_at else []),
+        event(2, "flight", visits={0: "behind"}, **flight),
+        event(2, "export", folder="later", status=0, output=""),
+    ]
+    found = breaches(tmp_path, exported=exported, more=more)
+    assert ("D34 consecutive readings leave no silence" in found) != is_excused
+
+
 def test_the_load_and_the_checker_import_nothing_of_the_vault() -> None:
     code = "import sys; sys.modules['frostline'] = None; import checks.history.load, checks.history.mutations"
     subprocess.run([sys.executable, "-c", code], cwd=ROOT, check=True)

@@ -177,10 +177,12 @@ def _not_silent(history, name, flight, spans):
     landed = [one for one in history.flights if one.t0 <= flight.t0 and one.has_landed]
     for mote, own in spans.items():
         named = [one.t0 for one in landed if mote in one.facts.get("twins", ())]
-        if named and history.faults("twin", mote):
+        if named and (twins := history.faults("twin", mote)):
             since = (one.h1 for one in landed if one.t0 > named[-1] and one.state_of(mote) != "silent")
             erased = min(since, default=inf)
-            own = [(max(first, erased), last) for first, last in own]
+            before = (one.h0 for one in landed if one.t1 < twins[0]["t0"] and one.has_set_the_clock_of(mote))
+            shared = max(before, default=0)  # the last visit that both boards remember
+            own = [(a, min(b, shared)) for a, b in own] + [(max(a, erased), b) for a, b in own]
         for first, last in own:
             if (inner := (first + 2 * _MINUTE, last - 2 * _MINUTE))[0] < inner[1]:
                 text = f"{flight.where}: mote {mote} from hour {first} to {last} has {silences[mote]}"
