@@ -20,3 +20,6 @@
 | A refill's copies vanish (K11, wear seed 5037) | Each erasure of copies was traced | The mote was a busy source with a full flash and no page shown to be old. Copies go before its own sealed readings, which may be the last of their kind. That is open under S4. The first guess, that old pages outlasted new copies, was [a fault too](bug-newest-copies-went-first.md), but not this one |
 | A mote stays `behind` too long (K11, wear seed 9601) | The seed | That no longer shows. Its seals are still late, with ten of 16 motes wiped: S8 |
 | A restart for a block that reads again leaves doubted times uncorrected | Reading only | As any restart does. Those readings keep their mark of doubt |
+| Two of four motes never noted what was fetched | Four daemons and three flights | It repeats. By reading, the drone sends no notice in a visit in which it has not told the time, as to the motes that it meets before its own clock is confirmed. That costs only what a bad block does above |
+| Readings that follow lost registers lie before the old marks, should those come back | Reading only | The newer registers now win, with their own marks |
+| A mote with one neighbour refills slowly over a lossy link, though radios are always on | One run of an independent test, on this code and on 0.4.0 | Open under S4. A peer's reserve of 500 frames came later, and can only make it slower. With that reserve and no loss, its last page came after 3.1 hours, in one run |

@@ -198,3 +198,20 @@ def test_an_expiry_waits_some_hours_for_readings_that_are_misread(monkeypatch, w
     assert not logger.store.chip.unread
     if passes:
         logger.check()
+
+
+@known_bug("M35")
+@pytest.mark.parametrize("is_whole", [False, True], ids=["a sector after its window", "a block since a boot"])
+def test_a_full_mote_drops_none_untold(monkeypatch, is_whole):
+    logger = nearly_full().copy()
+    logger.store.tidy(logger.now_s)
+    start = address_of(logger.store.readings.stream, 2 * BLOCK_BYTES)
+    with monkeypatch.context() as patch:
+        for sector in range(8) if is_whole else [1]:
+            misread(patch, logger.flash, start + sector * SECTOR_BYTES, WRONG["noise"])
+        logger.boot()
+        logger.log_segments(15)
+    logger.store.try_bad_blocks()
+    logger.take_expired()
+    with promised():
+        logger.check()
