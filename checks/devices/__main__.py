@@ -17,7 +17,7 @@ def main():
     parser.add_argument("--out", type=Path, default=Path("runs/devices"))
     parser.add_argument("--kernel", type=Path, help="A linux-image .deb; by default apt-get downloads one.")
     parser.add_argument("--speed", type=float, default=30, help="Survey seconds to a real one.")
-    parser.add_argument("--cores", type=int, default=8, help="Emulated. Two starve the daemons.")
+    parser.add_argument("--cores", type=int, default=2)
     options = parser.parse_args()
     machine.require_tools()
     out = options.out.resolve()

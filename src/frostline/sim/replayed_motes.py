@@ -23,7 +23,7 @@ from frostline.formats.health import Link
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import FreshnessReport, KeyGrant, KeyReport, OpenReply, TimeSync
+from frostline.formats.visit import HAS_COPIES, FreshnessReport, KeyGrant, KeyReport, OpenReply, TimeSync
 from frostline.inputs.layouts import layout_of_run
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
@@ -112,7 +112,11 @@ class AnswerView:
     def __init__(self, roster_version: int, page_items: bytes, reading_items: bytes) -> None:
         self._roster_version = roster_version
         # By stream. A file has its copies among its pages.
-        self._items = [list(page_log.parse_items(raw)) for raw in (page_items, reading_items, b"")]
+        pages, own = (list(page_log.parse_items(raw)) for raw in (page_items, reading_items))
+        copies = [item for item in pages if page_log.is_copy(item[0])]  # a file has them before its pages
+        if copies:
+            copies.append((b"", 0))  # the stream's end
+        self._items = [[item for item in pages if not page_log.is_copy(item[0])], own, copies]
 
     def report(self) -> OpenReply:
         return OpenReply(FORMAT, self._roster_version, False, 0, 0, 0, 0, b"")
@@ -120,7 +124,8 @@ class AnswerView:
     def freshness(self) -> FreshnessReport:
         own = self._items[page_log.READINGS]
         pending = sum(not marks & page_log.FLAGGED for record, marks in own if record)
-        return FreshnessReport(self._roster_version, pending=pending)
+        has_copies = bool(self._items[page_log.COPIES])
+        return FreshnessReport(self._roster_version, pending=pending, marks=HAS_COPIES * has_copies)
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
         for position, (record, marks) in enumerate(self._items[stream][start:], start):
