@@ -195,4 +195,6 @@ Of designs that have been replaced:
 - [Recorded histories of release 0.4.0](recorded-histories-of-the-release.md)
 - [The round of pages, checked from outside](closing-checks-from-outside.md)
 - [Tests and rules that were replaced](replaced-tests.md)
+- Checks that had been loosened, judged again: of [the store](loosened-checks-store.md), [the round](loosened-checks-round.md), [flights](loosened-checks-flights.md) and [the black box](loosened-checks-files.md)
+- [The manual against the contract](manual-against-contract.md)
 - [The time that tests take](test-time.md)
