@@ -29,3 +29,11 @@ It now wants that only if a quorum was `current` at both. Otherwise those hours 
 ## A33: why it stays
 A mote that boots and then misses its next page says just what one says that voted for that page and was then rolled back. A clearance from before that page sealed cannot tell them apart, so `behind` is the answer that is never false.
 The other case, where the motes that cleared it have died, [is mended](bug-a33-cleared-boots.md).
+
+## Behind for too long, with a flash that takes no writes
+`torture --aimed --wear` fails seeds 25, 60 and 81 with "behind after the lost hours left the window". They were traced in their answers. No answer is wrong, and nothing has been changed.
+
+| seed | what happened | what `check` takes instead |
+| --- | --- | --- |
+| 81 | Five of an old roster's nine could not write the new one at hour 14.9. So it stayed open until hour 23.9, and the motes that it lacks count only from then | A roster that was handed over was stored (`audit/rosters.py`) |
+| 25, 60 | A spell of failed writes left a break in one mote's log. The first visit that it could write dated that, at hours 35.8 and 202.9, and it was `behind` for a window from there | Such a spell is no loss, so the window runs from its end (`audit/promises/catching_up.py`) |
