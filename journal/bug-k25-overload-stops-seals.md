@@ -8,7 +8,7 @@
 **The cause.** Pages had taken spare room, and pending readings may take all of the same room. Once the flash was full, each segment that left the window went to a reading before any page came.
 
 **The fix.** Once eight overloaded turns have each been offered twice the usual readings, a mote with many pending readings keeps as much room for pages as they are ahead of the usual load (`Source.crowds_pages`). With less it refuses readings, and as an owner closes only a usual page.
-Over 44 hours each then sealed 100 to 240.
+Over 44 hours each then sealed 100 to 240. The real daemons sealed 115 to 239 an hour.
 
 **Wrong guesses.** If any overload would do, uploads to every mote left 88.7% of later readings sealed, and not 98.8%. If it had to last three hours, 96.9%. To hold pages back without any overload hardly helped the case below.
 
@@ -28,6 +28,8 @@ Over 44 hours each then sealed 100 to 240.
 | a relay that limits the page lifts a quarter more than its branch's part | 308, 286, 292 |
 | **both** | 353, 358, 298 |
 
-**What it costs.** If all sources lie behind such a relay, it may lift fewer than a page could take. One seed is still short.
+**What it costs.** If all sources lie behind such a relay, it may lift fewer than a page could take.
+
+**What is left.** Six new seeds sealed 278 to 374. On real daemons and a busy machine the test had sealed 130 and 224, and with the fix it sealed 134. In both of the low runs many turns could not seal at all, which was not traced.
 
 **The tests.** `tests/mote/test_overload.py`.
