@@ -36,4 +36,5 @@ The other case, where the motes that cleared it have died, [is mended](bug-a33-c
 | seed | what happened | what `check` takes instead |
 | --- | --- | --- |
 | 81 | Five of an old roster's nine could not write the new one at hour 14.9. So it stayed open until hour 23.9, and the motes that it lacks count only from then | A roster that was handed over was stored (`audit/rosters.py`) |
-| 25, 60 | A spell of failed writes left a break in one mote's log. The first visit that it could write dated that, at hours 35.8 and 202.9, and it was `behind` for a window from there | Such a spell is no loss, so the window runs from its end (`audit/promises/catching_up.py`) |
+| 25 | A spell of failed writes left a break in one mote's log. The next visit dated that at hour 35.8, and it was `behind` for a window from there | Such a spell is no loss, so the window runs from its end (`audit/promises/catching_up.py`) |
+| 60 | A mote restarted at hour 142.5, and could write no visit until that of hour 202.9, which dated the break | The first visit after the restart dates it, written or not |
