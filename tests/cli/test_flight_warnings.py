@@ -60,6 +60,12 @@ def test_nor_if_the_only_one_told_cannot_pass_it_on(desk, last):
     assert ("the key is NOT changed yet" in said) != (last == "sound")
 
 
+def test_nor_by_a_later_flight_over_a_mote_with_no_links(desk):
+    desk.apart = {5}
+    desk.fly("--trust-clock", "--retire", 4, "--new-key", route=range(4))
+    assert "is in use" not in desk.fly("--trust-clock", route=[5]).stdout
+
+
 def test_but_it_is_if_both_halves_of_a_split_mesh_were_told(desk):
     desk.apart = {3, 4, 5}
     desk.wait(8 * 3600)

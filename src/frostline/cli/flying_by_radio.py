@@ -441,6 +441,8 @@ def radio_lines(facts: Mapping[str, Any], geography: Geography) -> Iterator[str]
         state = "is in use"
         if facts["has_changed_key"] and 2 * facts["briefed"] <= facts["roster"]["motes"]:
             state = f"has yet to spread by radio from {facts['briefed']:,} of the motes to the rest"
+        elif 2 * (facts["motes"]["current"] + facts["motes"]["behind"]) <= facts["roster"]["motes"]:
+            state = "is the newest, but too few motes were met to show that it has spread"
         of_the_link.append(
             f"key: number {facts['key']['in_use']} {state}; a mote without it is cut off until the drone"
             " meets it"
