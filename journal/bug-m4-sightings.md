@@ -21,6 +21,7 @@ Thirty-five more seeds then showed a lone board as two in fifteen. A kill had ke
 
 **A test of this mend** found two more. Damage to both copies of the record took the sightings, and the time was whole again. All time before such a loss is now `unchecked`, for every id.
 And a true board that was wiped just after a flight had met its copy was never named, since the record then had the copy's life. The sighting of a copy now keeps the original's.
+It also found that a merge took the other team's undated report for the last, and so made clones of sound motes. That report is now picked by its time, and not by its flight.
 
 **What is left.** A board that has restarted since the other was met, and is the only one to be met from then on, passes for a wipe or a rollback.
 

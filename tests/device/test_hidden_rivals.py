@@ -1,12 +1,14 @@
 """Two boards that the drone has both met must stay named, and their refusals be counted once."""
 
 import random
+import shutil
 
 import pytest
 
 from tests.device.test_other_boards import FIRST, SECOND, started
 from tests.device.test_rival_boards import Boards, with_two_lives
 from tests.drone.archives import spoil
+from tests.support.commands import frostline
 from tests.support.statements import Field, killed_at_commit
 
 
@@ -127,3 +129,17 @@ def test_wipes_alone_leave_no_doubt_that_lasts(tmp_path, monkeypatch, seed):
     field.fly()
     account = field.accounts()[0]
     assert not account.shared and all(until_s < field.now_s - 600 for _, until_s in account.unchecked)
+
+
+def test_a_merge_takes_no_undated_report_for_a_clone(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch)
+    field.log(1, 0)
+    field.fly("--trust-clock")
+    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
+    for lead_hours in 5, 0:
+        field.log(1)
+        field.fly_with_the_backup(route=range(3, 6), lead_hours=lead_hours)
+    field.log(1)
+    field.fly("--trust-clock", route=range(3))
+    frostline("archive", "merge", field.survey.parent, tmp_path / "backup/archive.sqlite")
+    assert not any(account.shared for account in field.accounts().values())

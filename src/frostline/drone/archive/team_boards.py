@@ -33,7 +33,7 @@ def sightings_between(
                 are_steady &= mote not in one.undated and mote not in other.undated
                 are_reported = _has_reported(earlier, mote, then_s) and _has_reported(later, mote, last_s)
                 rows = sorted(reports_of(mote), key=lambda row: row[_FLIGHT]) if are_reported else []
-                met = [row for row in rows if row[_HEARD] <= then_s]
+                met = sorted((row for row in rows if row[_HEARD] <= then_s), key=lambda row: row[_HEARD])
                 for row in rows if met else ():
                     is_another = lives[0] != lives[1] or (are_steady and _are_two_boots(met[-1], row))
                     if is_another and row[_HEARD] == last_s and was_up_at(then_s, last_s, row[_UP]):
