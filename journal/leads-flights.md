@@ -31,7 +31,7 @@ A mote that boots and then misses its next page says just what one says that vot
 The other case, where the motes that cleared it have died, [is mended](bug-a33-cleared-boots.md).
 
 ## Behind for too long, with a flash that takes no writes
-`torture --aimed --wear` fails seeds 25, 60 and 81 with "behind after the lost hours left the window". They were traced in their answers. No answer is wrong, and nothing has been changed.
+`torture --aimed --wear` fails seeds 25, 60 and 81 with "behind after the lost hours left the window". They were traced in their answers. No answer is wrong. The last two are listed under A33, with a test of the last.
 
 | seed | what happened | what `check` takes instead |
 | --- | --- | --- |

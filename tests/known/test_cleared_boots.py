@@ -72,3 +72,22 @@ def test_but_not_if_it_has_lost_pages_since(desk, lost):
     for _ in range(2):
         desk.wait(60)
         assert state_in_a_flight(desk) == "behind"
+
+
+@known_bug("A33")
+def test_a_window_after_a_visit_that_its_flash_did_not_take(desk, monkeypatch):
+    def fail(*_):
+        raise OSError("the flash takes no writes")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(desk.hosts[REBOOTED].flash, "program", fail)
+        desk.apart = {REBOOTED}
+        desk.fly("--trust-clock")
+        desk.seal(1)
+    desk.apart = set()
+    desk.wait(6 * 3600)
+    assert state_in_a_flight(desk) == "behind"
+    desk.wait(44 * 3600)
+    state = state_in_a_flight(desk)
+    with promised():
+        assert state == "current"
