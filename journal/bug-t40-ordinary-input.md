@@ -14,3 +14,6 @@
 
 **A later test of the clients** found three more. An unread column of `hours`, or of the flags V, C and F, refused a table whatever was given; `--time-column` and `--unit` now settle those (`tests/inputs/test_what_a_file_says.py`).
 And of 200 callers at once the daemon hung up on most, since each pushed out the oldest of 32. It now lets the others queue for a second first, which is what idle callers can cost (`tests/device/test_busy_socket.py`).
+
+**Undone.** A test of the first two of those mends stored wrong values through both: a `Time` of 0600 was dropped, and °F under `remarks` passed for °C. So such tables are refused again (`tests/known/test_loggers_files.py`).
+It also found a field note taken for a later part's title, a depth list turned over for a sensor in the air, and a title's UTC cancelled by any small number. Those rules now apply to less.

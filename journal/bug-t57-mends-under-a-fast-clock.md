@@ -26,3 +26,6 @@ So the first passing counts only if rows went back in time within 15 minutes of 
 The live map's latest value still goes by its stamp.
 
 **Tests.** `tests/sites/test_turns.py`.
+
+**Undone in part, and still open.** A third test broke the rule of the two passings in three ways: it withdrew the mend of a short file, and a sound upload after mere drift, and it took two loggers' rows for a mend. None had happened before it.
+So `taken_until` goes by stamps again, but for those in doubt, and only the order for `keep` stays as above. A sound mend needs the site file to name a reading's number, and not a time.

@@ -15,6 +15,7 @@ ROW = "2025-01-01 06:00,1"
     [
         (f'"Fecha Tiempo, GMT-03:00",0\n{ROW}', ["UTC-3", "America/Santiago"]),
         (f"Reading time (UTC),0\n{ROW}", ["UTC", "Atlantic/Reykjavik"]),
+        (f"# Borehole BH-1, all times reported in UTC\ntime,0\n{ROW}", ["UTC"]),
         (f"Time ISO 8601 (UTC),0\n{ROW}", ["UTC"]),
         (f"# Site time zone: America/Anchorage\ntime,0\n{ROW}", ["UTC-9", "UTC-8", "America/Anchorage"]),
         (f"# utc_offset=UTC-03:00\ntime,0\n{ROW}", ["UTC-3"]),
@@ -93,19 +94,19 @@ def test_a_long_tables_falling_depths_are_never_turned_over(tmp_path, told, cell
         assert found.rows[0][2] == found.channels
 
 
-@pytest.mark.parametrize(("heading", "cells"), [("hours", [24] * 5), ("uptime", range(5)), ("qc", "VVVCF")])
-def test_options_settle_what_an_unread_column_only_suggests(tmp_path, heading, cells) -> None:
-    text = f"date,T,{heading}\n" + "".join(f"2025-01-1{day},1,{cell}\n" for day, cell in enumerate(cells))
-    told = Told(zone_named("UTC"), by_heading={"T": 0})
-    with pytest.raises(UserError, match="--unit" if heading == "qc" else "--time-column"):
-        read(tmp_path, text, told)
-    assert len(read(tmp_path, text, told._replace(unit="C", time_column="date")).rows) == 5
+@pytest.mark.parametrize(
+    "text", ["date,T,time\n2025-01-10,1,0600", "date,T,remarks\n2025-01-10,1,°C\n2025-01-11,34,°F"]
+)
+def test_no_option_drops_an_hour_or_a_second_unit(tmp_path, text) -> None:
+    with pytest.raises(UserError, match=r"time of day|several units"):
+        read(
+            tmp_path, text + "\n", Told(zone_named("UTC"), unit="C", by_heading={"T": 0}, time_column="date")
+        )
 
 
-def test_but_rows_that_share_a_date_still_need_their_times(tmp_path) -> None:
-    told = Told(zone_named("UTC"), by_heading={"T": 0}, time_column="date")
-    with pytest.raises(UserError, match="rows share a date"):
-        read(tmp_path, "date,T,time\n2025-01-10,1,063000\n2025-01-10,2,183000\n", told)
+def test_rising_depths_are_never_turned_over(tmp_path) -> None:
+    text = "time,depth,temperature\n2025-01-01T06:00Z,-2,-31\n2025-01-01T06:00Z,0,-4\n"
+    assert read(tmp_path, text, Told(depths=[None, 0.02])).rows[0][2] == [-4]
 
 
 @pytest.mark.parametrize("words", [("AKST", "AKDT"), ("CEST", "CET"), ("MEZ", "MESZ")])

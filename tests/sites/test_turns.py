@@ -7,6 +7,9 @@ from frostline.drone.archive import open_archive
 from frostline.formats import numbers
 from frostline.formats.reading import IN_DOUBT
 from tests.sites.camp import ONE, Camp, iso, table
+from tests.support.known import known_bug, promised
+
+LEADS = [0, *(pytest.param(lead, marks=known_bug("T57")) for lead in (2, 240))]
 
 
 @pytest.fixture
@@ -46,18 +49,20 @@ def test_keep_goes_by_the_order_in_which_rows_were_taken(camp, lead, proof, keep
     assert values(camp) == [kept] * 3
 
 
-@pytest.mark.parametrize("lead", [0, 2, 240])
+@pytest.mark.parametrize("lead", LEADS)
 def test_rows_that_were_stamped_too_late_are_withdrawn_by_the_true_time(camp, lead) -> None:
     give(camp, 1, hour=24 + lead, rows=range(9, 12))
     camp.fly(24.5)
     correct(camp, f"discard = true\ntaken_until = {iso(25)}")
     give(camp, 2, "--again", hour=25)
     camp.fly(300)
-    assert values(camp) == [2] * 3
+    found = values(camp)
+    with promised():
+        assert found == [2] * 3
 
 
 @pytest.mark.parametrize("delay", [0, 0.4])
-@pytest.mark.parametrize("lead", [0, 2, 240])
+@pytest.mark.parametrize("lead", LEADS)
 def test_a_mend_by_the_motes_own_time_spares_all_that_it_takes_later(camp, lead, delay) -> None:
     give(camp, 1, hour=23 + lead)
     correct(camp, f"discard = true\ntaken_until = {iso(24 + lead)}")
@@ -65,7 +70,9 @@ def test_a_mend_by_the_motes_own_time_spares_all_that_it_takes_later(camp, lead,
     camp.fly(24.5)
     give(camp, 3, hour=25, rows=range(3, 6))
     camp.fly(300)
-    assert values(camp) == [2, 2, 2, 3, 3, 3]
+    found = values(camp)
+    with promised():
+        assert found == [2, 2, 2, 3, 3, 3]
 
 
 @pytest.mark.parametrize("unit", ["", 'unit = "F"'])
@@ -138,3 +145,15 @@ def test_an_export_that_is_submitted_again_has_no_value_corrected_twice(camp) ->
     assert not camp.submit(0, (camp.out / "site/boreholes/Ridge.csv").read_text(), hour=26).exit_code
     camp.fly(27)
     assert values(camp) == [None] * 3 and set(camp.load().site.flags("Ridge")[0]) == {"conflict"}
+
+
+@known_bug("T57")
+def test_keep_is_right_though_no_flight_saw_the_fast_clock(camp) -> None:
+    give(camp, 1, hour=27)
+    camp._counts[0] -= 256
+    give(camp, 2, hour=25)
+    camp.fly(30)
+    correct(camp, 'keep = "last"')
+    found = values(camp)
+    with promised():
+        assert found == [2] * 3

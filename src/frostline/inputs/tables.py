@@ -39,10 +39,6 @@ def separator_of(lines: Sequence[str]) -> str:
     sample = "\n".join(islice((line for line in reversed(lines) if line.strip()), _SAMPLE_LINES))
     if ";" not in sample and "\t" not in sample:
         return ","
-    for mark, other in (";", "\t"), ("\t", ";"):
-        is_in_each = all(mark in line for line in sample.split("\n"))
-        if is_in_each and not re.search(rf"{other}|(?<!\d),|,(?!\d)", sample):
-            return mark  # every comma is a decimal one
     from clevercsv import Sniffer
 
     dialect = Sniffer().sniff(sample[:_SAMPLE_LENGTH].replace("\0", ""), [",", ";", "\t"])

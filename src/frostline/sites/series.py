@@ -14,7 +14,6 @@ from frostline.sites.stations import Channel, Station
 _CORRECTED_DECIMALS = 10  # of values from 1 up, and more of smaller ones. It hides the arithmetic's noise
 # A profile at the survey's depths is rounded more than a record, so one row can differ from itself by this.
 _ROUNDING_C = 0.51 / STEPS_PER_DEGREE
-_AGAIN_WITHIN_S = 900  # of a `taken_until` that was read from a mote
 
 
 class Flag(IntEnum):
@@ -114,7 +113,7 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     spans = [(one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for one in station.corrections]
     for one, rows in zip(station.corrections, spans, strict=True):
         if one.taken_until_s < np.inf:
-            rows &= _taken_before(raw, one.taken_until_s)
+            rows &= np.maximum(raw.taken_s, raw.taken_by_s) < one.taken_until_s  # which may be by its clock
     for column, (channel, field) in enumerate(station.fields.items()):
         given = raw.values[:, column].copy()
         values, in_doubt = given.copy(), raw.in_doubt.copy()
@@ -154,24 +153,6 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
         judged.values[:, column] = values
         judged.flags[:, column] = np.select(list(reasons.values()), list(reasons), Flag.good)
     return judged
-
-
-def _taken_before(raw: Raw, until_s: float) -> NDArray[np.bool_]:
-    """A clock that is set back passes a time twice. The first is meant if rows were given again then."""
-    before = raw.taken_by_s < until_s
-    for mote in np.unique(raw.motes):
-        rows = np.flatnonzero(raw.motes == mote)
-        rows = rows[np.argsort(raw.last_turns[rows])]
-        times_s, after_s = raw.times_s[rows], raw.taken_s[rows] - until_s
-        is_again = np.append(False, times_s[1:] <= times_s[:-1])
-        first = int(np.argmax(after_s >= 0))
-        end = first + int(
-            np.argmin(np.append((after_s[first:] >= 0) & (after_s[first:] < _AGAIN_WITHIN_S), False))
-        )
-        was_ahead = raw.taken_by_s[rows[first - 1]] < raw.taken_s[rows[first - 1]]
-        if first and (is_again[first:end].any() or (was_ahead and is_again[first])):
-            before[rows[first:]] = False
-    return before
 
 
 def _corrected(values: NDArray[np.float64], gain: float, offset: float) -> NDArray[np.float64]:

@@ -93,7 +93,7 @@ def _in_turn(
 ) -> list[float]:
     """The depths in the order of those `told`. If they fall, or are negative, only their ratios show it."""
     is_falling = len(written) > 1 and written == sorted(written, reverse=True)
-    if not (is_falling or (len(rising) > 1 and -rising[0] > rising[-1])):
+    if written == rising or not (is_falling or (len(rising) > 1 and -rising[0] > rising[-1])):
         return rising
 
     def fits(depths: list[float]) -> bool:
@@ -104,8 +104,6 @@ def _in_turn(
         )
 
     if len(fitting := list(filter(fits, (rising, rising[::-1])))) != 1:
-        if written == rising:
-            return rising
         raise UserError(
             f"{path}: its depths fall from {rising[-1]:g} to {rising[0]:g}, so those that you give could"
             " be in either order; write each in its column as metres below the surface"

@@ -27,7 +27,7 @@ from frostline.inputs.loggers import columns as headed
 from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.cuts import cut_times, name_lines
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
-from frostline.inputs.loggers.long_form import OF_QUALITY, is_of_a_long_table, widened
+from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
 from frostline.inputs.loggers.table import HEADER, Table, bare, named, place_headed, read_table
 from frostline.inputs.loggers.time_columns import (
     CLOCK,
@@ -330,16 +330,12 @@ class _Reader:
                 are_whole = is_past_midnight(time)
                 for at in may_be_hours:
                     may_be_hours[at] &= all(map(_HOUR.fullmatch, row.cells[at : at + 1]))
-                while not need and (place := passed_over(table.headings, row.cells, time, read)) is not None:
-                    is_only_headed_so = passed_over([""], [row.cells[place]], time, ()) is None
-                    if is_only_headed_so and is_settled:
-                        read.add(place)  # and it is still named below
-                        continue
+                if not need and (place := passed_over(table.headings, row.cells, time, read)) is not None:
                     need = (
                         f"`{table.headings[place]:.50}` may hold the time of day, as"
                         f" {row.cells[place]!r:.30} in"
                         f" line {row.line}, so write each time as 2026-08-01T14:00, or take that column out"
-                    ) + "; if the dates need none, give --time-column with their heading" * is_only_headed_so
+                    )
             yield row
         if halves and has_rows:
             self._needs.append(
@@ -347,8 +343,6 @@ class _Reader:
                 " take it out"
             )
         for at in self._unit_cells.mixed():
-            if headed.is_optional(table.headings[at]) or OF_QUALITY.search(table.headings[at]):
-                continue  # its letters are flags, and only hint
             self._needs.append(
                 f"`{table.headings[at]:.50}` has several units, so give each a file of its own"
             )
@@ -361,9 +355,7 @@ class _Reader:
             self._needs.append(need)
         elif not are_whole:
             self._beside_dates = {
-                table.headings[at]: may or at in read
-                for at, may in may_be_hours.items()
-                if table.headings[at]
+                table.headings[at]: may for at, may in may_be_hours.items() if table.headings[at]
             }
 
     def _name_what_may_be_hours(self, lines: list[_Line], columns: list[Column]) -> None:

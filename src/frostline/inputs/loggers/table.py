@@ -388,7 +388,7 @@ def _rows(
 def _with_titles_alike(
     records: Iterator[Record], above: list[list[str]], header: int, remarks: list[str], path: Path
 ) -> Iterator[Record]:
-    """A later part's titles are those that begin as one of the first's, or stand above its header."""
+    """A later part's titles are those that begin with a word for units, or stand above its header."""
     firsts, since, has_begun = above[:header], list[Record](), False
     columns = [
         (one, [cell for row in above[header + 1 :] for cell in row[at : at + 1]])
@@ -403,9 +403,7 @@ def _with_titles_alike(
             firsts.append(cells)
         elif cells == above[header]:
             later = since
-        elif _key_of(cells) in map(_key_of, firsts[:TITLE_ROWS_MAX]) or _OF_THE_VALUES_UNIT.fullmatch(
-            _key_of(cells).strip("#<( ")
-        ):
+        elif _OF_THE_VALUES_UNIT.fullmatch(_key_of(cells).strip("#<( ")):
             later = [record]
         else:
             since.append(record)

@@ -28,8 +28,7 @@ _PLAIN_WORDS = re.compile(
 )
 _BESIDE_A_ZONE = "local", "offset"
 _FROM_UTC = re.compile(
-    r"[-+−–] ?\d|(?<!\d)(0?\d|1[0-4])(?!\d)|local|offset|\b(not|from|behind|ahead|minus|plus)\b",
-    re.IGNORECASE,
+    r"\b(not|from|behind|ahead of)\W+(utc|gmt)|(utc|gmt)[\W_]*?(offset|minus|plus|[-+−–] ?\d)", re.IGNORECASE
 )
 # Windows names a place with its winter's offset, as in (UTC-09:00) Alaska.
 _MAY_CHANGE = re.compile(r"dst|daylight|summer|sommer|\d/[-+]\d|:\d\d\) [a-z]{3}", re.IGNORECASE)
@@ -86,9 +85,9 @@ def against(told: tzinfo, heading: str, titles: Iterable[str], times: Sequence[d
         zones, rest = _zones_in(text)
         if _CLOCK.search(rest):  # so it is of some date in a title
             continue
-        if not zones - {UTC} and (found := _BARE_OFFSET.search(text)):
+        if not zones - {UTC} and (found := _BARE_OFFSET.search(text)) and _offsets_meant_by(found[1]):
             zones = _offsets_meant_by(found[1])
-        elif _FROM_UTC.search(rest):
+        elif _FROM_UTC.search(text):
             zones -= {UTC}
         if told.utcoffset(None) is not None:  # a logger may keep either season's offset all year
             seasons = [time.replace(month=month, day=1) for time in times[:1] for month in (1, 7)]
