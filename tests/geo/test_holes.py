@@ -147,3 +147,10 @@ def test_long_work_says_what_it_does_off_a_terminal_too(monkeypatch, capsys) -> 
         for now_s in range(50):
             say(f"second {now_s}")
     assert capsys.readouterr().err == "frostline: second 20\nfrostline: second 40\n"
+
+
+def test_ground_that_is_added_to_glims_is_not_silently_a_hole_by_its_name(tmp_path, caplog) -> None:
+    load_outline(
+        saved(tmp_path, (ICE, {"line_type": "glac_bound"}), (LAKE, {"name": "Black Rock forefield"}))
+    )
+    assert "1 of its 2 polygons count as holes" in caplog.text

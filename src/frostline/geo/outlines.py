@@ -181,6 +181,8 @@ def _grounds_and_holes(
         kind or min(_GLIMS_HOLES) * bool(_named_by(one) & _HOLES)
         for one, kind in zip(features, kinds, strict=True)
     ]
+    if added := sum(not _word(one.attributes.get("line_type")) for one in features) - kinds.count(""):
+        _warn(f"{path}: {added:,} of its {len(features):,} polygons count as {_AS_HOLES}")
     if unknown := set(kinds) - {_GLACIER, "", *_GLIMS_HOLES, *_GLIMS_OTHERS}:
         raise UserError(
             f"{path}: a polygon's line_type is {min(unknown)!r:.40}, which may be ground or a hole; make it"
