@@ -30,6 +30,6 @@ Over 44 hours each then sealed 100 to 240. The real daemons sealed 115 to 239 an
 
 **What it costs.** If all sources lie behind such a relay, it may lift fewer than a page could take.
 
-**What is left.** Six new seeds sealed 278 to 374. On real daemons and a busy machine the test had sealed 130 and 224, and with the fix it sealed 134. In both of the low runs many turns could not seal at all, which was not traced.
+**What is left.** Six new seeds sealed 278 to 374. On real daemons and a busy machine the test had sealed 130 and 224, and with the fix it sealed 134. Side by side it then sealed 283 with the fix and 216 without. In both of the low runs many turns could not seal at all, which was not traced.
 
 **The tests.** `tests/mote/test_overload.py`.
