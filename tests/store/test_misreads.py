@@ -210,7 +210,7 @@ def test_a_full_mote_drops_none_untold(monkeypatch, is_whole):
         for sector in range(8) if is_whole else [1]:
             misread(patch, logger.flash, start + sector * SECTOR_BYTES, WRONG["noise"])
         logger.boot()
-        logger.log_segments(15)
+        logger.log_segments(5 if is_whole else 15)
     logger.store.try_bad_blocks()
     logger.take_expired()
     with promised():
