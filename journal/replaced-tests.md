@@ -966,33 +966,36 @@ Those of M4 and M40 need the new harnesses, and were not played there. By [its p
 | The script of `sensor status` has 900 s for 420 to log its readings | That limits only its set-up. The count and the check are the same. It was played again, passed 20,000 readings, and holds |
 
 ## The third mends since 0.4.0
-An independent reading covered every change to an existing test, checker, model or promise from f06f38d1 to 5b444fb5. Where reading could not decide, the old test was played on the new code, or the new test on the old.
+An independent reading covered every change to an existing test, checker, model or promise from f06f38d1 to 8351713c. Where reading could not decide, the old test was played on the new code, or the new test on the old.
 New tests were read only where they replace an old one. Scripts were compared with their originals, and not played.
 
 ### Not as strict
 | test or rule | what the change hid | since then |
 | --- | --- | --- |
-| `make devices` emulates eight cores, for two (K8) | That is four times the processor, given after the trial failed. It [passed on two](devices.md#the-emulated-runs) with the earlier round, and no run under emulation shows whether the host or the product is slower now | **Not restored,** since it fails on two. The pass shows that the kernel's radios and flash work. It mends nothing |
+| `make devices` emulated eight cores, for two (K8) | That is four times the processor, given after the trial failed. It [passed on two](devices.md#the-emulated-runs) with the earlier round, and no run under emulation shows whether the host or the product is slower now | **Restored,** and it fails, under S11. The pass on eight shows only that the kernel's radios and flash work |
 | `at_most_1500_frames` goes by the mote's own clock | That is the contract. But one jump of 60 hours allowed 91,500 frames, where the contract allows 3,000 | **Narrowed.** No jump frees more than one budget. A fast mote's burst within one of its hours still passes |
-| D29 and D34 excuse the silence of a twin that has given up its id | That silence is true. But they also excuse the hours before the twin was made | Open |
+| D29 and D34 excuse the silence of a twin that has given up its id | That silence is true. But they also excused the hours before the twin was made | **Narrowed** to the time since the last visit before it, with a test |
 | `test_however_often_a_link_has_blinked…` patches M21's mend out | The mend rightly broke its demand that blinks store nothing. But the real mote then played that history no more | **Restored** beside the patched case. The reading comes home in both |
+| `test_overtaken_rows` (A45) was removed, though it still failed | Commands now take turns, but a sensor's own program can still overtake a row | **Restored,** as expected to fail |
+| `test_whole_files` lost seeds 433 and 522 when their mend was undone | Two sound files with decimal commas are refused | Open under T40, and **no test has them** |
 
 ### Steps back
-Three kinds of old test fail on the new code, and were changed or removed. None asked what the contract owes.
+Two kinds of old test fail on the new code, and were changed. Neither asked what the contract owes.
 
 | old test | why it went | what users lose |
 | --- | --- | --- |
 | `test_rival_boards`: no row once one of two boards is erased, and the script of that cure under a fast clock | A chance wipe sends the drone the same bytes, and the other board's losses then went unnamed. The tests demand exactly `unchecked`, and still no row after a dismissal | Such an id is never called whole again |
 | `test_but_dead_ones_are`: a flight over too few others | A49's short visit looks the same, and must name nobody. The case now calls the roll | Without `--roll-call`, the dead are named hours later |
-| `test_overtaken_rows` (A45), which was expected to fail | That refusal happened, and the manual says that it counts. `test_files_take_turns` makes the old demand of the commands | A sensor's own program can still overtake a row, which then counts as refused |
 
-No passing test was marked as expected to fail. The new expected failures of A69, K27, M4, M15, M31, M35, M48, S4 and S26 fail at f06f38d1 too. S20's needs the new store, and was not played there.
+**One new expected failure passes at f06f38d1:** a sound file with a remark that mentions UTC is now refused (T40).
+Six passing cases of `sites/test_turns` were marked, and two of `test_what_a_file_says` gave way to marked ones, when their mends were undone (T57, T40). All those fail at f06f38d1 too.
+So do the new expected failures of A33, A69, K27, M4, M15, M31, M48, S4, S26, T33 and T57, and M35's misread boot. M35's full mote stops there in its set-up, which decides nothing. Those of K25, S20 and S27 were not played there.
 S11's mark moved from seed 2, which now passes, to seed 1, which had 16 late readings and has 11. Of seeds 0 to 11, nine failed and one does.
 
 ### Rightly changed
 | test or rule | verdict |
 | --- | --- |
-| Each twin has its own budget; a stall must be seen; `check` attacks every page, and owes an answer after a boot on failing reads; two more searches of the model | Stricter. Seals that waited for a majority are named, and are still breaches |
+| Each twin has its own budget; a stall must be seen; `check` attacks every page, and owes an answer after a boot on failing reads; more searches of the model | Stricter. Seals that waited for a majority are named, and are still breaches |
 | `test_ages`, `test_hints`, `test_page_flight`, `test_thin_monitor`, `test_twins_told_apart` | Stricter. The old seeds are kept |
 | The marks of A14, A33, A49, M4, M21, M40, S1, S5 and T40 are off for their old cases | Each has an heir that asserts as much, but for the cure above |
 | M31's flag, M35's upgrade and M35's nine bad places | The old cases now pass. The marks that are left are on harder faults, and the upgrade's message is tested with nine bad blocks |
@@ -1001,5 +1004,5 @@ S11's mark moved from seed 2, which now passes, to seed 1, which had 16 late rea
 | `test_loggers`: a zone that contradicts a mentioned offset | Six old cases asserted a wrong time |
 | `test_marks`: a mark that lacks one bit is a seal | Only a source that has the evidence begins a mark. No flipped bit may now undo a seal, and still none may make one |
 | `test_worn_flash` fails any write within the bad block | Writes are now shorter than a block, so the same ones fail |
-| `watch/test_sources` has less room, and two scripts of refusals have more rows | Short readings take less flash, so the old loads no longer filled the mote. The demands are the same |
+| `watch/test_sources` has less room, and three scripts of refusals have more rows, and longer to take them | Short readings take less flash, so the old loads no longer filled the mote. The demands are the same |
 | The RAM's tables, the manual's promises, and the lists of long tests | They follow the product, or the contract's words |
