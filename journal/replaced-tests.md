@@ -966,7 +966,7 @@ Those of M4 and M40 need the new harnesses, and were not played there. By [its p
 | The script of `sensor status` has 900 s for 420 to log its readings | That limits only its set-up. The count and the check are the same. It was played again, passed 20,000 readings, and holds |
 
 ## The third mends since 0.4.0
-An independent reading covered every change to an existing test, checker, model or promise from f06f38d1 to 8351713c. Where reading could not decide, the old test was played on the new code, or the new test on the old.
+An independent reading covered every change to an existing test, checker, model or promise from f06f38d1 to f7099227. Where reading could not decide, the old test was played on the new code, or the new test on the old.
 New tests were read only where they replace an old one. Scripts were compared with their originals, and not played.
 
 ### Not as strict
@@ -978,6 +978,7 @@ New tests were read only where they replace an old one. Scripts were compared wi
 | `test_however_often_a_link_has_blinked…` patches M21's mend out | The mend rightly broke its demand that blinks store nothing. But the real mote then played that history no more | **Restored** beside the patched case. The reading comes home in both |
 | `test_overtaken_rows` (A45) was removed, though it still failed | Commands now take turns, but a sensor's own program can still overtake a row | **Restored,** as expected to fail |
 | `test_whole_files` lost seeds 433 and 522 when their mend was undone | Two sound files with decimal commas are refused | Open under T40, and **no test has them** |
+| `test_a_full_mote_drops_none_untold` (M35) logs 5 segments for 15 after a misread block | It is still expected to fail by its loss. But with 15, a reading then failed with "the flash is full" | Open. That is only among the suspects, and **no test has it** |
 
 ### Steps back
 Two kinds of old test fail on the new code, and were changed. Neither asked what the contract owes.
