@@ -9,6 +9,14 @@ Edits to tests and checkers were reviewed afterwards, apart from the work that m
 | `make model` | 7255b360 | all 116 searches ended as they should |
 | `make devices` | 7255b360 | passed with eight emulated cores. **With two it [never got started](bug-k8-emulated-devices.md)** |
 | the 115 scripts of earlier releases' bugs | 7255b360 | 97 hold. 17 do not, as on 0.4.0. The last had a reading refused in its set-up on an overloaded machine, and held when played again |
+| aimed tortures, 100 seeds of each of four kinds | 7847d5c4 | **16 of 400 failed.** 11 were late for want of a majority (S8). In three of `--wear` a mote stayed `behind` too long (A33; seed 41 is not traced), and seed 81 is a false alarm. Seed 57 showed [A70](bug-a70-replayed-copies.md), and passes since. Of nine that were also played on 0.4.0, all but that one fail there too |
+| recorded histories of real daemons, by an independent checker | 7255b360 | 19, with 115,455 readings, 190 flights and 507 faults, had no wrong value, false `complete` or lost seal. 77 of the 140 promises had no case |
+| `make demo` from a fresh clone, a wheel and a git URL; the tutorial as printed | 0a6b0415 | passed |
+| `make fuzz`, which needs about 49 core-hours | several | three fuzzers ran all 200 seeds, and ten ran 3 to 101. They found two faults, both mended |
+| harsh flicker among 3,000 motes, one run of each | before and after the round's mends | **87.0% in time, and then 79.4%.** Not traced |
+| the 114 scripts of 0.4.0's bugs, `make blackbox`, `history` and `upgrade`, the other tortures, and 3,000 real processes | | not run whole |
+
+The benchmark below, run in the same way, gave these for b0a62ed1 and 05d79e8c: `fly` 4.6 (4.3 to 4.7) and 4.9 (4.8 to 5.0), `health` 0.7 (0.7 to 0.8) and 1.0 (1.0 to 1.1), `export` 12.1 (10.8 to 12.6) and 13.3 (12.5 to 15.6).
 
 ## The second mends after release 0.4.0
 | check | commit | result |

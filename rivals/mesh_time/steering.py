@@ -24,7 +24,7 @@ from frostline.rivals.mesh_time.frame import FREE_WRAP, TRIM_MAX, Sync, open_syn
 # These were chosen by measurement (journal/keeping-time.md).
 PERIOD_CYCLES: Final = 2
 _LISTENS: Final = 3  # neighbours a period, and besides them the one whose time is farthest
-_SLEW_GAIN: Final = 0.6  # the share of its distance from the middle that a mote makes up in a period
+_SLEW_GAIN: Final = 0.8  # the share of its distance from the middle that a mote makes up in a period
 _FAR_GAIN: Final = 0.3  # and more, of what is beyond
 _NOISE: Final = 80  # so many ticks, once the mesh is no longer young
 

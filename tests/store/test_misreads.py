@@ -6,6 +6,7 @@ import pytest
 
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.sim.flash import blank
+from frostline.mote.retry import succeeds
 from tests.store.chips import Logger, id_of
 from tests.support.known import known_bug, promised
 from tests.support.stored import address_of
@@ -215,3 +216,15 @@ def test_a_full_mote_drops_none_untold(monkeypatch, is_whole):
     logger.take_expired()
     with promised():
         logger.check()
+
+
+@known_bug("M35")
+def test_a_full_mote_logs_on_when_a_block_that_it_uses_again_is_still_misread(monkeypatch):
+    logger = nearly_full().copy()
+    logger.store.tidy(logger.now_s)
+    start = address_of(logger.store.readings.stream, 2 * BLOCK_BYTES)
+    for sector in range(8):
+        misread(monkeypatch, logger.flash, start + sector * SECTOR_BYTES, WRONG["noise"])
+    logger.boot()
+    with promised():
+        assert succeeds(lambda: logger.log_segments(15), tries=1)
