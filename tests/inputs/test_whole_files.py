@@ -95,7 +95,7 @@ class Whole:
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_whole_file_is_taken_with_the_right_values(tmp_path, shape) -> None:
-    for seed in *range(400), 522, *[433] * (shape not in SHAPES[:2]):
+    for seed in *range(400), *[433, 522] * (shape not in SHAPES[:2]):
         if not (whole := Whole(Random(seed), shape)).true:
             continue
         found = whole.read(tmp_path)
@@ -132,9 +132,10 @@ def test_a_whole_file_has_no_fault(tmp_path, kind):
 
 @known_bug("T40")
 @pytest.mark.parametrize("shape", SHAPES[:2])
-def test_a_file_with_as_many_decimal_commas_as_separators_is_taken(tmp_path, shape) -> None:
+@pytest.mark.parametrize("seed", [433, 522])
+def test_a_file_with_as_many_decimal_commas_as_separators_is_taken(tmp_path, shape, seed) -> None:
     found = None
     with suppress(UserError):
-        found = Whole(Random(433), shape).read(tmp_path)
+        found = Whole(Random(seed), shape).read(tmp_path)
     with promised():
         assert found and not found.faults

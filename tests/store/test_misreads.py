@@ -5,8 +5,8 @@ from functools import cache, partial
 import pytest
 
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
-from frostline.sim.flash import blank
 from frostline.mote.retry import succeeds
+from frostline.sim.flash import blank
 from tests.store.chips import Logger, id_of
 from tests.support.known import known_bug, promised
 from tests.support.stored import address_of
