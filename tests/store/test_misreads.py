@@ -228,3 +228,21 @@ def test_a_full_mote_logs_on_when_a_block_that_it_uses_again_is_still_misread(mo
     logger.boot()
     with promised():
         assert succeeds(lambda: logger.log_segments(15), tries=1)
+
+
+@known_bug("M35")
+def test_a_block_that_is_misread_through_two_boots_keeps_its_readings(monkeypatch):
+    logger = Logger(blank(FLASH_BYTES))
+    logger.log_segments(3)
+    logger.store.tidy(logger.now_s)
+    start = address_of(logger.store.readings.stream, BLOCK_BYTES)
+    with monkeypatch.context() as patch:
+        for sector in range(8):
+            misread(patch, logger.flash, start + sector * SECTOR_BYTES, WRONG["ones"])
+        for _ in range(2):
+            logger.boot()
+            logger.store.tidy(logger.now_s)
+        logger.log_segments(3)
+    logger.boot()
+    with promised():
+        logger.check()
