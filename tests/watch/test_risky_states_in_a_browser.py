@@ -1,7 +1,5 @@
 """Risky states of the pages, as a person sees them. tests/sites/test_risks.py has the headlines."""
 
-from datetime import UTC, datetime
-
 import pytest
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
@@ -11,9 +9,9 @@ from frostline.geo.geography import Geography
 from tests.report.browser import DESK_PX, opened
 from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.commands import frostline
-from tests.support.live_mesh import live_mesh
+from tests.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
 from tests.watch.test_in_a_browser import visiting
-from tests.watch.watching import DEPTHS, PROBE, Watched, record_flight, serving
+from tests.watch.watching import DEPTHS, Watched, record_flight, serving
 
 
 @pytest.fixture
@@ -23,30 +21,21 @@ def camp(tmp_path, monkeypatch) -> Camp:
 
 @pytest.mark.parametrize("has_a_site", [False, True])
 def test_after_a_landslide_both_pages_call_for_a_flight_now(tmp_path, has_a_site) -> None:
-    with live_mesh(tmp_path, hour_seconds=4, motes=16, k=4, neighbours=15, quorum=4, holders=3) as mesh:
-        mesh.wait_until(mesh.inject("destroy", motes=[0, 1, 2, 3]).at + 0.1)
-        mesh.down()
+    run = after_a_landslide(tmp_path)
     if has_a_site:
-        (mesh.run / "site.toml").write_text(ONE)
-    with serving(mesh.run) as (address, _), visiting(address, DESK_PX) as page:
+        (run / "site.toml").write_text(ONE)
+    with serving(run) as (address, _), visiting(address, DESK_PX) as page:
         page.shows("body", "Sealing has stopped")
         assert "No sign of trouble" not in page.texts("body")[0]
-    frostline("report", mesh.run, "--jobs", 1)
-    with opened(mesh.run / "report.html") as report:
+    frostline("report", run, "--jobs", 1)
+    with opened(run / "report.html") as report:
         words = report.driver.find_element(By.TAG_NAME, "body").text
         assert "Needs attention" in words and "now, since nothing seals" in words
 
 
 def test_a_rehearsals_lost_row_that_is_home_again_is_said_to_be(tmp_path) -> None:
-    row = PROBE.pack([1] * 3, datetime(2026, 8, 1, tzinfo=UTC))
-    with live_mesh(tmp_path, hour_seconds=4, motes=12, k=6, neighbours=11, quorum=4, holders=3) as mesh:
-        mesh.inject("partition", motes=[0], for_hours=1_000)
-        mesh.submit(0, row)
-        mesh.wait_until(mesh.inject("wipe", motes=[0], for_hours=0).at + 0.1)
-        mesh.submit(0, row)
-        frostline("fly", mesh.run, "--roll-call")
-        mesh.down()
-    with serving(mesh.run, *DEPTHS) as (address, _), visiting(address, DESK_PX) as page:
+    run = with_a_lost_row_home_again(tmp_path)
+    with serving(run, *DEPTHS) as (address, _), visiting(address, DESK_PX) as page:
         page.shows("body", "submitted again, and is home")
 
 
