@@ -156,6 +156,7 @@ class Daemon:
         self._settings = settings
         self._flash = flash
         self._take_in_unread = partial(take_in_unread, folder, settings.config, flash)
+        self._awaits_a_block = bool(flash.kept_blocks)
         config = settings.config
         sleeps = config.link_layer != DIRECT
         coprocessor = (
@@ -256,7 +257,7 @@ class Daemon:
         self._binding.tend()
         if self._flash.kept_blocks - self._flash.bad_blocks:  # so they wait for room
             with suppress(OSError, UserError):
-                self._take_in_unread(mote.state)
+                self._awaits_a_block = self._take_in_unread(mote.state)
         self._keys.tend(mote.clock.monotonic_s)
         self._outages.note()
         with suppress(OSError):  # the flash has logged it, and the next tending tries again
@@ -341,14 +342,15 @@ class Daemon:
                 return {"state": state}
             if self._own.is_sealed(reading):
                 return {"state": "sealed"}
-            if self._mote.state.store.chip.unread or self._flash.kept_blocks:
+            if self._mote.state.store.chip.unread or self._awaits_a_block:
                 raise OSError("it may be in a segment that cannot be read")
         except OSError:
             with suppress(UserError):
                 if state := self._fates.state_of(reading):
                     return {"state": state}
-            why = self._flash.last_error or "a block waits to be upgraded"
-            return {"error": f"the flash failed: {why}; ask again later"}
+            failure = self._flash.last_error
+            why = f"the flash failed: {failure}" if failure else "it may be in a block that looks damaged"
+            return {"error": f"{why}; ask again later"}
         except UserError as error:
             return {"error": str(error)}
         return {"state": "unknown"}

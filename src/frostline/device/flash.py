@@ -18,6 +18,7 @@ from frostline.device.flash_contents import has_store, records_in
 from frostline.device.image_flash import ERASED, ImageFlash, programmed
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
+from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
 from frostline.mote.store.chip import readable_part
 from frostline.upgrade.ring import has_ring, unused_from
@@ -46,7 +47,7 @@ class _Device:
         self._device_bytes = size
         self.last_error = ""  # since the daemon started
         self.bad_blocks: frozenset[int] = frozenset()  # that could not be read at the start
-        self.kept_blocks: frozenset[int] = frozenset()  # that must not be erased (unread_blocks.py)
+        self.kept_blocks: frozenset[int] = frozenset()  # that must not be changed (unread_blocks.py)
         self._descriptor = descriptor
         self._is_read_only = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
         self._complained_s = -inf
@@ -102,7 +103,7 @@ class _Device:
 
     def _check_not_kept(self, block: int) -> None:
         if block in self.kept_blocks:
-            raise OSError(errno.EIO, f"block {block} waits to be upgraded")
+            raise BadBlock(errno.EIO, f"block {block} waits to be upgraded")
 
     def _can_read(self, block: int) -> bool:
         return succeeds(partial(self._read, block * BLOCK_BYTES, BLOCK_BYTES), _READS_MAX)
@@ -167,6 +168,7 @@ class MtdFlash(_Device):
 
     def program(self, offset: int, data: bytes) -> None:
         self.check()
+        self._check_not_kept(offset // BLOCK_BYTES)
         expected = programmed(self.read(offset, len(data)), data)
         with self._doing("program"):
             self._write(offset, expected)
@@ -239,6 +241,7 @@ class FileFlash(_Device):
         return blocks[offset % BLOCK_BYTES :][:size]
 
     def program(self, offset: int, data: bytes) -> None:
+        self._check_not_kept(offset // BLOCK_BYTES)
         numbers = _blocks_of(offset, len(data))
         blocks = ImageFlash(b"".join(map(self._block, numbers)))
         blocks.program(offset % BLOCK_BYTES, data)

@@ -3,7 +3,7 @@
 The upgrade goes on without them, as if they were lost. But the error may pass. So a file of the mote's folder
 names them, with the rest of the former flash, which has the fates of their readings. These things hold:
 
-- The file is written before the flash is, and a block that it names is never erased.
+- The file is written before the flash is, and a block that it names is never erased or written.
 - A block leaves the file only once it has been read whole, and today's store has each of its readings.
 
 Its codewords are left out, since the mote vouches for nothing from before its upgrade.
@@ -64,9 +64,9 @@ def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, form
     """Before an upgrade from that image writes anything."""
     blocks = frozenset(block for block in flash.bad_blocks if block < unused_from(former))
     # A first image that was cut short has nothing to give.
-    damaged = set() if folder.first_image.exists() else damaged_blocks(former) - blocks
-    if len(flash.bad_blocks) + len(damaged) <= BAD_BLOCKS_MAX:
-        blocks |= damaged
+    if not folder.first_image.exists():
+        damaged = [block for block in damaged_blocks(former) if block not in flash.bad_blocks]
+        blocks = blocks.union(damaged[: max(BAD_BLOCKS_MAX - len(flash.bad_blocks), 0)])
     readings = FormerMote(former).readings if blocks else {}  # since its owner's name may be unread
     if readings and not any(_is_own(one.raw, config) for one in readings.values()):
         raise UserError(f"wrong key: the flash {flash.path} has another mote's readings; give it its own")
@@ -75,21 +75,28 @@ def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, form
 
 def take_in_unread(
     folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, state: State | None = None
-) -> None:
-    """At each start, before the mote boots. What fails is tried again with the running mote's `state`."""
-    unread = recall_unread(folder, config, flash)
+) -> bool:
+    """At each start, before the mote boots. What fails is tried again with the running mote's `state`.
+
+    Return whether a sensor should wait for a block. It need not for damage that has outlasted a window.
+    """
+    unread, unchanged = recall_unread(folder, config, flash), set()
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):
         with suppress(OSError, UserError, NoRoom):
             image = _with_block(unread.image, block, flash.read(block * BLOCK_BYTES, BLOCK_BYTES))
             if image == unread.image and block in damaged_blocks(image):
+                unchanged.add(block)
                 continue
             into = state or State(config, flash, room_of(config), 0, Telemetry())
             _add_readings(FormerMote(unread.image), FormerMote(image), into)
-            rest = Unread(image, unread.blocks - ({block} - damaged_blocks(image)))
+            rest = Unread(image, unread.blocks - {block}.difference(damaged_blocks(image)))
             _keep(folder, config, flash, rest)
             unread = rest
     if unread.blocks and not state:
         _log.warning("blocks %s of the flash wait to be upgraded, with their readings", sorted(unread.blocks))
+    if state and unchanged and unchanged == unread.blocks:
+        return state.now_s <= FormerMote(unread.image).state.monotonic_s + config.window_s
+    return bool(unread.blocks)
 
 
 def _add_readings(before: FormerMote, after: FormerMote, state: State) -> None:

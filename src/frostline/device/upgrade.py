@@ -1,11 +1,13 @@
 """Taking over the flash of a former release, with a power cut allowed at any instant.
 
 A full flash has no room for a second copy of itself. So its old and new images first go into one file of the
-mote's folder. The flash is rewritten from that, from the beginning if need be, and the file is then deleted.
+mote's folder. The flash is rewritten from that, from the beginning if need be.
+The file is deleted only once all of the new image has been read back.
 """
 
 import logging
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -55,8 +57,7 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
     """The flash has `held`, and is no other mote's. Return what it has afterwards."""
     old, new = _read_images(folder, config)
     seen = recall_unread(folder, config, flash).hidden_in(held)
-    # The former release may have run again since those were saved.
-    if is_former(held) and not (old and {*read_ring(seen).records} <= {LOSS, *read_ring(old).records}):
+    if is_former(held) and (not old or _is_outrun(old, held, seen)):
         note_unread(folder, config, flash, held)
         old, new = held, upgraded(held, config, flash.kept_blocks.union(flash.bad_blocks))
     first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
@@ -76,6 +77,12 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
         folder.upgrade.unlink()
         sync_folder(folder.path)
     return held
+
+
+def _is_outrun(old: bytes, held: bytes, seen: bytes) -> bool:
+    """Whether the former release has run again. More in a kept block counts only if nothing is erased yet."""
+    saved, now, unkept = ({*read_ring(image).records} - {LOSS} for image in (old, held, seen))
+    return saved < now or not unkept <= saved
 
 
 def _keep_images(folder: MoteFolder, config: MoteConfig, old: bytes, new: bytes) -> None:
@@ -117,8 +124,28 @@ def _block_of(image: bytes, block: int) -> bytes:
 
 def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int]], bytes]) -> bytes:
     """`without` makes the image again, with nothing in the blocks that turn out to be worn."""
-    blocks, worn = range(FLASH_BYTES // BLOCK_BYTES), set()
-    for block in blocks:
+    blocks, worn = range(FLASH_BYTES // BLOCK_BYTES), set[int]()
+    while len(worn) <= BAD_BLOCKS_MAX:
+        _erase_for(flash, image, worn)
+        if any(_block_of(image, block) for block in worn):
+            image = without(flash.bad_blocks | flash.kept_blocks | worn)
+        used = {block: data for block in blocks if (data := _block_of(image, block))}
+        for block, data in used.items():
+            flash.program(block * BLOCK_BYTES, data)
+        flash.sync()
+        if not (wrong := {block for block, data in used.items() if _read_back(flash, block) != data}):
+            _log.info("the flash %s was of an earlier release, and has been upgraded", flash.path)
+            return image
+        worn |= wrong
+    raise UserError(
+        f"cannot upgrade the flash {flash.path}: blocks {sorted(worn)} do not keep what is written; start"
+        " the daemon again, or give it another flash"
+    )
+
+
+def _erase_for(flash: DeviceFlash, image: bytes, worn: set[int]) -> None:
+    """The blocks that fail are added to the `worn`."""
+    for block in range(FLASH_BYTES // BLOCK_BYTES):
         try:
             if _block_of(image, block) or block not in {*flash.bad_blocks, *flash.kept_blocks}:
                 flash.erase(block)  # also one that reads as blank, since an erase that was cut short may
@@ -127,11 +154,9 @@ def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int
             worn.add(block)
             if len(worn) > BAD_BLOCKS_MAX:
                 raise
-    if any(_block_of(image, block) for block in worn):
-        image = without(flash.bad_blocks | flash.kept_blocks | worn)
-    for block in blocks:
-        if data := _block_of(image, block):
-            flash.program(block * BLOCK_BYTES, data)
-    flash.sync()
-    _log.info("the flash %s was of an earlier release, and has been upgraded", flash.path)
-    return image
+
+
+def _read_back(flash: DeviceFlash, block: int) -> bytes:
+    with suppress(OSError):
+        return flash.read(block * BLOCK_BYTES, BLOCK_BYTES).rstrip(ERASED)
+    return b""

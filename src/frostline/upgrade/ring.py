@@ -20,6 +20,7 @@ BLOCKS = 64
 _LAP_BYTES = 4  # of which the first is the format, less one
 _HEADER_BYTES = _LAP_BYTES + OVERHEAD_BYTES
 _ROOM_END = BLOCK_BYTES - _HEADER_BYTES
+_HOLE = b"\xff" * 2 * entry.ENTRY_BYTES_MAX  # more than a torn write leaves blank
 _LINK_KIND = b"\xfe\x4c"
 _LINK = Struct(">2sIB")  # that, the sum of the entry before, and how many blocks older the oldest is
 
@@ -43,18 +44,22 @@ def unused_from(image: bytes) -> int:
     return BLOCKS if _is_committed(image[numbers[-1] * BLOCK_BYTES + _ROOM_END]) else len(numbers)
 
 
-def damaged_blocks(image: bytes) -> set[int]:
-    """Those that lack a record which was durable, or are missing from the ring and are not blank."""
+def damaged_blocks(image: bytes) -> list[int]:
+    """Those that lack something durable, newest first. Then any that are not blank and may be of the ring."""
     numbers, damaged = _numbers_in(image), set()
     for number in numbers:
         block = image[number % BLOCKS * BLOCK_BYTES :][:BLOCK_BYTES]
         if any(record == LOSS for _, record in _entries_in(block[:_ROOM_END], number * BLOCK_BYTES)):
             damaged.add(number)
+        if _HOLE in block[:_ROOM_END].rstrip(b"\xff"):
+            damaged.add(number)
         if number + 1 not in numbers and _is_committed(block[_ROOM_END]):
             damaged.add(number + 1)
     damaged.update(set(range(min(numbers, default=0), max(numbers, default=0))).difference(numbers))
-    places = {number % BLOCKS for number in damaged}
-    return {place for place in places if image[place * BLOCK_BYTES :][:BLOCK_BYTES].strip(b"\xff")}
+    places = [number % BLOCKS for number in sorted(damaged, reverse=True)]
+    others = sorted(set(range(unused_from(image))).difference(number % BLOCKS for number in numbers))
+    places += [place for place in others if image[place * BLOCK_BYTES :][:BLOCK_BYTES].strip(b"\xff")]
+    return list(dict.fromkeys(places))
 
 
 def read_ring(image: bytes) -> Ring:

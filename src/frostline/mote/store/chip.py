@@ -156,6 +156,8 @@ class Chip:
             try:
                 self._durably(change)
                 return
+            except BadBlock:  # the flash withholds that block, and nothing has failed
+                raise
             except OSError as error:
                 if self._gives_up(operation, tries):
                     raise self._write_failure(error, address, change) from None
