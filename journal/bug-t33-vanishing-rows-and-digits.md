@@ -38,3 +38,10 @@ It also found no cut seen among values that could be error codes, as 78 °F or a
 **A fifth such test** found that codes and true values then judged each other. Codes now never vote, unless so many differ that they are measurements, but they count as neighbours of a stunted number.
 
 **A sixth** changed the decimals of a logger that writes one row a file. The last file's three votes renewed themselves, so every later row was called cut. Each file that breaks the habit now costs it a vote, so two rows are named at most, and none if all columns changed alike.
+
+**A seventh** cut a number within four rows of `-9999`, and it was taken. The code counted as a neighbour, so the column looked unsteady.
+A number is now also judged by the true values of its depth within four rows, and by the nearest four on either side, however many codes lie between. Both are needed: few may be left in the first, and the second may span an outage in which the ground warmed.
+The same mistake passed `-69` of a nearby `-6999` among true values, which is named too.
+
+My first try named a true -9 among -10 near `-9999`, in 11 of 400 drawn files of whole degrees, so the start of a code must be over 2 degrees out. It also judged a long table's number by another depth's.
+Of 4,800 drawn whole files that hover at the start of their code, 84 are refused, as many as before. All are among those in which three rows in ten are codes.

@@ -169,3 +169,43 @@ def test_a_habit_of_earlier_files_ends_once_later_ones_do_not_keep_it(tmp_path, 
     assert not faults(range(1, 9), "-1.250")
     for files, day in enumerate(range(9, 20)):  # each is read twice, as while it grows
         assert faults([day], "-1.25") == faults([day], "-1.25") == (files < lost)
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+@pytest.mark.parametrize("code", ["-9999", "-127", "85", "-888.88"])
+def test_a_cut_number_is_named_however_error_codes_lie_around_it(tmp_path, code, is_long) -> None:
+    for are_codes in product([False, True], repeat=8):
+        cells = ["-12.7", "-12.6"] * 12
+        for row, is_a_code in zip([6, 7, 8, 9, 11, 12, 13, 14], are_codes, strict=True):
+            cells[row] = code if is_a_code else cells[row]
+        cells[10] = "-1"
+        assert named(tmp_path, cells, is_long=is_long) == {10}, cells
+
+
+def test_so_it_is_beside_an_outage_in_which_the_ground_warmed(tmp_path) -> None:
+    cells = [*["-12.7", "-12.6"] * 3, "-1", *["-9999"] * 50, *["-5.1", "-5.2"] * 3]
+    assert named(tmp_path, cells) == {6} and named(tmp_path, cells[::-1]) == {56}
+
+
+@pytest.mark.parametrize("ground", ["-12.7", "1.5", "3"])
+@pytest.mark.parametrize("cut", ["-6", "-69"])
+@pytest.mark.parametrize("row", [6, 9, 11, 14])
+def test_what_is_left_of_a_code_does_not_pass_for_a_temperature(tmp_path, ground, cut, row) -> None:
+    cells = [ground] * 20
+    cells[10], cells[row] = cut, "-6999"
+    assert named(tmp_path, cells) == {10}
+
+
+@pytest.mark.parametrize("form", ["no zeros", "sixteenths", "halves", "whole"])
+def test_no_whole_number_of_a_sensor_that_fails_now_and_then_is_named(tmp_path, form) -> None:
+    for seed in range(60):
+        rng = Random(seed)
+        code, first = rng.choice([("-127", -1), ("-127", -12), ("-9999", -9)])
+        values = walk(rng, 200, first, rng.choice([0.002, 0.03, 0.1]))
+        cells = [code if rng.random() < 0.05 else FORMS[form](value) for value in values]
+        assert not named(tmp_path, cells), seed
+
+
+def test_in_a_long_table_the_first_number_of_a_depth_is_judged_by_that_depth(tmp_path) -> None:
+    cells = ["-1", "-9999", *["-12.7", "-12.6"] * 4]
+    assert named(tmp_path, ["3.25"] * 10, cells, is_long=True) == {1}

@@ -1,4 +1,4 @@
-"""Sound files that are refused, and a cut number that is not."""
+"""Sound files that are refused."""
 
 from contextlib import suppress
 
@@ -8,7 +8,6 @@ from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told
 from frostline.inputs.loggers.zones import zone_named
 from tests.inputs.test_drawn_files import read
-from tests.inputs.test_last_numbers import named
 from tests.support.known import known_bug, promised
 
 FILES = {
@@ -26,12 +25,3 @@ def test_a_sound_file_is_taken_given_every_option(tmp_path, kind):
         rows = read(tmp_path, "\n".join(FILES[kind]) + "\n", told).rows
     with promised():
         assert rows
-
-
-@known_bug("T33")
-def test_a_cut_number_is_named_though_an_error_code_is_near(tmp_path):
-    cells = ["-12.7", "-12.6"] * 12
-    cells[10:12] = "-1", "-9999"
-    found = named(tmp_path, cells)
-    with promised():
-        assert found == {10}

@@ -4,13 +4,14 @@ A cut number is a whole one too, so only the others of its column can tell. They
 - It is *unpadded*. A needless zero, as in -12.70, shows that the logger writes nothing shorter, and a shorter
   number shows that it does. The nearest of both kinds vote.
 - It is *stunted*: the start of the number beside it, and far from where a steady column runs.
+  Error codes never hide that: they are passed over, unless it is the start of one.
 """
 
 import re
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
-from itertools import pairwise
+from itertools import pairwise, product
 from math import inf
 from statistics import median_low
 from typing import NamedTuple
@@ -27,6 +28,7 @@ _SAMPLED_ROWS = 200
 _STEADY_ROWS = 4  # on either side
 _LEAP_STEPS = 10
 _LEAP_MIN = 0.5  # the step of the coarsest thermometers
+_CODE_LEAP_MIN = 2  # for the start of a code, since a true -9 may stand among -10
 _NUMBER = re.compile(r"\W*?(?P<digits>\d*(?P<decimals>[.,]\d*)?)(?P<exponent>[eE][-+]?\d+)?-?")
 _PADDED = re.compile(r"[.,]\d*0([eE].*|-?)$|[eE][-+]?0*[0-2]$")
 
@@ -55,6 +57,7 @@ class _Number(NamedTuple):
     line: int  # or 0 if it does not end its line
     cell: str
     value: float
+    depth: str  # in a long table, whose depths follow each other as one column
 
 
 class LastNumbers:
@@ -67,11 +70,13 @@ class LastNumbers:
         self._tails: set[int] = set()  # of all those numbers
         self._pads = self._signs_last = False
 
-    def note(self, line: int, cells: Sequence[str], values: Sequence[float | None], last: int) -> None:
+    def note(
+        self, line: int, cells: Sequence[str], values: Sequence[float | None], last: int, depth: str = ""
+    ) -> None:
         """Of a row, in order. `line` is 0 if anything follows its `last`."""
         if (value := values[last]) is None:
             return
-        self._column.append(_Number(0 if value in self._codes else line, cells[last], value))
+        self._column.append(_Number(0 if value in self._codes else line, cells[last], value, depth))
         self._signs_last = self._signs_last or (value < 0 and cells[last].endswith("-"))
         if self._is_a_code(value):
             return
@@ -101,8 +106,7 @@ class LastNumbers:
         every, codes = self._column, self._codes_in(unit)
         self._column = [one for one in every if one.value not in codes]
         lengths = [_length_of(one.cell) for one in self._column]
-        stunted = {every[row] for row in self._stunted(every)}.intersection(self._column)
-        why = dict.fromkeys(stunted, "is only the start of the number beside it")
+        why = dict.fromkeys(self._stunted(every, codes), "is only the start of the number beside it")
         for row in self._unpadded(lengths, habits, heading, first_row):
             why[self._column[row]] = "has fewer decimals than the others"
         return {
@@ -159,23 +163,41 @@ class LastNumbers:
         own = (one for one in lengths if one.tail in usual)
         return max(own) if any(map(_PADDED.search, self._others)) else None
 
-    def _stunted(self, every: list[_Number]) -> Iterator[int]:
-        column = every if len(every) + len(self._others) >= _VALUES_MIN else []
-        for row, (_, cell, value) in enumerate(column):
-            beside = column[max(row - 1, 0) : row] + column[row + 1 : row + 2]
-            if not any(one.cell.startswith(cell) and one.value != value for one in beside):
+    def _stunted(self, every: list[_Number], codes: set[float]) -> Iterator[_Number]:
+        if len(every) + len(self._others) < _VALUES_MIN:
+            return
+        rows = (row for row, one in enumerate(every) if one.value not in codes)
+        for place, row in enumerate(rows):
+            own, near = every[row], _around(every, row)
+            beside = _around(self._column, place, 1) + [one for one in near if one.value in codes]
+            wholes = {one.value for one in beside if one.cell.startswith(own.cell)} - {own.value}
+            if not wholes:
                 continue
-            near = column[max(row - _STEADY_ROWS, 0) : row + 1 + _STEADY_ROWS]
-            values = [one.value for one in near if len(one.cell) > len(cell)]
-            if cell[-1] in ".,":
-                yield row
-            elif value and len(values) >= max(_STEADY_ROWS, len(near) - 2):
-                step = max(abs(one - other) for one, other in pairwise(values))
-                turns = (0,) if self._are_temperatures else (0, 360)  # a direction wraps round
-                if min(abs(one - value - turn) for one in values for turn in turns) > max(
-                    _LEAP_STEPS * step, _LEAP_MIN
-                ):
-                    yield row
+            # A run of codes is steady too. And the ground may have changed during one, or not.
+            runs = [near] + [
+                [one for one in run if one.value not in codes and one.depth == own.depth]
+                for run in (near, _around(self._column, place))
+            ]
+            kinds = product(runs, {one in codes for one in wholes})
+            if own.cell[-1] in ".," or any(self._is_a_spike(own, *kind) for kind in kinds):
+                yield own
+
+    def _is_a_spike(self, own: _Number, near: list[_Number], begins_a_code: bool) -> bool:
+        """What is left of a code may be as long as the true values."""
+        far = _CODE_LEAP_MIN if begins_a_code else inf
+        values = [
+            one.value for one in near if len(one.cell) > len(own.cell) or abs(one.value - own.value) > far
+        ]
+        if not own.value or len(values) < max(_STEADY_ROWS, len(near) - 1):
+            return False
+        step = max(abs(one - other) for one, other in pairwise(values))
+        turns = (0,) if self._are_temperatures else (0, 360)  # a direction wraps round
+        leap = min(abs(one - own.value - turn) for one in values for turn in turns)
+        return leap > max(_LEAP_STEPS * step, _CODE_LEAP_MIN if begins_a_code else _LEAP_MIN)
+
+
+def _around(column: list[_Number], row: int, rows: int = _STEADY_ROWS) -> list[_Number]:
+    return column[max(row - rows, 0) : row] + column[row + 1 : row + 1 + rows]
 
 
 def _are_mostly_padded(voters: Sequence[tuple[int, bool]]) -> bool:

@@ -140,7 +140,9 @@ def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: H
         one for one in rows if _ends_at(one.cells, value) and value > depth and one.line != table.unended
     )
     for line, cells in sorted(ending, key=lambda one: one.cells[depth]):
-        numbers.note(line * (len(cells) == value + 1), cells[value:], [value_in(cells[value])], 0)
+        numbers.note(
+            line * (len(cells) == value + 1), cells[value:], [value_in(cells[value])], 0, cells[depth]
+        )
     cut = numbers.faults(habits, table.headings[value], unit, str(rows[:1])) | _cut_depths(
         rows, depth, table.time_columns
     )
