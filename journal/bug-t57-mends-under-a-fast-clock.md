@@ -29,3 +29,17 @@ The live map's latest value still goes by its stamp.
 
 **Undone in part, and still open.** A third test broke the rule of the two passings in three ways: it withdrew the mend of a short file, and a sound upload after mere drift, and it took two loggers' rows for a mend. None had happened before it.
 So `taken_until` goes by stamps again, but for those in doubt, and only the order for `keep` stays as above. A sound mend needs the site file to name a reading's number, and not a time.
+
+**Narrowed by asking.** Both failed mends guessed which passing was meant, and the archive cannot know. The user does, so a correction may now say when it was `written`, by the true time.
+`sides_of` in `sites/turns.py` goes by the order of the records, which their numbers and the flights give:
+
+| a record is | with no `written` | with it |
+| --- | --- | --- |
+| stamped after `taken_until`, but was home before that | withdrawn, and counted in a message | corrected if it was home before `written` |
+| stamped before, but taken after one that is stamped after | likewise | spared, if it follows a spared one and is stamped after `written` |
+
+So the first record that is surely after the mend ends the correction, however often the clock was ahead. A reading's number in the site file would have been harder to find, and says nothing across a restart.
+
+**Cost.** A key in the site file. Without it, a sound mend by a fast clock is withheld until the key is added; nothing is erased. The test of a mend by the mote's own time now gives `written`, and a new one shows what happens without.
+
+**Still open.** If the true time is given while the clock is still ahead, nothing says whether the clock jumped before the mend or after it. To withhold those rows would punish every sound mend before a jump, so they stay, and exports name the lead and the time to give. `keep` after a clock was put right by hand is as before.

@@ -2,14 +2,14 @@
 
 import pytest
 
-from frostline.analysis import load
+from frostline.analysis import SurveyWarning, load
 from frostline.drone.archive import open_archive
 from frostline.formats import numbers
 from frostline.formats.reading import IN_DOUBT
 from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.known import known_bug, promised
 
-LEADS = [0, *(pytest.param(lead, marks=known_bug("T57")) for lead in (2, 240))]
+LEADS = [0, 2, 240]
 
 
 @pytest.fixture
@@ -56,23 +56,81 @@ def test_rows_that_were_stamped_too_late_are_withdrawn_by_the_true_time(camp, le
     correct(camp, f"discard = true\ntaken_until = {iso(25)}")
     give(camp, 2, "--again", hour=25)
     camp.fly(300)
-    found = values(camp)
-    with promised():
-        assert found == [2] * 3
+    assert values(camp) == [2] * 3 and ("add `written`" in camp.export()) == bool(lead)
+    correct(camp, f"discard = true\ntaken_until = {iso(25)}\nwritten = {iso(25)}")
+    assert values(camp) == [2] * 3 and "taken_until" not in camp.export()
 
 
 @pytest.mark.parametrize("delay", [0, 0.4])
 @pytest.mark.parametrize("lead", LEADS)
 def test_a_mend_by_the_motes_own_time_spares_all_that_it_takes_later(camp, lead, delay) -> None:
     give(camp, 1, hour=23 + lead)
-    correct(camp, f"discard = true\ntaken_until = {iso(24 + lead)}")
+    correct(camp, f"discard = true\ntaken_until = {iso(24 + lead)}\nwritten = {iso(24)}")
     give(camp, 2, "--again", hour=24 + lead + delay)
     camp.fly(24.5)
     give(camp, 3, hour=25, rows=range(3, 6))
     camp.fly(300)
+    assert values(camp) == [2, 2, 2, 3, 3, 3] and "taken_until" not in camp.export()
+
+
+@pytest.mark.parametrize("effect", ["discard = true", "offset = 1"])
+def test_rows_that_may_be_of_either_side_are_left_out_aloud(camp, effect) -> None:
+    give(camp, 1, hour=25)
+    give(camp, 2, hour=26, rows=range(3, 6))
+    camp.fly(24.5)
+    give(camp, 2, hour=25, rows=range(6, 9))
+    give(camp, 2, hour=27, rows=range(9, 12))
+    camp.fly(300)
+    correct(camp, f"{effect}\ntaken_until = {iso(26)}")
+    assert list(filter(None, values(camp))) == [2] * (6 if "offset" in effect else 3)
+    assert "6 records" in camp.export()
+    with pytest.warns(SurveyWarning) as caught:
+        load(camp.folder).site.series("Ridge")
+    assert any("add `written`" in str(one.message) for one in caught)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("mended_at", range(1, 8))
+def test_a_dated_mend_parts_the_rows_rightly_though_the_clock_was_ahead_twice(
+    camp, mended_at, restarts
+) -> None:
+    leads = [240, 240, 0, 0, 230, 230, 0, 0]
+    for row, lead in enumerate(leads):
+        give(camp, 1 + (row >= mended_at), hour=24 + row + lead, rows=[row])
+        if row % 2:
+            camp.fly(24.25 + row)
+            camp._counts[0] += restarts << 20
+    written = 23.75 + mended_at
+    correct(camp, f"offset = 1\ntaken_until = {iso(written + leads[mended_at])}\nwritten = {iso(written)}")
+    assert values(camp) == [2] * 8
+    correct(camp, f"offset = 1\ntaken_until = {iso(written + leads[mended_at])}")
+    assert {row[0] for row in camp.series().values()} <= {2, None}
+
+
+def mend_by_the_true_time_while_the_clock_is_ahead(camp) -> None:
+    give(camp, 1, hour=26, rows=range(9, 12))
+    correct(camp, f"discard = true\ntaken_until = {iso(25)}")
+    give(camp, 2, "--again", hour=27)
+    camp.fly(30)
+    with open_archive(camp.folder / "drone/archive.sqlite", create=True, scratch=True) as archive:
+        rosters, visited_s = archive.rosters(), 30 * 3_600 + 60
+        rosters.set_s[0], rosters.jumps[0] = visited_s, [(0, visited_s, 2 * 3_600)]
+        archive.keep_rosters(rosters)
+
+
+def test_a_lead_that_a_later_visit_finds_is_told_with_the_time_to_give(camp) -> None:
+    mend_by_the_true_time_while_the_clock_is_ahead(camp)
+    assert f"make it {iso(27)}" in camp.export()
+    correct(camp, f"discard = true\ntaken_until = {iso(27)}\nwritten = {iso(25)}")
+    assert values(camp) == [2] * 3 and "taken_until" not in camp.export()
+
+
+@known_bug("T57")
+def test_a_mend_by_the_true_time_finds_its_rows_though_the_clock_was_still_ahead(camp) -> None:
+    mend_by_the_true_time_while_the_clock_is_ahead(camp)
     found = values(camp)
     with promised():
-        assert found == [2, 2, 2, 3, 3, 3]
+        assert found == [2] * 3
 
 
 @pytest.mark.parametrize("unit", ["", 'unit = "F"'])

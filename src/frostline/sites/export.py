@@ -12,8 +12,7 @@ from frostline.drone.exports.metadata import iso
 from frostline.drone.exports.selection import EVERYTHING, Selection
 from frostline.errors import UserError, writing
 from frostline.sites import csv_series, tables
-from frostline.sites.history import History, Holdings, history_of, unread_in
-from frostline.sites.series import doubts_of_codes
+from frostline.sites.history import History, Holdings, doubts_of, history_of, unread_in
 from frostline.sites.stations import About, Site, name_stations
 
 _LIST = "files.txt"
@@ -91,11 +90,11 @@ class SiteExport:
             for station in chosen:
                 say(f"writing the site: {len(stations):,} of {len(chosen):,}")
                 history = history_of(site, station, holdings)
+                self.lines += doubts_of(history, holdings)
                 if start := holdings.metadata.start:  # or the times are survey hours, which no sensor knows
                     hour_0_s = start.timestamp()
                     history = history.between(hour_0_s + self._times.from_s, hour_0_s + self._times.until_s)
                 stations.append(tables.station_row(history))
-                self.lines += doubts_of_codes(station, history.raw)
                 gaps += tables.gap_rows(history)
                 for pattern, write in self._writers_of(history):
                     write(history, site.about, draft(pattern.format(station.file_name)))

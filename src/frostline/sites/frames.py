@@ -11,9 +11,9 @@ from pandas.tseries.frequencies import to_offset
 
 from frostline.errors import UserError, how_to_install
 from frostline.sites import tables
-from frostline.sites.history import History, Holdings, history_of, unread_in
+from frostline.sites.history import History, Holdings, doubts_of, history_of, unread_in
 from frostline.sites.periods import whole_means
-from frostline.sites.series import Flag, doubts_of_codes, has_a_slot
+from frostline.sites.series import Flag, has_a_slot
 from frostline.sites.stations import Site
 
 if TYPE_CHECKING:
@@ -189,7 +189,7 @@ class SiteData:
             )
         if name not in self._histories:
             self._histories[name] = history_of(self._site, station, self._holdings)
-            for words in doubts_of_codes(station, self._histories[name].raw):
+            for words in doubts_of(self._histories[name], self._holdings):
                 self._warn(words)
         return self._histories[name]
 

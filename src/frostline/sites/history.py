@@ -23,7 +23,7 @@ from frostline.formats.probe import Profile
 from frostline.formats.reading import is_clamped
 from frostline.sites import records
 from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
-from frostline.sites.series import Flag, Raw, Series, has_a_slot, series_of
+from frostline.sites.series import Flag, Raw, Series, doubts_of_codes, has_a_slot, series_of, sides_in
 from frostline.sites.stations import Channel, Deployment, Site, Station
 from frostline.sites.turns import NO_VISITS, Visits, taken_by_s, turns_of
 
@@ -149,6 +149,33 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     gaps = _gaps(station, arrivals[have_slots], readings, holdings)
     set_aside_s = np.unique(times_s[~have_slots[whole] & (deployments >= 0)])
     return History(station, series, raw, flags, [_with_flagged(gap, set_aside_s) for gap in gaps])
+
+
+def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
+    """What the site file has yet to settle."""
+    station, raw, start_s = history.station, history.raw, _start_s(holdings.metadata)
+    yield from doubts_of_codes(station, raw)
+    for one in station.corrections:
+        if (until_s := one.taken_until_s) == np.inf:
+            continue
+        until = f"the `taken_until` of {one.name!r}"
+        if count := int(sides_in(raw, one).is_open.sum()):
+            mend = "add `written`, the true time at which you read it off a clock"
+            yield (
+                f"{station.name}: a clock went back, so {count:,} records may be from before or after"
+                f" {until}, and are withdrawn; {mend if one.written_s is None else 'submit them --again'}"
+            )
+            continue
+        for mote in station.motes if one.written_s is None else ():
+            rows = (raw.motes == mote) & (one.from_s <= raw.times_s) & (raw.times_s < one.until_s)
+            for since_s, found_s, lead_s in holdings.visits.jumps.get(mote, ()):
+                are_spared = rows & (until_s <= raw.taken_s) & (raw.taken_s < until_s + lead_s)
+                if since_s < until_s - start_s < found_s + lead_s and are_spared.any():
+                    yield (
+                        f"{station.name}: mote {mote}'s clock may have been {lead_s:,} s ahead at {until}. If"
+                        f" that misses rows, make it {datetime.fromtimestamp(until_s + lead_s, UTC):%FT%TZ}."
+                        " Either way add `written`, the true time at which you made the correction"
+                    )
 
 
 def _with_flagged(gap: Gap, set_aside_s: NDArray[np.int64]) -> Gap:

@@ -95,6 +95,7 @@ class CorrectionTable(Struct, kw_only=True):
     start: Time | None = field(default=None, name="from")
     until: Time | None = None
     taken_until: Time | None = None
+    written: Time | None = None
     gain: Numbers = 1.0
     offset: Numbers = 0.0
     discard: Switch = False

@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from frostline.formats.probe import MEASURED_C_MAX, STEPS_PER_DEGREE
 from frostline.inputs.loggers.columns import CONVERTED_DECIMALS, celsius
-from frostline.sites.stations import Channel, Station
+from frostline.sites.stations import Channel, Correction, Station
+from frostline.sites.turns import Sides, sides_of
 
 _CORRECTED_DECIMALS = 10  # of values from 1 up, and more of smaller ones. It hides the arithmetic's noise
 # A profile at the survey's depths is rounded more than a record, so one row can differ from itself by this.
@@ -27,7 +28,7 @@ class Flag(IntEnum):
     not_deployed = 5
     out_of_range = 6
     conflict = 7
-    withdrawn = 8  # discarded by when it was taken. This outweighs all but `missing`
+    withdrawn = 8  # discarded by when it was taken, or that is open. This outweighs all but `missing`
 
 
 class Raw(NamedTuple):
@@ -111,9 +112,11 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
         np.empty(shape), np.empty(shape, np.int8), np.empty(shape, np.int16), np.zeros(shape, np.int8)
     )
     spans = [(one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for one in station.corrections]
+    are_open = np.zeros(shape, bool)
     for one, rows in zip(station.corrections, spans, strict=True):
         if one.taken_until_s < np.inf:
-            rows &= np.maximum(raw.taken_s, raw.taken_by_s) < one.taken_until_s  # which may be by its clock
+            rows[:], is_open = sides_in(raw, one)
+            are_open[is_open] |= [channel in one.changes for channel in station.fields]
     for column, (channel, field) in enumerate(station.fields.items()):
         given = raw.values[:, column].copy()
         values, in_doubt = given.copy(), raw.in_doubt.copy()
@@ -143,7 +146,7 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
             is_code |= np.abs(given) > MEASURED_C_MAX
         reasons = {
             Flag.missing: np.isnan(given),
-            Flag.withdrawn: withdrawn,
+            Flag.withdrawn: withdrawn | are_open[:, column],
             Flag.error_code: is_code,
             Flag.discarded: discarded,
             Flag.time_in_doubt: in_doubt,
@@ -153,6 +156,17 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
         judged.values[:, column] = values
         judged.flags[:, column] = np.select(list(reasons.values()), list(reasons), Flag.good)
     return judged
+
+
+def sides_in(raw: Raw, one: Correction) -> Sides:
+    """Records outside its times are on neither."""
+    sides = Sides(*np.zeros((2, len(raw.times_s)), bool))
+    for mote in np.unique(raw.motes):
+        rows = raw.motes == mote
+        sides.is_before[rows], sides.is_open[rows] = sides_of(
+            raw.taken_s[rows], raw.taken_by_s[rows], raw.last_turns[rows], one.taken_until_s, one.written_s
+        )
+    return Sides._make(side & (one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for side in sides)
 
 
 def _corrected(values: NDArray[np.float64], gain: float, offset: float) -> NDArray[np.float64]:

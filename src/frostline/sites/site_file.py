@@ -216,6 +216,9 @@ def _correction(table: schema.CorrectionTable, declared: list[Channel], where: s
     by_channel = dict(zip(channels, changes, strict=True))
     span = _span(table.start, table.until, where)
     taken_until_s = inf if table.taken_until is None else _time_s(table.taken_until, f"{where}`taken_until`")
+    written_s = None if table.written is None else _time_s(table.written, f"{where}`written`")
+    if written_s is not None and (table.taken_until is None or not isinstance(table.written, datetime)):
+        raise UserError(f"{where}`written` says when `taken_until` was read; give both, with the time of day")
     return Correction(
         table.name,
         *span,
@@ -225,6 +228,7 @@ def _correction(table: schema.CorrectionTable, declared: list[Channel], where: s
         table.trust_times,
         taken_until_s,
         bool(moved_to),
+        written_s,
     )
 
 

@@ -75,6 +75,7 @@ class Correction(NamedTuple):
     trust_times: bool
     taken_until_s: float  # it is only for records that their mote took before then
     gives_depths: bool  # so that a depth which it leaves as declared undoes an earlier move
+    written_s: float | None  # the true time at which `taken_until_s` was read off a clock
 
 
 @dataclass(frozen=True, eq=False)

@@ -70,7 +70,7 @@ def field_rows(station: Station) -> Iterator[Row]:
 
 
 def correction_rows(station: Station) -> Iterator[Row]:
-    for name, from_s, until_s, changes, *rest, taken_until_s, gives_depths in station.corrections:
+    for name, from_s, until_s, changes, *rest, taken_until_s, gives_depths, _ in station.corrections:
         for channel, (gain, offset, moved_to) in changes.items():
             true_depth_m = moved_to if gives_depths else None
             yield [
@@ -110,6 +110,8 @@ def name_correction(correction: Correction) -> str:
         )
     each = "; ".join(f"{', '.join(channels)} {effect}" for effect, channels in by_effect.items())
     taken = f" as taken until {iso(time)}" if (time := time_of(correction.taken_until_s)) else ""
+    if correction.written_s is not None and (time := time_of(correction.written_s)):
+        taken += f" (written {iso(time)})"
     return f"{correction.name}{name_span(correction)}{taken}: {each}"
 
 

@@ -3,15 +3,19 @@
 Consecutive numbers prove an order. No reading was taken after the flight that brought it home had landed.
 One that is stamped later still is from before any boot whose clock that flight found right. One whose stamp
 is in doubt is from after the last visit that did not bring it. Stamps say the rest.
+
+A clock that is set back passes some times twice. Which passing a `taken_until` means is never guessed: the
+site file says when it was `written`, or else the records between the two are in no series.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Archive, Readings
+from frostline.drone.clock_history import Jump
 from frostline.drone.numbered import RIGHT_TO_S
 from frostline.drone.rosters import Rosters
 from frostline.formats.numbers import NUMBERS, number_in
@@ -24,6 +28,7 @@ class Visits(NamedTuple):
     landings_s: Mapping[int, float]  # by flight
     heard_s: Mapping[int, Mapping[int, float]]  # by mote, and then by flight
     right_since_s: Mapping[tuple[int, int], float]  # by both: its boot, if its clock had not been ahead since
+    jumps: Mapping[int, Sequence[Jump]]  # by mote
 
     @classmethod
     def of(cls, archive: Archive) -> "Visits":
@@ -42,10 +47,11 @@ class Visits(NamedTuple):
                 and all(until_s < row.booted_s for _, until_s, _ in rosters.jumps_of(mote))
                 and rosters.set_s.get(mote, 0) + RIGHT_TO_S >= row.heard_s
             },
+            rosters.jumps,
         )
 
 
-NO_VISITS = Visits({}, {}, {})
+NO_VISITS = Visits({}, {}, {}, {})
 
 
 def taken_by_s(readings: Readings, visits: Visits) -> NDArray[np.float64]:
@@ -77,3 +83,28 @@ def turns_of(readings: Readings, by_s: NDArray[np.float64]) -> NDArray[np.intp]:
     order = np.lexsort((keys, np.array(readings.at_s, float), by_s))
     order[np.argsort(runs[order], kind="stable")] = by_number  # each run keeps its turns among the others
     return np.argsort(order)
+
+
+class Sides(NamedTuple):
+    """Of a correction's `taken_until`, by record."""
+
+    is_before: NDArray[np.bool_]
+    is_open: NDArray[np.bool_]  # it may be of either
+
+
+def sides_of(
+    stamps_s: NDArray[np.float64],
+    by_s: NDArray[np.float64],
+    turns: NDArray[np.intp],
+    until_s: float,
+    written_s: float | None,
+) -> Sides:
+    """For the records of one mote."""
+    latest_s = np.maximum(stamps_s, by_s)
+    is_under, is_past = latest_s < until_s, latest_s >= until_s
+    was_home = is_past & (by_s < (until_s if written_s is None else min(written_s, until_s)))
+    is_after = is_past if written_s is None else is_past & ~was_home
+    went_back = is_under & (turns > turns[is_after].min(initial=turns.max(initial=0)))
+    if written_s is None:
+        return Sides(is_under & ~went_back, was_home | went_back)
+    return Sides(was_home | (is_under & ~went_back), went_back & (latest_s < written_s))
