@@ -17,3 +17,9 @@ And of 200 callers at once the daemon hung up on most, since each pushed out the
 
 **Undone.** A test of the first two of those mends stored wrong values through both: a `Time` of 0600 was dropped, and °F under `remarks` passed for °C. So such tables are refused again (`tests/known/test_loggers_files.py`).
 It also found a field note taken for a later part's title, a depth list turned over for a sensor in the air, and a title's UTC cancelled by any small number. Those rules now apply to less.
+
+**Mended by the user's word.** Those options had failed because they were given for another purpose. `--ignore`, or `ignore` in a deployment, names the one remark or unread column that misleads, and each refusal prints it ready to paste.
+It takes the whole line, since a switch such as "trust my zone" would also hide a later `# clock now set to UTC` from `--follow`. A column that is read cannot be ignored. The cost is one more option.
+
+**Decimal commas.** The undone rule took any comma between digits for a decimal one. Now another mark wins only if, in more lines than the comma, it sets a date apart and leaves every comma within a number. Layouts are read as before.
+The tests of both are in `tests/inputs/test_titles.py`, and seeds 433 and 522 are back in `test_whole_files.py`.

@@ -461,6 +461,8 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T59: overwriting a run deleted too much, and too soon](bug-t59-overwrite-deletes-too-much.md)
 - [T60: a mote that was killed during a flight passed for a breach](bug-t60-killed-under-the-drone.md)
 - [T61: a second observer took part of a run's record](bug-t61-second-observer.md)
+- [T62: depths were read in the wrong unit](bug-t62-unit-of-depths.md)
+- [T63: a title's offset or height passed for UTC](bug-t63-titles-taken-for-utc.md)
 - [A70: a flight over a finished run fetched no copies](bug-a70-replayed-copies.md)
 - [K8: nothing sealed on the emulated devices](bug-k8-emulated-devices.md)
 - [K3: a clock that jumped unseen put a silence in the wrong place](bug-k3-unchecked-times.md)

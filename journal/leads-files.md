@@ -30,7 +30,7 @@ Each came from reading, or had been seen once.
 | `--time-column` for a time of an extreme | Tried. One with a date is taken as told. One with only a time of day has each row named, and none is taken |
 | Layouts, outlines, site files and text rasters as other programs save them | Tried, in 212 variants of a layout in degrees and one in metres, GeoJSON, KML, TOML and an ASCII grid. None was misread, and each refusal named its cause. Binary formats were not varied |
 | Joined parts titled AKST and AKDT pass under one offset; a title that mentions cm rescales a long table's `depth_m` | Both are mended, with tests in `tests/inputs/test_what_a_file_says.py`. The first is now refused, and in the second the column's own heading wins |
-| Some files with semicolons and decimal commas are refused | Repeated, in 2 of 3,000 drawn files: the library that finds the separator chose the comma. A rule for that refused sound tables with commas, and was undone. It stays open as T40 |
+| Some files with semicolons and decimal commas are refused | Repeated, in 2 of 3,000 drawn files: the library that finds the separator chose the comma. A rule for that refused sound tables with commas, and was undone. [A narrower one](bug-t40-ordinary-input.md) mends it |
 | An export that is submitted again is corrected twice | Its values conflict with the first ones, and are flagged (`tests/sites/test_turns.py`). If those were withdrawn, nothing tells it from a logger's file |
 | `load(motes=3)` ends in a `TypeError` | One id now counts as a list of it |
 | The fuzzer of visits ends in an `IndexError`, at seeds 24 and 26 | A lying reply had the drone ask for copies, and a mote that is replayed from a file had no such stream. It now has an empty one (`tests/drone/test_replayed_streams.py`). No command gets there, since such a mote never says that it has copies |

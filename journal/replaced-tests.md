@@ -977,7 +977,7 @@ New tests were read only where they replace an old one. Scripts were compared wi
 | D29 and D34 excuse the silence of a twin that has given up its id | That silence is true. But they also excused the hours before the twin was made | **Narrowed** to the time since the last visit before it, with a test |
 | `test_however_often_a_link_has_blinked…` patches M21's mend out | The mend rightly broke its demand that blinks store nothing. But the real mote then played that history no more | **Restored** beside the patched case. The reading comes home in both |
 | `test_overtaken_rows` (A45) was removed, though it still failed | Commands now take turns, but a sensor's own program can still overtake a row | **Restored,** as expected to fail |
-| `test_whole_files` lost seeds 433 and 522 when their mend was undone | Two sound files with decimal commas are refused | Open under T40, and **no test has them** |
+| `test_whole_files` lost seeds 433 and 522 when their mend was undone | Two sound files with decimal commas are refused | Mended, and the test has both again |
 | `test_a_full_mote_drops_none_untold` (M35) logs 5 segments for 15 after a misread block | It is still expected to fail by its loss. But with 15, a reading then failed with "the flash is full" | Open. That is only among the suspects, and **no test has it** |
 
 ### Steps back

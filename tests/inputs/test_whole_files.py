@@ -4,17 +4,14 @@ A new sign of a cut must pass here. A habit belongs here unless a cut file could
 """
 
 import re
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from random import Random
 
 import pytest
 
-from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told
 from tests.inputs.test_drawn_files import read
 from tests.inputs.test_last_numbers import FORMS, walk
-from tests.support.known import known_bug, promised
 
 NUMBERS = FORMS | {"minus last": lambda value: f"{abs(value):.2f}{'-' * (value < 0)}"}
 TIMES = {
@@ -95,7 +92,7 @@ class Whole:
 
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_whole_file_is_taken_with_the_right_values(tmp_path, shape) -> None:
-    for seed in *range(400), *[433, 522] * (shape not in SHAPES[:2]):
+    for seed in *range(400), 433, 522:  # the last two have as many decimal commas as separators
         if not (whole := Whole(Random(seed), shape)).true:
             continue
         found = whole.read(tmp_path)
@@ -128,14 +125,3 @@ FILES = {
 def test_a_whole_file_has_no_fault(tmp_path, kind):
     found = read(tmp_path, "\n".join(FILES[kind]) + "\n")
     assert not found.faults
-
-
-@known_bug("T40")
-@pytest.mark.parametrize("shape", SHAPES[:2])
-@pytest.mark.parametrize("seed", [433, 522])
-def test_a_file_with_as_many_decimal_commas_as_separators_is_taken(tmp_path, shape, seed) -> None:
-    found = None
-    with suppress(UserError):
-        found = Whole(Random(seed), shape).read(tmp_path)
-    with promised():
-        assert found and not found.faults

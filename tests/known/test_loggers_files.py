@@ -1,27 +1,22 @@
-"""Sound files that are refused."""
-
-from contextlib import suppress
+"""Whole files that are refused, since a cut one could have the same bytes."""
 
 import pytest
 
-from frostline.errors import UserError
-from frostline.inputs.loggers.profiles import Told
-from frostline.inputs.loggers.zones import zone_named
 from tests.inputs.test_drawn_files import read
 from tests.support.known import known_bug, promised
 
 FILES = {
-    "a count of hours": ["time,T,hours", *(f"2025-01-1{day},1,24" for day in range(5))],
-    "flags": ["time,T,qc", *(f"2025-01-1{day},1,{flag}" for day, flag in enumerate("VVVCF"))],
-    "a remark": ["time,T", "2025-01-10,1", "# Note: clock checked against GPS (UTC)", "2025-01-11,1"],
+    "a date beside a gap": ["0,time", *(f"1,2025-01-10 0{hour}:00" for hour in range(1, 9)), "1,2025-01-12"],
+    "a true value among codes": [
+        "time,0",
+        *(f"2025-01-1{day},{-9 if day == 4 else -9999}" for day in range(9)),
+    ],
 }
 
 
 @known_bug("T40")
 @pytest.mark.parametrize("kind", FILES)
-def test_a_sound_file_is_taken_given_every_option(tmp_path, kind):
-    rows, told = [], Told(zone_named("UTC-9"), unit="C", by_heading={"T": 0}, time_column="time")
-    with suppress(UserError):
-        rows = read(tmp_path, "\n".join(FILES[kind]) + "\n", told).rows
+def test_no_row_of_a_whole_file_is_named(tmp_path, kind):
+    found = read(tmp_path, "\n".join(FILES[kind]) + "\n")
     with promised():
-        assert rows
+        assert not found.faults

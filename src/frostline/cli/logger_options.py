@@ -18,6 +18,7 @@ _NAMES = {
     "time_column",
     "depths",
     "unit",
+    "ignore",
     "skip_bad_rows",
     "again",
     "follow",
@@ -50,6 +51,12 @@ csv_options = all_of(
     click.option("--time-column", metavar="HEADING", help="Of the rows' times, if several could be."),
     click.option("--depths", metavar="M,M,...", help="Of the file's columns in turn; - leaves one out."),
     click.option("--unit", type=click.Choice(["C", "F", "K"]), help="Of the file's temperatures."),
+    click.option(
+        "--ignore",
+        metavar="TEXT",
+        multiple=True,
+        help="A whole remark that only seems to name the rows' zone, or the heading of an unread column.",
+    ),
     click.option("--skip-bad-rows", is_flag=True, help="Name rows that cannot be read, and take the others."),
     click.option(
         "--again", is_flag=True, help="Offer the rows that it took before too, as after a late flight."
@@ -98,6 +105,7 @@ def logger_file(
         shown=ShownOrder(),
         habits={},
         time_column=of_csv["time_column"],
+        ignored=of_csv["ignore"],
     )
     logger, taken = None, Taken(record_for(*mote))
     if of_csv["site"]:

@@ -165,6 +165,7 @@ class SiteLogger:
             one.trust_units,
             self._told.shown,
             time_column=_either(self._told.time_column, one.time_column, "time-column"),
+            ignored=(*self._told.ignored, *one.ignored),
             habits=self._told.habits,
             codes={channel: field.error_codes for channel, field in self._station.fields.items()},
         )

@@ -71,6 +71,7 @@ class DeploymentTable(Struct, kw_only=True):
     zone: Line | None = None
     dates: Annotated[Literal["ymd", "dmy", "mdy"], Meta(description='"ymd", "dmy" or "mdy"')] | None = None
     time_column: Line | None = None
+    ignore: Annotated[list[str], Meta(description='remarks or headings, such as ["qc"]')] | None = None
 
 
 class StringTable(DeploymentTable, kw_only=True):

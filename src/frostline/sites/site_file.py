@@ -165,6 +165,7 @@ def _deployment(
         unit,
         isinstance(table, schema.InstrumentTable) and table.trust_units,
         table.time_column,
+        tuple(table.ignore or ()),
     )
 
 

@@ -47,6 +47,7 @@ class Deployment:
     unit: str | None
     trust_units: bool = False  # that its columns are in their fields' units, where a file leaves a doubt
     time_column: str | None = None
+    ignored: tuple[str, ...] = ()
 
     def covers(self, times_s: Any) -> Any:
         return (self.from_s <= times_s) & (times_s < self.until_s)

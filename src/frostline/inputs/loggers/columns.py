@@ -6,7 +6,7 @@ from contextlib import suppress
 from math import isfinite
 from typing import Any, NamedTuple
 
-from frostline.inputs.loggers.units import is_of_a_depth, without_units
+from frostline.inputs.loggers.units import is_of_a_depth, unit_spelt, without_units
 from frostline.inputs.tables import number_in
 
 CONVERTED_DECIMALS = 4
@@ -17,8 +17,15 @@ _METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "feet": 0.3048, "in": 
 _LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
 _DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
 _LENGTH_ALONE = re.compile(
-    r"(?:(?<![a-z\d])|(?<=depth))(?<!\d )"
-    r"(cm|centimet|mm|millimet|ft|feet|inch|(?<=[(\[_])in(?=\.?(?:[)\]]|$)))(?:res?|ers?|es)?\b"
+    r"(?:(?<![^\W_])|(?<=depth)|(?<=tiefe))(?<!\d )"
+    r"([cdm]?m|(?:centi|deci|milli)?met(?:re|er)s?|ft|feet|foot|inch(?:es)?"
+    r"|in(?=\.? ?(?:[)\],]|$)))(?![^\W_])"
+)
+_OF_DEPTHS = re.compile("depths?|tiefen?|profondeurs?")
+_FORM_OF_A_DATE = re.compile(r"(?:yy|dd|hh)\W?mm|mm\W?(?:yy|dd|ss)")
+# Any other word may make it another depth, as of snow or of the hole.
+_STATING_WORDS = re.compile(
+    r"all|the|are|is|in|en|of|given|sensors?|thermistors?|below|ground|surface|units?|uom"
 )
 _DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t[sg]?|[sg]t|depth|[sgdz]$|at|avg|mean|smp)*")
 _MISSING = re.compile(
@@ -50,7 +57,7 @@ class Column(NamedTuple):
     field: str = ""  # of another kind of sensor, if it holds that instead
 
 
-def column_headed(place: int, heading: str, below: Sequence[str], metres: float) -> Column | None:
+def column_headed(place: int, heading: str, below: Sequence[str], metres: float | None) -> Column | None:
     """None for a counter, a battery or the like. `below` is from any rows of units, and a bare number is so
     many `metres`."""
     if _NO_TEMPERATURE.search(heading.lower()):
@@ -64,23 +71,39 @@ def is_optional(heading: str) -> bool:
     return bool(_OPTIONAL.search(heading.lower()))
 
 
-def depth_in(heading: str, metres: float = 1) -> float | None:
+def depth_in(heading: str, metres: float | None = 1) -> float | None:
     """A number is a depth if it stands alone or has a unit. In T2 or #2 it may count the sensors."""
     text = heading.strip().lower().replace("\N{MINUS SIGN}", "-")
     if not (found := _DEPTH.search(text)) or (number := number_in(found["number"])) is None:
         return None
     rest = text[: found.start()] + text[found.end() :]
     if not found[2]:
-        return None if rest.strip(" ()[]") else number * metres
+        return None if metres is None or rest.strip(" ()[]") else number * metres
     return number * _METRES[found[2]] if _DEPTH_WORDS.fullmatch(re.sub(r"[\W_]", "", rest)) else None
 
 
-def metres_of_a_bare_depth(texts: Iterable[str]) -> float:
-    """By a title or heading such as `Date/Depth (cm)`."""
-    for text in map(str.lower, texts):
-        if re.search("depth|tiefe|profondeur", text) and (found := _LENGTH_ALONE.search(text)):
-            return _METRES[{"centimet": "cm", "millimet": "mm"}.get(found[1], found[1])]
-    return 1
+def metres_of_a_bare_depth(heading: str, titles: Iterable[str]) -> tuple[float | None, str]:
+    """Or None, and the words that leave it open.
+
+    A heading such as `Date/Depth (cm)` states it, and so does a title that says nothing else. Any other title
+    can only hint at it, which matters if nothing is stated.
+    """
+    stated: dict[float | None, str] = {}
+    hint = ""
+    for at, text in enumerate([heading, *titles]):
+        words = _FORM_OF_A_DATE.sub(" ", text.lower())
+        units = {_METRES.get(unit_spelt(one)) for one in _LENGTH_ALONE.findall(words)}
+        rest, is_of_depths = _OF_DEPTHS.subn(" ", _LENGTH_ALONE.sub(" ", words))
+        is_plain = all(map(_STATING_WORDS.fullmatch, re.findall(r"[^\W_]+", rest)))
+        if not units and re.match(r"\W*depth[ _]?(units?|uom)\W+[^\W\d]", words):
+            stated[None] = text
+        elif is_of_depths and (is_plain or not at):
+            stated |= dict.fromkeys(units, text)
+        elif units - {1} and (is_of_depths or is_plain):
+            hint = hint or text
+    if len(stated) > 1:
+        return None, " and ".join(dict.fromkeys(stated.values()))
+    return next(iter(stated.items()), (None if hint else 1, hint))
 
 
 def value_in(cell: str) -> float | None:

@@ -12,12 +12,11 @@ from frostline.inputs.loggers.cuts import RARE_ROWS
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.table import Table, is_cut_from
 from frostline.inputs.loggers.times import begins_as_a_date
-from frostline.inputs.loggers.units import said_of, temperature_units, without_units
+from frostline.inputs.loggers.units import LENGTHS, said_of, temperature_units, unit_spelt, without_units
 from frostline.inputs.tables import Record, number_in
 
 _DEPTHS_MAX = 200
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
-_IN_METRES = re.compile(r"(?<![a-z])(m|met(re|er)s?)(?![a-z])", re.IGNORECASE)
 OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
 
@@ -64,14 +63,15 @@ def widened(
     if told_depths and len(told_depths) == len(depths):
         fullest = max(rows, key=lambda one: len(one[2]))[2]
         depths = _in_turn(list(fullest), depths, told_depths, path)
-    table.titles.insert(0, of_depths := " ".join(row[depth[0]] for row in (table.headings, *table.below)))
-    in_metres = " m" if _IN_METRES.search(of_depths) else ""  # whatever a title says
+    units = [row[depth[0]] for row in table.below[:1] if re.search(r"[^\W\d_]", row[depth[0]])]
+    units += (one for one in table.units[depth[0]] if unit_spelt(one) in LENGTHS)
+    table.titles[:0] = table.headings[depth[0]], *(f"depth unit: {one}" for one in units)
     table.titles.extend(f"{heading}, perhaps in {unit}" for unit, heading in said.hints_against("C").items())
     return Table(
         table.titles,
         [
             *(" ".join(row[place] for row in (table.headings, *table.below)) for place in times),
-            *(f"{one}{in_metres}" for one in depths),
+            *map(str, depths),
         ],
         [],
         tuple(range(len(times))),

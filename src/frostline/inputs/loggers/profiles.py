@@ -4,6 +4,7 @@ Each row is given back, or is named as left out. A time, unit or depth that is o
 """
 
 import re
+import shlex
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, tzinfo
@@ -28,7 +29,15 @@ from frostline.inputs.loggers.columns import Column
 from frostline.inputs.loggers.cuts import cut_times, name_lines
 from frostline.inputs.loggers.last_numbers import Habits, LastNumbers
 from frostline.inputs.loggers.long_form import is_of_a_long_table, widened
-from frostline.inputs.loggers.table import HEADER, Table, bare, named, place_headed, read_table
+from frostline.inputs.loggers.table import (
+    HEADER,
+    OF_A_LATER_PART,
+    Table,
+    bare,
+    named,
+    place_headed,
+    read_table,
+)
 from frostline.inputs.loggers.time_columns import (
     CLOCK,
     OF_AN_EXTREME,
@@ -59,6 +68,7 @@ from frostline.inputs.loggers.zones import ZONE_EXAMPLES, abbreviation_against, 
 from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
+_QUOTED_MAX = 200  # characters of a line, in a message
 _ROWS_ALIKE = 3  # that show how a file's rows usually end
 _HOUR = re.compile(r"|([01]?\d|2[0-4])([0-5]\d|[.,](0|[03]0|5))?")
 _KELVIN = 200, 340  # of any ground
@@ -81,6 +91,7 @@ class Told(NamedTuple):
     habits: Habits | None = None
     codes: Mapping[float | str, Collection[float]] | None = None  # of errors, by depth or field
     time_column: str | None = None  # its heading
+    ignored: Sequence[str] = ()  # whole remarks that name no zone of the rows, and headings of unread columns
 
 
 UNTOLD = Told()
@@ -173,15 +184,22 @@ class _Reader:
         self._last_times: dict[int, str] = {}  # by line, if nothing that is read follows them
         self._open_times: set[int] = set()  # the lines of those that a cut may have shortened
         self._habits = {} if told.habits is None else told.habits
+        self._open_depths = ""  # the words that leave the unit of a bare depth open
+        self._ignored = set(map(_without_separators, told.ignored)) - {""}
         table = read_table(path, text, told.time_column)
+        headings = table.headings
+        self._require_heeded(headings[at] for at in (*table.time_columns, *table.of_the_whole))
         if told.by_heading is None:
             table = table._replace(rows=self._with_whole_times(table))
             codes = {code for its in (told.codes or {}).values() for code in its}
             table = widened(table, path, told.depths, self._notes, codes, self._habits, told.unit)
+            if table.headings is not headings:
+                self._require_heeded(filter(is_of_a_long_table, headings))
             columns = self._with_depths(self._columns_of(table), depths_m)
         else:
             table = table._replace(rows=self._with_whole_times(table))
             columns = self._columns_headed(table, told.by_heading)
+        self._require_heeded(one.heading for one in columns)
         final = max(columns, key=lambda one: one.place)
         numbers = LastNumbers(not final.field, (told.codes or {}).get(final.field or _depth_of(final), ()))
         lines = self._lines_of(table, columns, numbers)
@@ -226,6 +244,13 @@ class _Reader:
         faults = [f"{self._path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
         return faults, self._cut, [f"{self._path}: {note}" for note in self._notes]
 
+    def _ignores(self, text: str) -> bool:
+        return _without_separators(text) in self._ignored
+
+    def _require_heeded(self, headings: Iterable[str]) -> None:
+        for heading in filter(self._ignores, headings):
+            self._needs.append(f"`{heading:.50}` cannot be ignored while it is read")
+
     def _columns_headed(self, table: Table, wanted: Mapping[str, float | str]) -> list[Column]:
         columns = []
         for heading, channel in wanted.items():
@@ -237,7 +262,8 @@ class _Reader:
         return columns
 
     def _columns_of(self, table: Table) -> list[Column]:
-        metres = headed.metres_of_a_bare_depth([_heading_of_times(table), *table.titles])
+        metres, words = headed.metres_of_a_bare_depth(_heading_of_times(table), table.titles)
+        self._open_depths = "" if metres else words
         has_units = any(unit_spelt(cell) in TEMPERATURES for row in table.below[:1] for cell in row)
         columns, others = [], []
         for place, heading in enumerate(table.headings):
@@ -274,9 +300,11 @@ class _Reader:
                 example = f"as in --depths {name_depths(depths_m)}"
             else:
                 example = "or head them with it, such as time,0,0.2,0.5"
+            cause = f"{unknown[0]!r:.50} names no depth"
+            if headed.depth_in(without_units(unknown[0])) is not None:
+                cause = f"{self._open_depths or unknown[0]!r:.80} leaves the unit of its depths open"
             self._needs.append(
-                f"{unknown[0]!r:.50} names no depth, so give {option} with the metres of {names} in turn"
-                f" (- leaves one out), {example}"
+                f"{cause}, so give {option} with the metres of {names} in turn (- leaves one out), {example}"
             )
         return columns
 
@@ -309,7 +337,7 @@ class _Reader:
         read |= {
             place
             for place, heading in enumerate(table.headings)
-            if bare(heading) in wanted or OF_AN_EXTREME.search(heading)
+            if bare(heading) in wanted or OF_AN_EXTREME.search(heading) or self._ignores(heading)
         }
         are_whole, need = table.is_toa5, ""
         may_be_hours = {place: True for place in range(len(table.headings)) if place not in read}
@@ -335,6 +363,7 @@ class _Reader:
                         f"`{table.headings[place]:.50}` may hold the time of day, as"
                         f" {row.cells[place]!r:.30} in"
                         f" line {row.line}, so write each time as 2026-08-01T14:00, or take that column out"
+                        f" with {_to_ignore(table.headings[place])}"
                     )
             yield row
         if halves and has_rows:
@@ -344,7 +373,8 @@ class _Reader:
             )
         for at in self._unit_cells.mixed():
             self._needs.append(
-                f"`{table.headings[at]:.50}` has several units, so give each a file of its own"
+                f"`{table.headings[at]:.50}` has several units, so give each a file of its own, or if"
+                f" they are flags, add {_to_ignore(table.headings[at])}"
             )
         if others := rivals.found():
             self._needs.append(
@@ -500,7 +530,8 @@ class _Reader:
     def _zone_of(self, table: Table, times: Sequence[datetime] = (), line: int = 0) -> tzinfo:
         """Of the `times` that have none of their own. `line` is the first such, if others have one."""
         told = self._told.zone
-        heading, titles = without_units(_heading_of_times(table)), dict.fromkeys(table.titles)
+        heading = without_units(_heading_of_times(table))
+        titles = [one for one in dict.fromkeys(table.titles) if not self._ignores(one)]
         stated, unclear = stated_in(heading, titles)
         give = f"give --zone, such as {ZONE_EXAMPLES}"
         if told and stated and told != stated:
@@ -509,6 +540,8 @@ class _Reader:
             self._needs.append(
                 f"it says {words!r:.80}, which is not {told}, so give that zone instead, or mend the file"
             )
+            if words != heading and not words.endswith(OF_A_LATER_PART):
+                self._needs[-1] += f"; if that line is not about the rows' times, add {_to_ignore(words)}"
         elif told and (word := abbreviation_against(unclear, (one.replace(tzinfo=told) for one in times))):
             self._needs.append(
                 f"it says {word}, which {told} does not keep at all of its times, so give --zone with the"
@@ -575,6 +608,14 @@ class _Reader:
                 f"error codes count as missing, such as {codes[0][0]:g} in line {codes[0][1]} ({len(codes):,}"
                 " in all)"
             )
+
+
+def _without_separators(line: str) -> str:
+    return re.sub('[,;"]', "", bare(line))
+
+
+def _to_ignore(text: str) -> str:
+    return f"--ignore {shlex.quote(text) if text.isprintable() and len(text) <= _QUOTED_MAX else 'TEXT'}"
 
 
 def _may_lack_its_unit(table: Table, cells: list[str]) -> bool:

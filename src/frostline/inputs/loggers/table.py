@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from frostline.errors import UserError
 from frostline.inputs.loggers import rbr
-from frostline.inputs.loggers.columns import depth_in, is_missing
+from frostline.inputs.loggers.columns import depth_in, is_missing, value_in
 from frostline.inputs.loggers.cuts import without_open_quotes, without_zeros
 from frostline.inputs.loggers.time_columns import CLOCK, OF_TIME, time_columns
 from frostline.inputs.loggers.times import begins_as_a_date
@@ -32,6 +32,7 @@ from frostline.inputs.tables import TITLE_ROWS_MAX, Record, grouping_mark, numbe
 from frostline.inputs.text import read_lines, read_text
 
 HEADER = "`time` and then depths in metres, each deeper than the last, such as time,0,0.2,0.5"
+OF_A_LATER_PART = ", as a later part's time zone"
 
 _LINES_MAX = 600_000  # a survey's ten years, at a row every ten minutes
 _EXCERPT_LINES = 2 * TITLE_ROWS_MAX
@@ -99,7 +100,7 @@ def read_table(path: Path, lines: list[str] | None = None, time_column: str | No
     lines = without_zeros(lines, broken)
     if lines[0].startswith("RBR"):
         lines = rbr.as_csv(lines, path)
-    lines = without_open_quotes(lines, separator := separator_of(lines), broken)
+    lines = without_open_quotes(lines, separator := _separator_in(lines), broken)
     records = records_of(lines, separator, path)
     head = list(islice(records, TITLE_ROWS_MAX))
     at, time = _header_in(head, path)
@@ -177,6 +178,22 @@ def read_table(path: Path, lines: list[str] | None = None, time_column: str | No
             [len(_trimmed(cells)) for cells in firsts if len(cells) >= len(headings)] or [len(headings)]
         ),
     )
+
+
+def _separator_in(lines: list[str]) -> str:
+    """A comma is none if another mark sets the dates apart, and leaves every comma within a number."""
+    if (sniffed := separator_of(lines)) != ",":
+        return sniffed
+    votes = dict.fromkeys(",;\t", 0)
+    for line in islice(filter(None, reversed(lines)), _SAMPLED_LINES):
+        for mark in votes:
+            cells = [cell.strip(' "') for cell in line.split(mark)]
+            votes[mark] += (
+                "," in line
+                and any(begins_as_a_date(cell) and not re.search("[;\t]", cell) for cell in cells)
+                and all(value_in(cell) is not None for cell in cells if "," in cell)
+            )
+    return max(votes, key=votes.__getitem__)
 
 
 def place_headed(heading: str, headings: Sequence[str], path: Path, given_as: str) -> int:
@@ -416,9 +433,7 @@ def _with_titles_alike(
             if any(
                 stated_in("", [title])
             ):  # which leaves the zone of the first part open, if that names none
-                remarks.append(
-                    title if any(stated_in("", titles)) else f"{title}, as a later part's time zone"
-                )
+                remarks.append(title if any(stated_in("", titles)) else title + OF_A_LATER_PART)
         yield record
 
 

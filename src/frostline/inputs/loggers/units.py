@@ -16,7 +16,7 @@ from typing import NamedTuple
 _SPELLINGS = (
     "C celsius celcius centigrade oc с; F fahrenheit fahr of; K kelvin",
     "mm millimetre millimeter; cm centimetre centimeter; m metre meter; km; um μm micron; in inch inches;"
-    " ft foot feet",
+    " ft foot feet; dm decimetre decimeter",
     "Pa; hPa mbar mb millibar; kPa; MPa; bar; dbar; psi; mmHg; inHg; mH2O; cmH2O; mmH2O; ftH2O; inH2O",
     "m/s m/sec ms-1 mps meters/second metres/second; km/h kph kmh; mph; knot kt",
     "V volt; mV millivolt mvolt",

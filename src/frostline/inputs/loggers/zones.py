@@ -30,6 +30,12 @@ _BESIDE_A_ZONE = "local", "offset"
 _FROM_UTC = re.compile(
     r"\b(not|from|behind|ahead of)\W+(utc|gmt)|(utc|gmt)[\W_]*?(offset|minus|plus|[-+−–] ?\d)", re.IGNORECASE
 )
+# It heads an offset, which is in another cell.
+_HEADS_AN_OFFSET = re.compile(
+    r"(zone|tz)\W*[(\[](utc|gmt)[)\]]|(utc|gmt)\W*, \+?[1-9][\d.]*( ?h\w*)?(,|$)", re.IGNORECASE
+)
+_BARE_UTC = re.compile(r"(utc|gmt)(?! ?[-+−–] ?0)", re.IGNORECASE)  # and not UTC+0
+_LONE_Z = re.compile(r"((?i:time\w*|time.?zone|zeitzone|tz)\W*Z|\dZ)|(?<![A-Za-z])Z(?![A-Za-z])")
 # Windows names a place with its winter's offset, as in (UTC-09:00) Alaska.
 _MAY_CHANGE = re.compile(r"dst|daylight|summer|sommer|\d/[-+]\d|:\d\d\) [a-z]{3}", re.IGNORECASE)
 _BARE_OFFSET = re.compile(
@@ -82,12 +88,12 @@ def against(told: tzinfo, heading: str, titles: Iterable[str], times: Sequence[d
         heading,
         *(one for one in titles if _may_name_a_zone(one.replace("/", " ")) and not _zones_in(heading)[0]),
     ):
-        zones, rest = _zones_in(text)
+        zones, rest = _zones_in(text if text == heading else _without_heights(text))
         if _CLOCK.search(rest):  # so it is of some date in a title
             continue
         if not zones - {UTC} and (found := _BARE_OFFSET.search(text)) and _offsets_meant_by(found[1]):
             zones = _offsets_meant_by(found[1])
-        elif _FROM_UTC.search(text):
+        elif _FROM_UTC.search(text) or (text != heading and _HEADS_AN_OFFSET.search(text)):
             zones -= {UTC}
         if told.utcoffset(None) is not None:  # a logger may keep either season's offset all year
             seasons = [time.replace(month=month, day=1) for time in times[:1] for month in (1, 7)]
@@ -140,14 +146,25 @@ def _may_name_a_zone(title: str) -> bool:
     )
 
 
+def _without_heights(title: str) -> str:
+    """A Z is UTC only right after a time, or a word for one."""
+    return _LONE_Z.sub(lambda found: found[1] or " ", title)
+
+
 def _zones_in_a_title(title: str) -> set[tzinfo] | None:
     """None if it is unclear. The UTC of a date in a title, as of the download, is not said of the rows."""
     if not _may_name_a_zone(title):
         return set()  # so its Z or +1200 may be a height
-    named, rest = _zones_in(title)
+    named, rest = _zones_in(title := _without_heights(title))
     if _CLOCK.search(rest):
         return None if named - {UTC} or _OF_A_ZONE.search(rest) else set()
     if named == {UTC} and "offset" in rest.lower():  # from UTC, and its size is in another cell
+        return None
+    if (
+        named == {UTC}
+        and (_FROM_UTC.search(title) or _HEADS_AN_OFFSET.search(title))
+        and _BARE_UTC.search(title)
+    ):
         return None
     for phrase in re.split("[,;]", title):
         zones, rest = _zones_in(phrase)

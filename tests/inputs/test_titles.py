@@ -1,0 +1,142 @@
+"""A loose word in a title or an unread column changes no depth or time, and the user can have it ignored."""
+
+import shlex
+from datetime import UTC, datetime
+
+import pytest
+
+from frostline.errors import UserError
+from frostline.inputs.loggers.profiles import Told
+from frostline.inputs.loggers.zones import zone_named
+from tests.inputs.test_drawn_files import read
+from tests.sites.camp import ONE, Camp
+
+ALASKA = Told(zone_named("UTC-9"))
+TIME, TRUE = "2025-01-10 06:00", datetime(2025, 1, 10, 15, tzinfo=UTC)
+METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "in": 0.0254}
+NOTES = ["Thaw depth (cm),45", "# snow depth in cm is in the diary", "Depth (ft),60", "Borehole depth,60,ft"]
+
+
+@pytest.mark.parametrize("unit", METRES)
+@pytest.mark.parametrize(
+    "form",
+    [
+        "Date/Depth ({0}),5\n{1},1",
+        "# Sensor depths in {0}\ntime,5\n{1},1",
+        "time,5\n,{0}\n{1},1",
+        "time,depth_{0},temperature\n,,°C\n{1},5,1",
+        "time,depth {0},temperature\n,,°C\n{1},5,1",
+        "time,Depth{0},temperature\n{1},5,1",
+        "time,depth,temperature\n,{0},°C\n{1},5,1",
+        "time,depth,unit,temperature\n{1},5,{0},1",
+    ],
+)
+def test_a_stated_unit_of_depth_is_heeded_whatever_a_note_says(tmp_path, form, unit) -> None:
+    for note in "", *NOTES:
+        found = read(tmp_path, f"{note}\n{form.format(unit, TIME)}\n")
+        assert found.channels == [pytest.approx(5 * METRES[unit])], note
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *(f"{title}\ntime,5\n{TIME},1" for title in [*NOTES, ",ft", "Units,in", "Depths in cm\nDepths in m"]),
+        f"Date/Depth (dm),5\n{TIME},1",
+        f"time,5\n,dm\n{TIME},1",
+        f"time,depth,temperature\n,dm,°C\n{TIME},5,1",
+        f"time,depth,temperature\n,Zoll,°C\n{TIME},5,1",
+        f"time,depth_m,temperature\n,cm,°C\n{TIME},5,1",
+    ],
+)
+def test_one_that_is_hinted_at_unknown_or_contradicted_is_asked_for(tmp_path, text) -> None:
+    with pytest.raises(UserError, match=r"unit of its depths open.*--depths"):
+        read(tmp_path, text + "\n")
+    assert read(tmp_path, text + "\n", Told(UTC, depths=[2])).channels == [2]
+
+
+@pytest.mark.parametrize("title", ["Borehole depth (m),20", "Thaw depth: 45 cm", "Depths as in the diary"])
+def test_other_titles_leave_depths_in_metres(tmp_path, title) -> None:
+    assert read(tmp_path, f"{title}\ntime,5\n{TIME},1\n").channels == [5]
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Time zone (GMT),-9",
+        "Time zone,UTC,-9",
+        "Time zone,UTC,-9 h",
+        "GMT,-9",
+        "Site,Latitude,Time zone (UTC)\nRidge,65.4,-9",
+        "UTM zone,X,Y,Z\n6,500000,7200000,690",
+        "X/Y/Z,500000,7200000,690",
+    ],
+)
+def test_a_title_that_only_counts_from_utc_or_has_a_height_names_no_zone(tmp_path, title) -> None:
+    text = f"{title}\ntime,0,1,2,3\n{TIME},1,1,1,1\n"
+    with pytest.raises(UserError, match="give --zone"):
+        read(tmp_path, text, Told())
+    assert read(tmp_path, text, ALASKA).rows[0][0] == TRUE
+
+
+@pytest.mark.parametrize(
+    "title", ["Time zone,UTC", "Time zone: Z", "Time zone,UTC,0", "# UTC", "Time zone: UTC+0"]
+)
+def test_one_that_states_utc_does(tmp_path, title) -> None:
+    assert read(tmp_path, f"{title}\ntime,0\n{TIME},1\n", Told()).rows[0][0] == TRUE.replace(hour=6)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"time,0\n{TIME},1\n# Note: clock checked against GPS (UTC)\n2025-01-11 06:00,1",
+        f"Bob's camera,clock on UTC+1\ntime,0\n{TIME},1",
+        "time,0,hours\n" + "\n".join(f"2025-01-1{day},1,24" for day in range(5)),
+        "time,0,qc\n" + "\n".join(f"2025-01-1{day} 06:00,1,{flag}" for day, flag in enumerate("VVVCF")),
+    ],
+)
+def test_a_sound_file_is_taken_with_the_option_that_its_refusal_names(tmp_path, text) -> None:
+    told = ALASKA._replace(by_heading={"0": 0}, unit="C")
+    with pytest.raises(UserError, match="--ignore") as refusal:
+        read(tmp_path, text + "\n", told)
+    ignored = shlex.split(str(refusal.value).rpartition("--ignore")[2])
+    found = read(tmp_path, text + "\n", told._replace(ignored=ignored))
+    assert found.rows[0][::2] == (TRUE if TIME in text else TRUE.replace(hour=9), [1]) and not found.faults
+
+
+@pytest.mark.parametrize("ignored", ["UTC", "# clock checked against GPS (UTC)", ""])
+def test_to_ignore_one_remark_hides_no_other(tmp_path, ignored) -> None:
+    text = f"time,0\n{TIME},1\n# clock checked against GPS (UTC)\n# clock now set to UTC\n{TIME},2\n"
+    with pytest.raises(UserError, match="which is not UTC-09"):
+        read(tmp_path, text, ALASKA._replace(ignored=[ignored]))
+
+
+@pytest.mark.parametrize(
+    ("header", "ignored"),
+    [("time,0,1", "time"), ("time,0,1", "1"), ("time,0,tz", "tz"), ("time,depth,temp", "depth")],
+)
+def test_a_column_that_is_read_cannot_be_ignored(tmp_path, header, ignored) -> None:
+    with pytest.raises(UserError, match="cannot be ignored"):
+        read(tmp_path, f"{header}\n{TIME},1,-9\n", ALASKA._replace(ignored=[ignored]))
+
+
+@pytest.mark.parametrize("is_an_option", [False, True])
+def test_the_command_and_the_site_file_can_both_say_so(tmp_path, monkeypatch, is_an_option) -> None:
+    camp, remark = Camp(tmp_path, monkeypatch), "# clock checked against GPS (UTC)"
+    camp.site.write_text(ONE + f'ignore = ["{remark}"]' * (not is_an_option))
+    options = ["--zone", "UTC-9", *["--ignore", remark] * is_an_option]
+    camp.submit(0, f"{remark}\ntime,0,0.5,2\n2025-08-01 01:00,1,2,3\n", *options)
+    camp.fly()
+    assert camp.series() == {10: [1, 2, 3]}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time;0,5\n2025-01-10;12,5\n2025-01-11;12,5",
+        "time\t0,5\n2025-01-10 00:00\t12,5\n2025-01-11 00:00\t12,5",
+        "time,0.5,note\n2025-01-10,12.5,1;2\n2025-01-11,12.5,3;4",
+    ],
+)
+def test_decimal_commas_are_told_from_separators_by_where_the_date_ends(tmp_path, text) -> None:
+    found = read(tmp_path, text + "\n")
+    assert found.channels == [0.5] and [(row[0].hour, row[2]) for row in found.rows] == [(0, [12.5])] * 2
