@@ -9,3 +9,5 @@
 **The fix.** They are also looked for before the flight is recorded. A kill during that recording itself can still be dated late.
 
 **The test.** `tests/live/test_killed_in_flight.py`.
+
+**The cost.** Before a flight is recorded, the testbed restarts those motes and lets the mesh settle. That wait was not measured.

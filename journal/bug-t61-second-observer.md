@@ -11,3 +11,5 @@
 **The test.** `tests/cluster/test_second_observer.py`.
 
 **An option that lost.** To bind a host to its first observer for good would lock out one whose folder was moved.
+
+**The cost.** One more field in each request. An observer that moves to another folder or machine is refused until the first one's patience has run out.
