@@ -97,6 +97,7 @@ def logger_file(
     depths = None if of_csv["depths"] is None else list(map(_depth_in, of_csv["depths"].split(",")))
     if depths and set(depths) == {None}:
         raise UserError("--depths leaves every column out; give a depth for one at least")
+    logger, taken = None, Taken(record_for(*mote))
     told = Told(
         zone,
         of_csv["dates"],
@@ -106,8 +107,8 @@ def logger_file(
         habits={},
         time_column=of_csv["time_column"],
         ignored=of_csv["ignore"],
+        is_taken=taken.get,
     )
-    logger, taken = None, Taken(record_for(*mote))
     if of_csv["site"]:
         from frostline.sites.logger_rows import SiteLogger
         from frostline.sites.site_file import read_site

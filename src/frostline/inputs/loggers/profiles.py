@@ -6,7 +6,7 @@ Each row is given back, or is named as left out. A time, unit or depth that is o
 import re
 import shlex
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, tzinfo
 from functools import cache, partial
 from math import log10
@@ -92,6 +92,7 @@ class Told(NamedTuple):
     codes: Mapping[float | str, Collection[float]] | None = None  # of errors, by depth or field
     time_column: str | None = None  # its heading
     ignored: Sequence[str] = ()  # whole remarks that name no zone of the rows, and headings of unread columns
+    is_taken: Callable[[bytes], object] | None = None  # a payload, by the mote
 
 
 UNTOLD = Told()
@@ -572,19 +573,27 @@ class _Reader:
         return probe
 
     def _packed(self, probe: ProbeLayout) -> Iterator[LoggedRow]:
-        """An error code is kept where a payload can hold it, so that an export can flag it."""
+        """An error code is kept for an export to flag, as the nearest number that a payload holds."""
         places = [probe.depths_m.index(_depth_of(one)) for one in self._columns]
         rows = list(self._rows())
         self._notes += note_of_rounding(rows, round(log10(STEPS_PER_DEGREE)))
         for time, line, values_c in rows:
             temperatures_c: list[float | None] = [None] * len(probe.depths_m)
             for place, value_c in zip(places, values_c, strict=True):
-                if value_c is not None and abs(value_c) <= DEGREES_MAX:
-                    temperatures_c[place] = value_c
+                if value_c is not None:
+                    temperatures_c[place] = max(-DEGREES_MAX, min(value_c, DEGREES_MAX))
             try:
-                yield LoggedRow(time, probe.pack(temperatures_c, time))
+                yield LoggedRow(time, self._payload_of(probe, temperatures_c, time))
             except ValueError as error:
                 self._faults[line] = f"{error}; mend its date"
+
+    def _payload_of(self, probe: ProbeLayout, values_c: list[float | None], time: datetime) -> bytes:
+        """Release 0.4.0 left such codes out, and a row that it gave is not given again."""
+        if self._told.is_taken and (DEGREES_MAX in values_c or -DEGREES_MAX in values_c):
+            earlier = probe.pack([None if abs(one or 0) == DEGREES_MAX else one for one in values_c], time)
+            if self._told.is_taken(earlier):
+                return earlier
+        return probe.pack(values_c, time)
 
     def _rows(self) -> Iterator[tuple[datetime, int, list[float | None]]]:
         units = [(place, one.unit) for place, one in enumerate(self._columns) if one.unit]
