@@ -11,3 +11,5 @@
 **Cost.** A title such as `Temperatures by depth in cm` was heeded, and now asks.
 
 **Test.** `tests/inputs/test_titles.py` has five units in eight places, under each of four notes.
+
+**The same test** found `Channel,1,2,3` under `Depth (m),0.5,1,2` stored at 1, 2 and 3 m, since the last row that could be a header won. Bare numbers now ask for `--depths` if they are labelled as channels, or another row gives each a different depth.

@@ -140,3 +140,41 @@ def test_the_command_and_the_site_file_can_both_say_so(tmp_path, monkeypatch, is
 def test_decimal_commas_are_told_from_separators_by_where_the_date_ends(tmp_path, text) -> None:
     found = read(tmp_path, text + "\n")
     assert found.channels == [0.5] and [(row[0].hour, row[2]) for row in found.rows] == [(0, [12.5])] * 2
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "Depth (m),0.5,1,2\nChannel,1,2,3",
+        "Depth (m),0.5,1,2\ntime,1,2,3",
+        "time,1,2,3\nDepth (m),0.5,1,2",
+        "Sensor no.,1,2,3",
+    ],
+)
+def test_the_numbers_of_channels_are_no_depths(tmp_path, head) -> None:
+    text = f"{head}\n{TIME},1,1,1\n"
+    with pytest.raises(UserError, match="may be no depths, so give --depths"):
+        read(tmp_path, text)
+    assert read(tmp_path, text, Told(UTC, depths=[0.5, 1, 2])).channels == [0.5, 1, 2]
+
+
+@pytest.mark.parametrize("head", ["Channel,1,2\nDepth (m),0.5,1", "Depth (m),0.5,1\ntime,0.5,1"])
+def test_but_depths_below_them_or_given_twice_are(tmp_path, head) -> None:
+    assert read(tmp_path, f"{head}\n{TIME},1,1\n").channels == [0.5, 1]
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+@pytest.mark.parametrize(("heading", "names"), [("id", "AB"), ("well", "12"), ("name", "AB")])
+def test_a_long_table_of_two_boreholes_is_refused_unless_ignored(tmp_path, heading, names, depth) -> None:
+    rows = (f"{names[0]},2025-01-1{day},1,5\n{names[1]},2025-01-1{day} 00:10,{depth},6\n" for day in range(3))
+    text = f"{heading},time,depth,temperature\n" + "".join(rows)
+    with pytest.raises(UserError, match="a file of its own"):
+        read(tmp_path, text)
+    assert len(read(tmp_path, text, Told(UTC, ignored=[heading])).rows) == 6
+
+
+@pytest.mark.parametrize("name", ["{day}{depth}", "{day}", "T{depth}", "7"])
+def test_the_id_of_a_row_a_profile_or_a_sensor_parts_nothing(tmp_path, name) -> None:
+    row = name + ",2025-01-1{day},{depth},5\n"
+    rows = (row.format(day=day, depth=depth) for day in range(3) for depth in (1, 2))
+    assert len(read(tmp_path, "id,time,depth,temperature\n" + "".join(rows)).rows) == 3

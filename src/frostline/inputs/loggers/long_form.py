@@ -1,8 +1,9 @@
 """A table with a row for each time and depth, as GTN-P and `tsp` may write it, made into the usual one."""
 
 import re
+import shlex
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from math import isclose
 from pathlib import Path
 
@@ -18,6 +19,10 @@ from frostline.inputs.tables import Record, number_in
 _DEPTHS_MAX = 200
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
 OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
+_OF_A_NAME = re.compile(
+    r"(well|bh|bohrloch|bohrung|forage|plot|profile|string|logger)?[ _]?(id|name|code|n[or]\.?|number)?",
+    re.IGNORECASE,
+)
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
 
 
@@ -33,6 +38,7 @@ def widened(
     codes: Collection[float],
     habits: Habits,
     told_unit: str | None,
+    is_ignored: Callable[[str], bool],
 ) -> Table:
     """Any other is given back as it is, though it may log the depth of snow."""
     depth, value = (
@@ -52,7 +58,15 @@ def widened(
         notes.append(
             f"these columns are left out: {', '.join(f'`{one:.60}`' for one in others.values()):.600}"
         )
-    table = table._replace(rows=_of_one_series(table, depth[0], others, path))
+    others = {at: heading for at, heading in others.items() if not is_ignored(heading)}
+    every = list(_of_one_series(table, depth[0], others, path))
+    for at, heading in others.items():
+        if _OF_A_NAME.fullmatch(heading) and _parts_the_rows(table, every, depth[0], at):
+            raise UserError(
+                f"{path}: `{heading}` may tell several boreholes apart; give each a file of its own, or if"
+                f" all are one's, add --ignore {shlex.quote(heading)}"
+            )
+    table = table._replace(rows=iter(every))
     [said] = said_of([(table.headings[value[0]], table.units[value[0]])])
     [unit], _ = temperature_units([table.headings[value[0]]], [said], told_unit)
     table = _uncut(table, depth[0], value[0], LastNumbers(True, codes), habits, unit)
@@ -131,6 +145,19 @@ def _of_one_series(table: Table, depth: int, others: dict[int, str], path: Path)
                     " or if all are one borehole's temperatures, take that column out"
                 )
         yield Record(line, cells)
+
+
+def _parts_the_rows(table: Table, rows: list[Record], depth: int, at: int) -> bool:
+    """A row's or a profile's id has one time. Sensors' ids have a depth each, and times in common."""
+    times: dict[str, set[tuple[str, ...]]] = {}
+    depths: dict[str, set[str]] = {}
+    for _, cells in rows:
+        if len(cells) >= len(table.headings) and not is_missing(name := cells[at]):
+            times.setdefault(name, set()).add(tuple(cells[place] for place in table.time_columns))
+            depths.setdefault(name, set()).add(cells[depth])
+    names = [name for name, its in times.items() if len(its) > 1]
+    every, most = [one for name in names for one in depths[name]], max(times.values(), key=len, default=set())
+    return len(set(every)) < len(every) or any(times[name].isdisjoint(most) for name in names)
 
 
 def _uncut(table: Table, depth: int, value: int, numbers: LastNumbers, habits: Habits, unit: str) -> Table:

@@ -185,7 +185,7 @@ class _Reader:
         self._last_times: dict[int, str] = {}  # by line, if nothing that is read follows them
         self._open_times: set[int] = set()  # the lines of those that a cut may have shortened
         self._habits = {} if told.habits is None else told.habits
-        self._open_depths = ""  # the words that leave the unit of a bare depth open
+        self._open_depths = ""  # why a bare number is no depth
         self._ignored = set(map(_without_separators, told.ignored)) - {""}
         table = read_table(path, text, told.time_column)
         headings = table.headings
@@ -193,7 +193,9 @@ class _Reader:
         if told.by_heading is None:
             table = table._replace(rows=self._with_whole_times(table))
             codes = {code for its in (told.codes or {}).values() for code in its}
-            table = widened(table, path, told.depths, self._notes, codes, self._habits, told.unit)
+            table = widened(
+                table, path, told.depths, self._notes, codes, self._habits, told.unit, self._ignores
+            )
             if table.headings is not headings:
                 self._require_heeded(filter(is_of_a_long_table, headings))
             columns = self._with_depths(self._columns_of(table), depths_m)
@@ -264,7 +266,9 @@ class _Reader:
 
     def _columns_of(self, table: Table) -> list[Column]:
         metres, words = headed.metres_of_a_bare_depth(_heading_of_times(table), table.titles)
-        self._open_depths = "" if metres else words
+        self._open_depths = "" if metres else f"{words!r:.80} leaves the unit of its depths open"
+        if table.no_depths:
+            metres, self._open_depths = None, f"by {table.no_depths!r:.80}, its headings may be no depths"
         has_units = any(unit_spelt(cell) in TEMPERATURES for row in table.below[:1] for cell in row)
         columns, others = [], []
         for place, heading in enumerate(table.headings):
@@ -303,7 +307,7 @@ class _Reader:
                 example = "or head them with it, such as time,0,0.2,0.5"
             cause = f"{unknown[0]!r:.50} names no depth"
             if headed.depth_in(without_units(unknown[0])) is not None:
-                cause = f"{self._open_depths or unknown[0]!r:.80} leaves the unit of its depths open"
+                cause = self._open_depths or f"{unknown[0]!r:.80} leaves the unit of its depths open"
             self._needs.append(
                 f"{cause}, so give {option} with the metres of {names} in turn (- leaves one out), {example}"
             )

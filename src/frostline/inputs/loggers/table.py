@@ -43,6 +43,9 @@ _REMARK = re.compile(r"<.*>|\(.*\)|Delta Time.*|#(?![\d,]).*")  # as GeoPrecisio
 _OF_A_BOREHOLE = re.compile(
     r"((bore)?hole|site|station|dataset|location)([ _]?(id|name|code|no|nr|number))?", re.IGNORECASE
 )
+_OF_CHANNELS = re.compile(
+    r"(ch|channel|kanal|sensor|thermistor|node|port|serial)s?[\W_]*(id|n[or]|number)?\W*", re.IGNORECASE
+)
 _OF_UNITS_OR_ZONE = re.compile(r"(\w+[ _])?units?|zone", re.IGNORECASE)
 _OF_AN_OFFSET = re.compile(r"(utc|gmt|tz)[ _]?offset|time[ _]?zone|tz", re.IGNORECASE)
 _OF_THE_VALUES_UNIT = re.compile(r"((temp(erature)?|value)[ _]?)?units?", re.IGNORECASE)
@@ -65,6 +68,7 @@ class Table(NamedTuple):
     lengths: tuple[int, ...] = ()  # of its first rows, in cells
     filled: float = inf  # most of the full ones have nothing beyond so many cells
     ends_in_times: bool = False  # as its lines did, before a long table was widened
+    no_depths: str = ""  # words by which the numbers in the header may be no depths
 
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:
@@ -177,7 +181,21 @@ def read_table(path: Path, lines: list[str] | None = None, time_column: str | No
         median_high(
             [len(_trimmed(cells)) for cells in firsts if len(cells) >= len(headings)] or [len(headings)]
         ),
+        no_depths=_against_depths(headings, times[0], [one.cells for one in head]),
     )
+
+
+def _against_depths(headings: list[str], time: int, head: list[list[str]]) -> str:
+    """A label such as `Channel`, or that of another row which has a depth for each of those numbers."""
+    if _OF_CHANNELS.fullmatch(headings[time]):
+        return headings[time]
+    own = {at: number for at, one in enumerate(headings) if (number := number_in(one)) is not None}
+    for cells in head if len(own) > 1 or 1 in own.values() else ():
+        if cells != headings and re.search("depth|tiefe|profondeur", cells[0], re.IGNORECASE):
+            its = {at: depth_in(cells[at]) for at in own if at < len(cells)}
+            if len(its) == len(own) and None not in its.values() and its != own:
+                return _text_of(cells)
+    return ""
 
 
 def _separator_in(lines: list[str]) -> str:
