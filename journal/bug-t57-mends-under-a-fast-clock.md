@@ -43,3 +43,6 @@ So the first record that is surely after the mend ends the correction, however o
 **Cost.** A key in the site file. Without it, a sound mend by a fast clock is withheld until the key is added; nothing is erased. The test of a mend by the mote's own time now gives `written`, and a new one shows what happens without.
 
 **Still open.** If the true time is given while the clock is still ahead, nothing says whether the clock jumped before the mend or after it. To withhold those rows would punish every sound mend before a jump, so they stay, and exports name the lead and the time to give. `keep` after a clock was put right by hand is as before.
+
+**A slow clock.** A later test of the clients followed the command's advice to mend `taken_until`, and gave the time of a mote that was five hours behind. The next flight corrected the stamps, so no wrong row was withdrawn.
+The advice was wrong, and is now to keep the true time and fly first. If the slow time is given all the same, exports name the lag. To go by the old stamps would let any later power cut withdraw sound rows.

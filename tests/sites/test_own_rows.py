@@ -57,7 +57,7 @@ def test_a_file_that_is_given_again_at_once_is_not_withdrawn_with_the_wrong_one(
     camp.submit(0, table("0", {0: 41}), hour=24)
     mend = ONE + '[[borehole.correction]]\nname = "unit"\ndiscard = true\ntaken_until = '
     camp.site.write_text(mend + iso(48))
-    with pytest.raises(UserError, match="withdraws these rows too"):
+    with pytest.raises(UserError, match=r"withdraws these rows too. If the mote's clock is behind, keep"):
         camp.submit(0, table("0", {0: 41}), "--unit", "F", "--again")
     camp.site.write_text(mend + iso(24 + (slow_s + 3) / 3_600))
     camp.submit(0, table("0", {0: 41}), "--unit", "F", "--again", hour=24 + 5 / 3_600)

@@ -112,9 +112,13 @@ def mend_by_the_true_time_while_the_clock_is_ahead(camp) -> None:
     correct(camp, f"discard = true\ntaken_until = {iso(25)}")
     give(camp, 2, "--again", hour=27)
     camp.fly(30)
+    find_a_lead(camp, 2)
+
+
+def find_a_lead(camp, hours: int) -> None:
     with open_archive(camp.folder / "drone/archive.sqlite", create=True, scratch=True) as archive:
         rosters, visited_s = archive.rosters(), 30 * 3_600 + 60
-        rosters.set_s[0], rosters.jumps[0] = visited_s, [(0, visited_s, 2 * 3_600)]
+        rosters.set_s[0], rosters.jumps[0] = visited_s, [(0, visited_s, hours * 3_600)]
         archive.keep_rosters(rosters)
 
 
@@ -212,6 +216,27 @@ def test_keep_is_right_though_no_flight_saw_the_fast_clock(camp) -> None:
     give(camp, 2, hour=25)
     camp.fly(30)
     correct(camp, 'keep = "last"')
+    found = values(camp)
+    with promised():
+        assert found == [2] * 3
+
+
+def mend_by_a_slow_clock_whose_stamps_are_corrected(camp) -> None:
+    give(camp, 1, hour=24, rows=range(9, 12))
+    correct(camp, f"discard = true\ntaken_until = {iso(20)}")
+    give(camp, 2, "--again", hour=25)
+    camp.fly(30)
+    find_a_lead(camp, -5)
+
+
+def test_a_lag_that_a_later_visit_finds_is_told_with_the_time_to_give(camp) -> None:
+    mend_by_a_slow_clock_whose_stamps_are_corrected(camp)
+    assert f"make it {iso(25)}" in camp.export()
+
+
+@known_bug("T57")
+def test_a_mend_by_a_slow_clock_finds_its_rows_though_their_stamps_were_corrected(camp) -> None:
+    mend_by_a_slow_clock_whose_stamps_are_corrected(camp)
     found = values(camp)
     with promised():
         assert found == [2] * 3

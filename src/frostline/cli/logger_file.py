@@ -176,8 +176,9 @@ class LoggerFile:
                 )
                 if until_s - stamp_s > _LAG_S_MAX or time.monotonic() >= give_up_s:
                     words = (
-                        f"{early}, so it withdraws these rows too; mend `taken_until`, or submit them after"
-                        " that"
+                        f"{early}, so it withdraws these rows too. If the mote's clock is behind, keep"
+                        " `taken_until`, and submit them after the next flight, which may correct its stamps."
+                        " Otherwise mend `taken_until`, or submit them after that"
                     )
                     if discards and may_refuse:
                         raise UserError(words)

@@ -169,11 +169,12 @@ def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
         for mote in station.motes if one.written_s is None else ():
             rows = (raw.motes == mote) & (one.from_s <= raw.times_s) & (raw.times_s < one.until_s)
             for since_s, found_s, lead_s in holdings.visits.jumps.get(mote, ()):
-                are_spared = rows & (until_s <= raw.taken_s) & (raw.taken_s < until_s + lead_s)
-                if since_s < until_s - start_s < found_s + lead_s and are_spared.any():
+                meant_s = until_s + abs(lead_s)  # a visit may correct a slow clock's stamps
+                are_spared = rows & (until_s <= raw.taken_s) & (raw.taken_s < meant_s)
+                if since_s + min(lead_s, 0) < until_s - start_s < found_s + lead_s and are_spared.any():
                     yield (
-                        f"{station.name}: mote {mote}'s clock may have been {lead_s:,} s ahead at {until}. If"
-                        f" that misses rows, make it {datetime.fromtimestamp(until_s + lead_s, UTC):%FT%TZ}."
+                        f"{station.name}: mote {mote}'s clock may have been {abs(lead_s):,} s out at {until}."
+                        f" If that misses rows, make it {datetime.fromtimestamp(meant_s, UTC):%FT%TZ}."
                         " Either way add `written`, the true time at which you made the correction"
                     )
 
