@@ -1,6 +1,7 @@
 """The promises, as rules over a bench's record. Each yields, for each case, whether it holds and a line."""
 
 import math
+import signal
 from itertools import pairwise
 
 from checks.bench.record import SPOILS_FLASH
@@ -90,10 +91,14 @@ def exports_hide_nothing(record):
     """Promise 4. Every hour is shown, and a complete one lacks nothing that sealed by its date.
 
     A flight whose clock is doubted dates nothing, so it owes the hours up to the last flight that did.
+    Nor does one that is killed, but that also owes the hours up to the last reading that it brought.
     """
     hours = set()
     for flight in record.flights:
-        if not flight.clock_off:
+        if flight.exit == -signal.SIGKILL:
+            brought = (min(float(row["at"]), flight.at) for row in flight.readings.values())
+            hours |= set(range(int(max(brought, default=-1)) + 1))
+        elif not flight.clock_off:
             hours = set(range(int(flight.at) + 1))
         yield hours <= flight.verdicts.keys(), f"{flight.name} leaves out an hour"
         for offer in record.sealed(flight.at):
