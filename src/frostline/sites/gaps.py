@@ -3,7 +3,7 @@
 A gap is in the sensor's time, and a mote's account is in the time at which it took readings. A logger's rows
 are offered in order, so what a gap lacks was due between the readings on either side of it. But an older file
 may go in at any time, so any reading that is missing since may be of the gap too. So may any that a mote
-has taken since its last visit, if a flight has missed it.
+has refused since, or taken in a silence, or since its last visit if a flight has missed it.
 """
 
 from collections.abc import Iterator
@@ -69,15 +69,24 @@ class Causes:
         self._firsts_s, self._lasts_s = np.array([row[1:3] for row in self._rows]).reshape(-1, 2).T
         self._last_loss_s = max((row[2] for row in self._rows if row[0] == "missing"), default=None)
         silences, heard_s = (account.silences_in_service, account.heard_s or 0) if account else ([], 0)
-        self._is_unheard = heard_s < floor(flown_s)
         self._broken_s = min((from_s for from_s, until_s in silences if until_s <= heard_s), default=inf)
+        # Every mote is silent from its last visit on, so that alone does not count.
+        past = (min(last, heard_s) for first, last in silences if min(last, first + RIGHT_TO_S) <= heard_s)
+        self._last_doubts_s = {
+            "refused": max((row[2] for row in self._rows if row[0] == "refused"), default=None),
+            "silent": inf if heard_s < floor(flown_s) else max(past, default=None),
+        }
 
     def between(self, before: int | None, after: int | None, from_s: float) -> str:
         """Of a gap that begins at `from_s`."""
         cause = self._if_in_order(before, after)
-        if "missing" in cause or self._last_loss_s is None or self._last_loss_s + self._start_s < from_s:
-            return f"{cause} silent" if cause == "not_offered_then" and self._is_unheard else cause
-        return f"{cause} missing"
+        if "missing" not in cause and self._may_follow(self._last_loss_s, from_s):
+            return f"{cause} missing"
+        later = (kind for kind, last_s in self._last_doubts_s.items() if self._may_follow(last_s, from_s))
+        return " ".join([cause, *later]) if cause == "not_offered_then" else cause
+
+    def _may_follow(self, at_s: float | None, sensors_s: float) -> bool:
+        return at_s is not None and not at_s + self._start_s < sensors_s
 
     def before(self, first: int) -> str:
         """What its mote may have lost before that reading.

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from datetime import UTC, datetime
-from functools import partial, reduce
+from functools import reduce
 from itertools import compress
 from operator import iadd
 from typing import Any, NamedTuple
@@ -19,11 +19,20 @@ from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.exports.profiles import PLAINLY_POSSIBLE_S
 from frostline.drone.sources import Account, accounts_of
 from frostline.errors import Malformed
-from frostline.formats.probe import Profile
+from frostline.formats.probe import ProbeLayout, Profile
 from frostline.formats.reading import is_clamped
 from frostline.sites import records
 from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
-from frostline.sites.series import Flag, Raw, Series, doubts_of_codes, has_a_slot, series_of, sides_in
+from frostline.sites.series import (
+    Flag,
+    Raw,
+    Series,
+    are_crowded,
+    doubts_of_codes,
+    has_a_slot,
+    series_of,
+    sides_in,
+)
 from frostline.sites.stations import Channel, Deployment, Site, Station
 from frostline.sites.turns import NO_VISITS, Visits, taken_by_s, turns_of
 
@@ -97,7 +106,10 @@ class Unread(NamedTuple):
         said = f"UNREAD: {self.readings:,} readings of mote {self.mote}"
         if self.station:
             return f"{said} are of {self.station}, which has no deployment on that mote; put that back"
-        return f"{said} fit nothing in the site file; if a name, depth, field or unit was edited, put it back"
+        return (
+            f"{said} fit nothing in the site file; if a name, depth, field or unit was edited, put it back."
+            " If they went in without --site, submit them with it"
+        )
 
 
 class _Placed(NamedTuple):
@@ -120,9 +132,10 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     found = np.concatenate(list(map(holdings.layouts_of, station.motes, each)))
     layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
     others = np.flatnonzero(~np.isin(found, list(layouts)))
+    others = others if holdings.metadata.probe else others[np.isin(found[others], list(site.probes))]
     disowned = [mote for mote in station.motes if _is_anothers(site, mote, holdings)]
     others = others[~np.isin(np.array(readings.mote, int)[others], disowned)] if disowned else others
-    blocks = [_survey_profiles(site, station, readings, others, holdings.metadata)]
+    blocks = [_survey_profiles(site, station, readings, found, others, holdings.metadata)]
     for channels in dict.fromkeys(one.channels for one in station.deployments):  # under any of its names
         places = np.flatnonzero(
             np.isin(found, [its for its, one in layouts.items() if one.channels == channels])
@@ -155,6 +168,13 @@ def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
     """What the site file has yet to settle."""
     station, raw, start_s = history.station, history.raw, _start_s(holdings.metadata)
     yield from doubts_of_codes(station, raw)
+    if len(crowded_s := raw.times_s[are_crowded(station, raw, history.raw_flags)]):
+        first, last = (datetime.fromtimestamp(one, UTC) for one in (crowded_s.min(), crowded_s.max()))
+        yield (
+            f"{station.name}: {len(crowded_s):,} records from {first:%FT%TZ} to {last:%FT%TZ} are closer than"
+            " `every` allows. Some may be of another logger, so all are conflicts; mend `every`, or"
+            " `discard` the wrong file's rows there by `taken_until`"
+        )
     for one in station.corrections:
         if (until_s := one.taken_until_s) == np.inf:
             continue
@@ -244,12 +264,17 @@ def _gaps(station: Station, arrivals: NDArray[Any], readings: Readings, holdings
 
 
 def _survey_profiles(
-    site: Site, station: Station, readings: Readings, places: NDArray[np.intp], metadata: SurveyMetadata
+    site: Site,
+    station: Station,
+    readings: Readings,
+    layouts: NDArray[np.uint32],
+    places: NDArray[np.intp],
+    metadata: SurveyMetadata,
 ) -> _Found:
-    """Those that were packed for the survey's own depths, as before it had a site file."""
+    """Those that were packed with no site file: for the survey's depths, or else for their file's."""
     found, rows = [], []
-    for place in places.tolist() if metadata.probe else ():
-        placed = _as_a_survey_profile(site, _reading_at(readings, place), metadata)
+    for place in places.tolist():
+        placed = _as_a_survey_profile(site, _reading_at(readings, place), int(layouts[place]), metadata)
         if placed and placed.deployment in station.deployments:
             deployment = station.deployments.index(placed.deployment)
             found.append((placed.time_s, deployment, placed.is_in_doubt, 0, place, place))
@@ -267,16 +292,24 @@ def _is_anothers(site: Site, mote: int, holdings: Holdings) -> bool:
     return any(one and one.kind == "borehole" and mote not in one.motes for one in owners)
 
 
-def _as_a_survey_profile(site: Site, reading: Recovered, metadata: SurveyMetadata) -> _Placed | None:
+def _as_a_survey_profile(
+    site: Site, reading: Recovered, layout: int, metadata: SurveyMetadata
+) -> _Placed | None:
     """It names no borehole, so it counts only where just one deployment has its mote, time and depths."""
-    if not (metadata.probe and (profile := _profile_in(reading, metadata))):
+    probe = site.probes.get(layout, metadata.probe)
+    if not (probe and (profile := _profile_in(reading, probe))):
         return None
     if not (time := profile.time or metadata.time_of(reading.at_s)):
         return None
-    pairs = zip(metadata.probe.depths_m, profile.temperatures_c, strict=True)
+    pairs = zip(probe.depths_m, profile.temperatures_c, strict=True)
     values, time_s = {depth: value for depth, value in pairs if value is not None}, int(time.timestamp())
-    deployed = site.by_mote[reading.mote]
-    fits = [one for _, one in deployed if one.covers(time_s) and values.keys() <= set(one.channels)]
+    deployed, depths_m = (
+        site.by_mote[reading.mote],
+        set(values if probe == metadata.probe else probe.depths_m),
+    )
+    fits = [one for _, one in deployed if one.covers(time_s) and depths_m <= set(one.channels)]
+    if probe != metadata.probe and any(one.unit not in (None, "C") for one in fits):
+        return None  # the command was not told that unit
     if profile.time:
         is_in_doubt = not is_possible_for(time, reading, metadata)
     else:
@@ -284,22 +317,26 @@ def _as_a_survey_profile(site: Site, reading: Recovered, metadata: SurveyMetadat
     return _Placed(fits[0], time_s, is_in_doubt, values) if len(fits) == 1 else None
 
 
-def _profile_in(reading: Recovered, metadata: SurveyMetadata) -> Profile | None:
+def _profile_in(reading: Recovered, probe: ProbeLayout | None) -> Profile | None:
     with suppress(Malformed):
-        return metadata.probe.unpack(reading.payload) if metadata.probe else None
+        return probe.unpack(reading.payload) if probe else None
     return None
 
 
 def unread_in(site: Site, holdings: Holdings) -> Iterator[Unread]:
     """A mote that the site file does not name may have a series of its own, at the survey's depths."""
     for mote in holdings.motes:
-        owners = list(map(site.by_layout.get, holdings.layouts_of(mote).tolist()))
+        layouts, metadata = holdings.layouts_of(mote).tolist(), holdings.metadata
+        owners = list(map(site.by_layout.get, layouts))
         counts = Counter(owners)
         is_open = mote in site.by_mote and _is_anothers(site, mote, holdings)
-        if counts[None] and holdings.metadata.probe and not is_open:
-            as_a_profile = partial(_as_a_survey_profile, site) if mote in site.by_mote else _profile_in
-            others = compress(holdings.columns_of(mote).rows(), (owner is None for owner in owners))
-            counts[None] -= sum(as_a_profile(one, holdings.metadata) is not None for one in others)
+        if counts[None] and not is_open and (metadata.probe or not site.probes.keys().isdisjoint(layouts)):
+            rows = zip(holdings.columns_of(mote).rows(), layouts, strict=True)
+            for one, layout in compress(rows, (owner is None for owner in owners)):
+                if mote in site.by_mote:
+                    counts[None] -= bool(_as_a_survey_profile(site, one, layout, metadata))
+                else:
+                    counts[None] -= bool(_profile_in(one, metadata.probe))
         for owner, count in counts.items():
             if count and (not owner or mote not in owner.motes):
                 yield Unread(mote, count, owner.name if owner else "")

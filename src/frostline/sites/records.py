@@ -52,7 +52,7 @@ def layout_of(name: str, channels: Iterable[str]) -> int:
 
 
 def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
-    """Any other kind of payload gives a number at random."""
+    """All of a `ProbeLayout`'s give one number, since a CRC is linear. Any other gives one at random."""
     raw = _as_rows(payloads)
     return np.asarray(raw[:, _CHECK].view(">u4").ravel() ^ crcs_of(raw[:, _CHECK.stop :]))
 

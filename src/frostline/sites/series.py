@@ -9,12 +9,14 @@ from numpy.typing import NDArray
 
 from frostline.formats.probe import MEASURED_C_MAX, STEPS_PER_DEGREE
 from frostline.inputs.loggers.columns import CONVERTED_DECIMALS, celsius
+from frostline.sites.gaps import LATE
 from frostline.sites.stations import Channel, Correction, Station
 from frostline.sites.turns import Sides, sides_of
 
 _CORRECTED_DECIMALS = 10  # of values from 1 up, and more of smaller ones. It hides the arithmetic's noise
 # A profile at the survey's depths is rounded more than a record, so one row can differ from itself by this.
 _ROUNDING_C = 0.51 / STEPS_PER_DEGREE
+_JITTER_MAX = LATE - 1  # of an interval
 
 
 class Flag(IntEnum):
@@ -68,6 +70,9 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     moved_to = {change.moved_to for one in station.corrections for change in one.changes.values()}
     channels = sorted({*station.fields, *moved_to}) if station.kind == "borehole" else list(station.fields)
     judged = _judged(station, raw, channels)
+    judged.flags[are_crowded(station, raw, judged.flags)[:, None] & (judged.flags == Flag.good)] = (
+        Flag.conflict
+    )
     rows = np.flatnonzero(has_a_slot(raw, judged.flags))
     times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
     cells = np.full(raw.values.shape, -1)  # of the series, where each raw value belongs
@@ -102,8 +107,30 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
 def has_a_slot(raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
     """By record. The time of one that is in doubt or withdrawn may be wrong, so it makes no empty row."""
     is_suspect = raw.in_doubt | (flags == Flag.withdrawn).any(axis=1)
-    has_a_value = ((flags == Flag.good) | (flags == Flag.conflict)).any(axis=1)
-    return np.asarray((raw.deployments >= 0) & (has_a_value | ~is_suspect))
+    return np.asarray((raw.deployments >= 0) & (_has_a_value(flags) | ~is_suspect))
+
+
+def _has_a_value(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
+    return np.asarray(((flags == Flag.good) | (flags == Flag.conflict)).any(axis=1))
+
+
+def are_crowded(station: Station, raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
+    """By record, whether it is among more than one logger gives, where another's could pass for its own.
+
+    A record does not name its logger, so nothing says which of them are whose.
+    """
+    found = np.zeros(len(raw.times_s), bool)
+    for place, one in enumerate(station.deployments):
+        if not any(other.may_pass_for(one) for other in station.deployments):
+            continue
+        rows = (raw.deployments == place) & _has_a_value(flags)
+        times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
+        is_crowded = np.zeros(len(times_s), bool)
+        for steps in 1, 2:  # each step between two loggers that are half an interval apart passes for jitter
+            firsts = np.flatnonzero(times_s[steps:] - times_s[:-steps] < (steps - _JITTER_MAX) * one.every_s)
+            is_crowded[firsts[:, None] + np.arange(steps + 1)] = True
+        found[rows] = is_crowded[at_time]
+    return found
 
 
 def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:

@@ -4,6 +4,7 @@ import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime, tzinfo
 from difflib import get_close_matches
@@ -12,7 +13,7 @@ from itertools import takewhile
 from typing import Any, Literal, NamedTuple
 
 from frostline.errors import UserError
-from frostline.formats.probe import seconds_of
+from frostline.formats.probe import ProbeLayout, seconds_of
 from frostline.formats.survey import HOUR_S
 from frostline.sites import records
 
@@ -54,6 +55,12 @@ class Deployment:
 
     def meets(self, other: "Deployment") -> bool:
         return self.from_s < other.until_s and other.from_s < self.until_s
+
+    def may_pass_for(self, other: "Deployment") -> bool:
+        """As its rows from out of the ground do, if they went in before the site file had both loggers."""
+        return (
+            self.logger != other.logger and self.mote == other.mote and {*self.channels} <= {*other.channels}
+        )
 
 
 class Change(NamedTuple):
@@ -178,6 +185,16 @@ class Site:
         for station in self.stations.values():
             for one in station.deployments:
                 found.setdefault(one.mote, []).append((station, one))
+        return found
+
+    @cached_property
+    def probes(self) -> dict[int, ProbeLayout]:
+        """How each string's file is packed with no site file in a survey with no depths, by `layouts_in`."""
+        boreholes, found = (one for one in self.stations.values() if one.kind == "borehole"), {}
+        for depths_m in {one.channels for station in boreholes for one in station.deployments}:
+            with suppress(ValueError):  # or it cannot be
+                probe = ProbeLayout(depths_m)
+                found[records.layouts_in([probe.pack([None] * len(depths_m))]).item()] = probe
         return found
 
     def places_of(self, motes: int) -> list[tuple[float, float]]:

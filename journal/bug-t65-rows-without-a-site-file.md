@@ -1,0 +1,16 @@
+# T65: rows without `--site` joined no borehole
+
+**Found by** an independent test of the clients.
+
+**How it showed.** In a survey from `survey new --site`, a file without `--site` was taken. The export said `NO DATA` and `UNREAD`, and advised to undo an edit that nobody had made.
+
+**Cause.** Such a survey has no depths, so the rows were packed for their file's headings. The site's reader tried only the survey's depths.
+
+**Fix.** It tries each deployment's too (`Site.probes`). A row joins only if just one deployment has its mote, its time and all its columns.
+
+**Limit.** A file with only some of a deployment's depths stays `UNREAD`, and the message now says to submit it with `--site`. To try every subset of 18 depths would let one foreign payload in 16,000 pass the check.
+My first mend also joined rows to a deployment with `unit = "F"`, where they may have been taken as °C. Those stay `UNREAD` too.
+
+**Cost.** None is known.
+
+**Tests.** `tests/sites/test_whose_rows.py`.
