@@ -31,10 +31,13 @@ A mote that boots and then misses its next page says just what one says that vot
 The other case, where the motes that cleared it have died, [is mended](bug-a33-cleared-boots.md).
 
 ## Behind for too long, with a flash that takes no writes
-`torture --aimed --wear` fails seeds 25, 60 and 81 with "behind after the lost hours left the window". They were traced in their answers. No answer is wrong. The last two are listed under A33, with a test of the last.
+`torture --aimed --wear` failed seeds 25, 41, 60 and 81 with "behind after the lost hours left the window". They were traced in their answers. No answer is wrong. Seed 81 was [a fault of the checker](bug-check-took-a-roster-for-stored.md). The others are listed under A33, with a test of seed 60's case.
 
 | seed | what happened | what `check` takes instead |
 | --- | --- | --- |
 | 81 | Five of an old roster's nine could not write the new one at hour 14.9. So it stayed open until hour 23.9, and the motes that it lacks count only from then | A roster that was handed over was stored (`audit/rosters.py`) |
 | 25 | A spell of failed writes left a break in one mote's log. The next visit dated that at hour 35.8, and it was `behind` for a window from there | Such a spell is no loss, so the window runs from its end (`audit/promises/catching_up.py`) |
 | 60 | A mote restarted at hour 142.5, and could write no visit until that of hour 202.9, which dated the break | The first visit after the restart dates it, written or not |
+| 41 | A mote restarted at hour 46.7, and could write no visit until that of hour 59.7. With a window of 12 hours it was still `behind` at hour 71.8 | The same |
+
+Seed 41 was played at 7847d5c4. Since 008c6fb6 it draws the longer season, and passes for that reason alone.

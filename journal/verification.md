@@ -9,7 +9,7 @@ Edits to tests and checkers were reviewed afterwards, apart from the work that m
 | `make model` | 7255b360 | all 116 searches ended as they should |
 | `make devices` | 7255b360 | passed with eight emulated cores. **With two it [never got started](bug-k8-emulated-devices.md)** |
 | the 115 scripts of earlier releases' bugs | 7255b360 | 97 hold. 17 do not, as on 0.4.0. The last had a reading refused in its set-up on an overloaded machine, and held when played again |
-| aimed tortures, 100 seeds of each of four kinds | 7847d5c4 | **16 of 400 failed.** 11 were late for want of a majority (S8). In three of `--wear` a mote stayed `behind` too long (A33; seed 41 is not traced), and seed 81 is a false alarm. Seed 57 showed [A70](bug-a70-replayed-copies.md), and passes since. Of nine that were also played on 0.4.0, all but that one fail there too |
+| aimed tortures, 100 seeds of each of four kinds | 7847d5c4 | **16 of 400 failed.** 11 were late for want of a majority (S8). In three of `--wear` a mote stayed `behind` too long ([A33](leads-flights.md#behind-for-too-long-with-a-flash-that-takes-no-writes)), and seed 81 was [a false alarm](bug-check-took-a-roster-for-stored.md). Seed 57 showed [A70](bug-a70-replayed-copies.md), and passes since. Of nine that were also played on 0.4.0, all but that one fail there too |
 | recorded histories of real daemons, by an independent checker | 7255b360 | 19, with 115,455 readings, 190 flights and 507 faults, had no wrong value, false `complete` or lost seal. 77 of the 140 promises had no case |
 | `make demo` from a fresh clone, a wheel and a git URL; the tutorial as printed | 0a6b0415 | passed |
 | `make fuzz`, which needs about 49 core-hours | several | three fuzzers ran all 200 seeds, and ten ran 3 to 101. They found two faults, both mended |

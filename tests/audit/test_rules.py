@@ -266,6 +266,28 @@ def test_only_its_own_loss_keeps_a_mote_behind_until_a_window_after_the_next_vis
     assert bool(checker.finding.breaches) == lingers
 
 
+@pytest.mark.parametrize(
+    ("motes", "until", "chance", "at", "lingers"),
+    [
+        (26, 4.5, 1, 18.9, False),
+        (26, 4.5, 1, 19.1, True),  # a window after the flight of hour 8
+        (25, 4.5, 1, 15.1, True),  # half of the old roster can seal nothing
+        (26, 3.9, 1, 15.1, True),
+        (26, 4.5, 0.9, 15.1, True),
+    ],
+)
+def test_a_roster_stays_open_while_most_of_it_can_store_no_other(
+    motes: int, until: float, chance: float, at: float, lingers: bool
+) -> None:
+    """Mote 0 is written off at hour 1, and rejoins at hour 4."""
+    spell = FaultRow("unwritable", 3, until, 0, 0, list(range(1, 1 + motes)), chance=chance)
+    flights = [call(1, range(1, 51)), call(4, range(MOTES)), call(8, range(MOTES))]
+    flights.append(FlightRow(3, at, False, {0: False}))
+    checker = CatchingUp(History(quiet(spell, flights=flights)), 1)
+    checker._check_reasons(_evidence(flights[-1]))
+    assert bool(checker.finding.breaches) == lingers
+
+
 def _evidence(flight: FlightRow, oldest_held: float = 0) -> Any:
     """Readings sealed from hour 0.5 on. Mote 0 holds a batch that sealed at `oldest_held`."""
     return SimpleNamespace(

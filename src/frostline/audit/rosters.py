@@ -34,13 +34,21 @@ def stands(survey: Survey, answered: Mask, roster: Mask) -> bool:
     return bool(has_majority) and survey.is_quorum(np.flatnonzero(answered).tolist())
 
 
+def _unwritable(record: Record, at: float) -> Mask:
+    """The motes that can surely have stored nothing of a flight at that hour."""
+    spells = [one for one in record.faults if one.kind == "unwritable" and one.chance == 1]
+    lag = record.lag_hours
+    return record.mask([mote for one in spells if one.at + lag < at < one.until - lag for mote in one.motes])
+
+
 class RosterHistory:
     """`handed` has a row for each of `flights`: the version that it gave each mote, or -1.
 
-    `stood` says of each whether it was a roll call that stood.
+    `stood` says of each whether it was a roll call that stood. If it `needs_writes`, a mote is given nothing
+    while its every write fails. Rosters then close no sooner than without, so that excuses more.
     """
 
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, needs_writes: bool = False) -> None:
         self._record = record
         self._nobody = np.zeros(record.survey.motes, dtype=np.bool_)
         deployed = record.mask(range(record.survey.deployed))
@@ -55,6 +63,8 @@ class RosterHistory:
         for flight in self.flights:
             self._retired.append(self._retired[-1] | self._record.mask(flight.retire))
             self.handed.append(self._fly(flight))
+            if needs_writes:
+                self.handed[-1][_unwritable(record, flight.at)] = -1
             newest = np.maximum(newest, self.handed[-1])
             self._close(newest, flight.at)
 

@@ -17,6 +17,7 @@ import numpy as np
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import BOOTS, DATA_LOSSES, Mask
+from frostline.audit.rosters import RosterHistory
 from frostline.formats.answer import BatchState
 
 _LOSSES = {*BOOTS, *DATA_LOSSES}
@@ -54,6 +55,11 @@ class CatchingUp(Checker):
                     disruptions[mote].append(_Disruption(fault.kind, fault.at, fault.end, lost_from))
         return disruptions
 
+    @cached_property
+    def _stored_rosters(self) -> RosterHistory:
+        """Motes that could not store a new roster may yet seal under the old, without those that it lacks."""
+        return RosterHistory(self.record, needs_writes=True)
+
     def _disruptions_by(self, mote: int, at: float) -> list[_Disruption]:
         return [disruption for disruption in self._disruptions[mote] if disruption.at <= at]
 
@@ -72,13 +78,12 @@ class CatchingUp(Checker):
             )
 
     def _check_reasons(self, evidence: FlightEvidence) -> None:
-        history = self.history
         at = evidence.flight.at
         behind = [mote for mote, current in evidence.flight.current.items() if not current]
         self.finding.count("behind", len(behind))
         groundless = []
         lingering = []
-        off_until = history.rosters.off_until(at)
+        off_until = self._stored_rosters.off_until(at)
         first_hour = math.floor(evidence.window_start)
         for mote in behind:
             written_off = [float(off_until[mote])] if off_until[mote] > -math.inf else []
