@@ -28,7 +28,7 @@ Over 44 hours each then sealed 100 to 240. The real daemons sealed 115 to 239 an
 | a relay that limits the page lifts a quarter more than its branch's part | 308, 286, 292 |
 | **both** | 353, 358, 298 |
 
-**What it costs.** If all sources lie behind such a relay, it may lift fewer than a page could take.
+**What it costs.** If all sources lay behind such a relay, it lifted fewer than a page could take. That was [S29](bug-s29-a-busy-source-on-lossy-links.md).
 
 **What is left.** Six new seeds sealed 278 to 374. On real daemons and a busy machine the test had sealed 130 and 224, and with the fix it sealed 134. Side by side it then sealed 283 with the fix and 216 without. In both of the low runs many turns could not seal at all, which was not traced.
 

@@ -1,11 +1,13 @@
 """No reading starves at its source while pages have room for it, whatever else that source has."""
 
+from itertools import permutations
 from math import inf
 from random import Random
 
 import pytest
 
 from frostline.audit.check import check_run
+from frostline.csv_files import write_rows
 from frostline.formats.limits import HOUR_S
 from frostline.mote.store.spreading import Spreading
 from tests.mote.test_schedules import one_source, traffic
@@ -54,6 +56,26 @@ def test_one_source_may_take_all_of_k(tmp_path):
 def test_and_spreads_as_many_while_nothing_can_seal(tmp_path):
     keys = {"motes": 40, "k": 600, "quorum": 20, "window_hours": 12}
     assert_all_home(outliving(tmp_path, one_source(590, 9), [destroy(0.5, range(21, 40))], 9, **keys), 2_800)
+
+
+@pytest.mark.parametrize(
+    ("delivery", "seed"), [(0.8, 1), (0.8, 3), pytest.param(0.7, 1, marks=known_bug("S29"))]
+)
+def test_a_relay_with_few_motes_behind_it_lifts_all_of_a_busy_source(tmp_path, delivery, seed):
+    """On a grid of eight columns, each mote hears those around it."""
+    pairs = permutations(range(56), 2)
+    links = [(a, b, delivery) for a, b in pairs if abs(a % 8 - b % 8) < 2 and abs(a // 8 - b // 8) < 2]
+    write_rows(tmp_path / "motes.csv", "id,x,y", [(n, n % 8 * 50, n // 8 * 50) for n in range(56)])
+    write_rows(tmp_path / "links.csv", "src,dst,delivery", links)
+    files = {
+        "basin": {"layout": str(tmp_path / "motes.csv")},
+        "radio": {"links": str(tmp_path / "links.csv")},
+        "traffic": traffic(tmp_path, one_source(780, 8, 19)),
+    }
+    survey = {"k": 800, "quorum": 40, "holders": 8, "window_hours": 12}
+    waits = waits_of(play_mesh(tmp_path / "run", seed=seed, hours=8, **survey, **files), 0, 6.5)
+    with promised():
+        assert sum(wait > 1.5 for wait in waits) <= len(waits) / 100
 
 
 @pytest.mark.parametrize("fog_hours", [3, 8])

@@ -22,7 +22,7 @@ def test_pending_readings_leave_room_for_pages(tmp_path, hourly, hours):
         assert min(sealed[hour] for hour in range(hours)) >= survey["k"]
 
 
-@pytest.mark.parametrize("seed", [1, 2, pytest.param(3, marks=known_bug("S27"))])
+@pytest.mark.parametrize("seed", [1, 2, 3, pytest.param(4, marks=known_bug("S27"))])
 def test_a_loaded_neck_seals_a_third_of_its_capacity(tmp_path, seed):
     """Mote 26 joins two files of motes, over links that deliver 60%."""
     pairs = list(permutations(range(53), 2))

@@ -602,11 +602,16 @@ class Branch:
         return min(large + [self._own_affords()])
 
     def _lifts(self) -> int:
-        """A relay that limits the page lifts little more than its branch's part, or it could serve none."""
+        """A relay that limits the page lifts little more than its branch's part, or it could serve none.
+
+        That is its part of the motes or of the new readings, since a few sources may take them all.
+        """
         affords, motes = self._own_affords(), self.motes()
         if affords >= self._mote.page_readings or 4 * motes <= self._mote.config.quorum:
             return affords
-        return min(affords, 5 * affords * motes // (4 * max(self.wave.forecast.reach, 1)))
+        by_motes = 5 * affords * motes // (4 * max(self.wave.forecast.reach, 1))
+        by_readings = 5 * affords * self.sums()[EARNING] // (4 * max(self._timetable.new_readings, 1))
+        return min(affords, max(by_motes, by_readings))
 
     def _own_affords(self) -> int:
         whole = 1 + self._mote.config.quorum // 3  # about so many pieces are as long as the page

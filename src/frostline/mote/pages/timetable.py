@@ -55,6 +55,7 @@ class Timetable:
     def __init__(self, mote: Context, on_due: Callable[[], None], ask: Callable[[], None]) -> None:
         self.turn = 0  # of the last wave that it joined
         self.forecast = Forecast(1, mote.roster.size() // mote.config.stripes, CERTAIN, CERTAIN, 0, 0)
+        self.new_readings = 0  # that the whole mesh offered, by the last terms
         self.callers = Callers()
         self.precedence = 0  # that its own wave would have
         self.is_heir = False
@@ -152,7 +153,7 @@ class Timetable:
         elif lacks_motes:
             mote.radio.layer.note_too_few()
         if wave.turn == self.turn:
-            self.forecast, was_fast = forecast, self._is_fast
+            self.forecast, self.new_readings, was_fast = forecast, terms.earning, self._is_fast
             if forecast.is_sudden:
                 self._is_fast |= self._is_timely
             elif forecast.reach >= mote.config.quorum:  # or its owner may be as fast, and have heard too few
