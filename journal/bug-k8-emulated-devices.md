@@ -17,4 +17,6 @@ A daemon takes 0.2 s of processor to start, and 7 s under emulation. Once they a
 
 **The test.** `python -m checks.devices --cores 8`, at 7255b360. Of 119 readings 101 sealed, and all those came home, 44 of them from dead motes.
 
+**What it costs.** Nothing, since no code was changed.
+
 **A wrong guess.** That the machine was short of memory. It had 2 GB free, and a daemon takes 18 MB of its own, as in 0.3.0.

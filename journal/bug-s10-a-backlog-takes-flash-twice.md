@@ -6,7 +6,7 @@ It [is open](../README.md#known-issues). [One cause](bug-s5-traced-causes.md) is
 
 **The cause.** While nothing can seal, a reading is stored in pages that cannot seal. It is stored again in the page that seals it. Both stay for a window.
 
-These were weighed on paper. None was built.
+These were weighed on paper. The third was later [built](#an-attempt).
 
 | option | why not |
 | --- | --- |
@@ -16,3 +16,10 @@ These were weighed on paper. None was built.
 | take more rows of an upload | 672 rows need 58 KB, which the window is owed. Promise 6 says to refuse them aloud. [Short rows](bug-m47-short-readings.md) now count for less |
 
 So the readings wait, as the promises require where a safe seal and a timely one cannot both be had.
+
+## An attempt
+A backlog was let take any room that pages have free, and not only what the window spares (`Store.can_take_backlog`, `Closing._within_spare_room`). Nine cases of `tests/mote/test_room.py` were played.
+`test_a_backlog_that_is_larger_than_the_spare_room_…` then passed. But after uploads to half of the motes, only 98.8% of later readings sealed, where that test had passed with at least 99%. Uploads to all still failed.
+So it moves the wait from old readings to fresh ones, which promise 7 puts first. It was not kept.
+
+**What it costs.** This page changed no code. The cost of [the cause that is mended](bug-s5-traced-causes.md) was not measured apart.

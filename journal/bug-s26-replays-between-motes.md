@@ -11,6 +11,8 @@
 
 **The test.** `tests/mote/pages/test_echoes.py`.
 
+**What it costs.** One counter. The ninth neighbour to call with an old wave may miss that turn. How often that happens with no replays was not measured.
+
 ## What is left
 Seven motes that always listen lost a tenth of their frames, and were offered 54 readings. A tape of 48 hours was replayed to them, before that fix. So many sealed in 90 minutes:
 

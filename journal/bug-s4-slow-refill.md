@@ -78,4 +78,15 @@ The lossy test was traced. Its mote must copy 104 pages by hour 51.1. The link d
 The counts are those at the last change of peer. None is in time. To keep early pieces takes 630 bytes, where promise 6's sum has 23 to spare, and a smaller reserve takes frames from seals. So none was kept.
 Next to try: early pieces in the room that the waves leave, with a request that names just the missing ones.
 
+A peer's reserve of 500 frames slows a mote that has only one neighbour. On real daemons with no loss, one took 3.1 hours. In the simulator, on the ideal radio, a wiped mote gained its last page after so many hours, in one run of each:
+
+| links deliver | reserve of 500 | of 300 | as in 0.4.0 |
+| --- | --: | --: | --: |
+| all | 1.5 | 1.5 | 1.4 |
+| 90% | 2.9 | 2.9 | 2.5 |
+| 80% | 74 pages in three hours | 4.3 | 3.0 |
+
+So the reserve costs time on lossy links, and the 3.1 hours did not repeat without loss. A reserve of 300 puts no run in time that was late, and the old one held back seals, so 500 stays.
+A loss of 10% costs over 40% of the pages in an hour, which again points to the pieces that are sent twice. The test is `test_a_wiped_mote_with_one_neighbour_…` in `tests/mote/test_refill.py`.
+
 In the other history the mote keeps 32 segments of its own pages, and copies fill the other 28. Only its own clock says that its pages have left the window, and promise 2 forbids an erasure on that. So it waits for a visit.

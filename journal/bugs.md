@@ -419,6 +419,9 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [M46: a reboot forgets frames that the flash could not count](bug-m46-frames-that-nothing-counts.md)
 - [M47: a mote refused short readings with most of its flash free](bug-m47-short-readings.md)
 - [M51: after lost blocks and two boots, new readings passed for spread](bug-m51-stale-positions.md)
+- [S29: relays dropped the readings of a busy source](bug-s29-a-busy-source-on-lossy-links.md)
+- [K31: the sum of a relay's tables leaves out receipts and offers](bug-k31-what-the-sum-leaves-out.md)
+- [`check` took a roster for stored on a flash that took no writes](bug-check-took-a-roster-for-stored.md)
 - [S28: a refill skipped pages that a slow clock had named](bug-s28-slow-names-are-not-refilled.md)
 - [S10: a backlog takes flash twice](bug-s10-a-backlog-takes-flash-twice.md)
 - [The store's loosened checks, judged again](loosened-checks-store.md)

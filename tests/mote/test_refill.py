@@ -8,7 +8,7 @@ from frostline.formats.frames import CopyRequest
 from frostline.formats.survey import HOUR_S
 from frostline.sim.simulator import Simulator
 from tests.support.known import known_bug, promised
-from tests.support.refill import refill_after_an_outage, refill_of_a_full_window
+from tests.support.refill import refill_after_an_outage, refill_from_one_neighbour, refill_of_a_full_window
 from tests.support.small_mesh import KindsSent, small_mesh
 from tests.support.stages import SERVING, is_owner, stage_of
 from tests.support.stored import pages_on, sealed_pages
@@ -26,6 +26,11 @@ def assert_refilled(found: dict[str, list[str]]) -> None:
 
 def test_a_lone_wiped_mote_that_sleeps_refills_a_full_window(tmp_path: Path) -> None:
     assert not refill_of_a_full_window(tmp_path, loss=0.1)
+
+
+@pytest.mark.parametrize("delivery", [1, pytest.param(0.8, marks=known_bug("S4"))])
+def test_a_wiped_mote_with_one_neighbour_refills_within_three_hours(tmp_path: Path, delivery: float) -> None:
+    assert_refilled(refill_from_one_neighbour(tmp_path, delivery))
 
 
 def test_a_mote_that_was_down_for_most_of_a_window_refills_within_three_hours(tmp_path: Path) -> None:

@@ -1,7 +1,9 @@
 """The longest refills that a lone mote can need."""
 
+from itertools import permutations
 from pathlib import Path
 
+from frostline.csv_files import write_rows
 from tests.support.small_mesh import breaches, play_mesh
 
 
@@ -17,6 +19,25 @@ def refill_of_a_full_window(folder: Path, loss: float) -> dict[str, list[str]]:
         "flight": [{"at": 51.5}],
     }
     play_mesh(folder / "run", motes=6, k=k, quorum=3, holders=3, hours=52, **season)
+    return breaches(folder / "run")
+
+
+def refill_from_one_neighbour(folder: Path, delivery: float) -> dict[str, list[str]]:
+    """The breaches of a season in which mote 0, which hears only mote 1, is wiped with a full window."""
+    k, pairs = 27, permutations(range(6), 2)
+    readings = [(number / k, 1 + number % 5, f"{number:0128x}") for number in range(1, 48 * k)]
+    links = [(a, b, delivery) for a, b in pairs if a * b or a + b == 1]
+    write_rows(folder / "readings.csv", "at,mote,payload", readings)
+    write_rows(folder / "motes.csv", "id,x,y", [(mote, 50 * mote, 0) for mote in range(6)])
+    write_rows(folder / "links.csv", "src,dst,delivery", links)
+    season = {
+        "basin": {"layout": str(folder / "motes.csv")},
+        "radio": {"links": str(folder / "links.csv")},
+        "traffic": {"readings": str(folder / "readings.csv")},
+        "fault": [{"at": 48, "kind": "wipe", "motes": [0], "until": 48.1}],
+        "flight": [{"at": 51.11}],
+    }
+    play_mesh(folder / "run", k=k, quorum=3, holders=3, hours=52, **season)
     return breaches(folder / "run")
 
 
