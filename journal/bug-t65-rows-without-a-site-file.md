@@ -14,3 +14,5 @@ My first mend also joined rows to a deployment with `unit = "F"`, where they may
 **Cost.** None is known.
 
 **Tests.** `tests/sites/test_whose_rows.py`.
+
+**The same test** found that a row of only `NAN` stayed `UNREAD` on a mote that also served a mast, since no depths fit a sensor too. Only boreholes are now tried. If the mote serves two strings at once, nothing says whose that row is, and it stays `UNREAD`.

@@ -7,7 +7,7 @@ import pytest
 
 from frostline.analysis import load
 from frostline.sites.site_file import read_site
-from tests.sites.camp import ONE, iso, table
+from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 
@@ -139,3 +139,12 @@ def test_or_refused(camp):
     camp.submit(0, table("0", {5: 1, 7: 1}), hour=7.1)
     camp.fly(7.5)
     assert camp.gaps() == [(1, 2, 1, "not_offered_then refused"), (6, 7, 1, "not_offered_then")]
+
+
+def test_an_empty_row_is_its_boreholes_though_the_mote_serves_a_sensor_too(tmp_path, monkeypatch):
+    camp = Camp(tmp_path, monkeypatch, (0, 0.5, 2))
+    mast = '[[sensor]]\nname = "Mast"\nevery = "1h"\nfield = [{ name = "w", unit = "mm" }]\n'
+    camp.site.write_text(ONE + mast + "deployment = [{ mote = 0 }]")
+    camp.submit(0, table("0,2", {0: "1,2", 1: "NAN,NAN", 2: "1,2"}), site=False)
+    camp.fly()
+    assert camp.gaps()[0] == (1, 2, 1, "flagged") and "UNREAD" not in camp.export()

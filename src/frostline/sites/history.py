@@ -303,11 +303,9 @@ def _as_a_survey_profile(
         return None
     pairs = zip(probe.depths_m, profile.temperatures_c, strict=True)
     values, time_s = {depth: value for depth, value in pairs if value is not None}, int(time.timestamp())
-    deployed, depths_m = (
-        site.by_mote[reading.mote],
-        set(values if probe == metadata.probe else probe.depths_m),
-    )
-    fits = [one for _, one in deployed if one.covers(time_s) and depths_m <= set(one.channels)]
+    deployed = (one for station, one in site.by_mote[reading.mote] if station.kind == "borehole")
+    depths_m = set(values if probe == metadata.probe else probe.depths_m)
+    fits = [one for one in deployed if one.covers(time_s) and depths_m <= set(one.channels)]
     if probe != metadata.probe and any(one.unit not in (None, "C") for one in fits):
         return None  # the command was not told that unit
     if profile.time:
