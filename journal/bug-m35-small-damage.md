@@ -52,7 +52,24 @@ Two blocks that the registers had left, but that were too worn to erase, made ev
 | Registers that came back displaced the newer ones, with their key and clock. That came with the three hours | The new ones are numbered above any old one |
 | Registers that came back in part kept the mote from logging for good | The three hours end either way |
 
+**Faults that a later one found.** The tests are in `tests/store/test_misreads.py` and `tests/store/test_lost_registers.py`.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| A block that was misread through two boots was erased | Only RAM knew that one was missing | The register `MISSED` says so, until one boot has used every free place |
+| If it came back at a boot, its readings never sealed. The test of the first showed this | `settled` had passed it | That register has what had settled by then, and each boot looks for pending readings from there |
+| The first boot after 0.4.0 erased a misread block | That release's marks count no segments | Any free place that is not blank is then suspected |
+| Old settings won after a second spell | Two histories within 60 days began at one block | A history begins at a block for each 4 s of the newest stamp. A visit opens a block of pages if the registers are near that number, so the next history begins above them |
+| So did misread ones | Only unreadable ones began a history | Every boot that finds data and no registers does |
+
+To hold `settled` back, as beside an unread segment, would have made each boot tell months of seals again. To save every segment's place would find a block that reads as blank, but costs sound motes a write for each segment. Neither was built.
+At first the block of pages was closed at the boot, which the next restart forgot.
+While `MISSED` is set, each boot reads the free places and the readings since the loss once more. A visit soon after a loss of the registers can waste the rest of a block.
+
 **What is left.**
+- Old registers that come back at the very boot that cannot read the new ones look like the only ones.
+- A full mote that opens a block which is still misread needs another at once, and has made room for only one. It refuses that reading with "the flash is full".
+- The first boot after 0.4.0 cannot tell a block that reads as blank from a free one.
 - A full mote may need the place of a block that is still misread. And when it moves the pending readings of its oldest segment, after their window, it drops those that it misreads, untold.
 - Those three hours of refusals, which begin again at each restart.
 - Readings of the two minutes before a restart are not yet in the marks. If that boot misreads them, they are just what a torn write leaves, or a write that never began. To mark each at once would double the writes.

@@ -11,7 +11,18 @@ A daemon already starts anew when a bad block reads again. That start puts the b
 The owner's name may be in the unread block, so a flash whose readings are all another mote's is refused.
 
 **Faults of that fix.** An independent test of the mote found two. The daemon called those readings `unknown`, and now says to ask again. And if that start found no room, nothing tried again. The running daemon now does.
-The same test found that a sector which was misread, with no error, was erased with its readings. A block that looks damaged is now kept too, until it reads whole. So lasting damage costs that block for good, and the daemon then calls no fate `unknown`. None is kept if that would make over eight, and a misread that looks like a torn write or a blank is not seen.
+The same test found that a sector which was misread, with no error, was erased with its readings. A block that looks damaged is now kept too, until it reads whole. So lasting damage costs that block for good.
+
+A later independent test found three more, which `tests/upgrade/test_misreads.py` shows.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| Seven readings that were sound on the old flash were destroyed in the new store | A program is combined with what the flash reads, and nothing was read back before the old image was deleted | Each block is read back. One that differs counts as worn, and the image is made again without it. Over eight stop the start |
+| Old damage passed for a failing flash for good | Each refusal to erase the kept block counted as a failure, and every unknown fate was "the flash failed" | The flash raises `BadBlock`, which the store does not count. A sensor is told to ask again only for a window |
+| The oldest block was erased, and all of nine | Only gaps in the ring were kept, and none if there were too many | Any block that is not blank and may be of the ring is kept, as are blank gaps. Of too many, the newest eight are |
+
+To give a kept block up after a window would have freed its room, but lost its readings to a longer misreading.
+A ninth block is still erased, since each that is kept takes room from sound readings. So is one that misreads just as a sound ring might look: a blank oldest block, or blank last records.
 
 **Options that lost.**
 | option | why not |

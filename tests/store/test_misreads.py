@@ -9,7 +9,7 @@ from frostline.mote.retry import succeeds
 from frostline.sim.flash import blank
 from tests.store.chips import Logger, id_of
 from tests.support.known import known_bug, promised
-from tests.support.stored import address_of
+from tests.support.stored import address_of, blocks_of, lose
 
 SECTOR_BYTES = 512
 WRONG = {"noise": lambda byte: byte ^ 0x55, "zeros": lambda _: 0, "ones": lambda _: 0xFF}
@@ -230,19 +230,45 @@ def test_a_full_mote_logs_on_when_a_block_that_it_uses_again_is_still_misread(mo
         assert succeeds(lambda: logger.log_segments(15), tries=1)
 
 
-@known_bug("M35")
-def test_a_block_that_is_misread_through_two_boots_keeps_its_readings(monkeypatch):
-    logger = Logger(blank(FLASH_BYTES))
-    logger.log_segments(3)
-    logger.store.tidy(logger.now_s)
-    start = address_of(logger.store.readings.stream, BLOCK_BYTES)
-    with monkeypatch.context() as patch:
-        for sector in range(8):
-            misread(patch, logger.flash, start + sector * SECTOR_BYTES, WRONG["ones"])
-        for _ in range(2):
-            logger.boot()
-            logger.store.tidy(logger.now_s)
-        logger.log_segments(3)
-    logger.boot()
-    with promised():
+def misread_blocks(patch, flash, blocks, wrong):
+    for block in blocks:
+        for start in range(block * BLOCK_BYTES, (block + 1) * BLOCK_BYTES, SECTOR_BYTES):
+            misread(patch, flash, start, WRONG[wrong])
+
+
+@pytest.mark.parametrize("ends_at_a_boot", [False, True])
+@pytest.mark.parametrize("others_seal", [False, True])
+@pytest.mark.parametrize("boots", [1, 2, 3])
+@pytest.mark.parametrize("wrong", WRONG)
+def test_a_block_that_is_misread_through_boots_keeps_its_readings(
+    monkeypatch, wrong, boots, others_seal, ends_at_a_boot
+):
+    sound = Logger(blank(FLASH_BYTES))
+    sound.log_segments(3)
+    sound.store.tidy(sound.now_s)
+    for block in blocks_of(sound.store.readings.stream):
+        logger = sound.copy()
+        with monkeypatch.context() as patch:
+            misread_blocks(patch, logger.flash, [block], wrong)
+            for _ in range(boots):
+                logger.boot().tidy(logger.now_s)
+            logger.log_segments(3)
+            if others_seal:
+                seal_and_settle(logger)
+        store = logger.boot() if ends_at_a_boot else logger.store
+        store.try_bad_blocks()
+        store.tidy(logger.now_s)
         logger.check()
+        logger.boot()
+        logger.check()
+
+
+def test_a_lost_block_is_sought_only_until_every_free_one_has_been_used():
+    logger = nearly_full().copy()
+    logger.store.tidy(logger.now_s)
+    lose(logger.flash, blocks_of(logger.store.readings.stream)[:1])
+    for segments in 0, 3:
+        store = logger.boot()
+        logger.log_segments(segments)
+        store.tidy(logger.now_s)
+        assert (logger.boot().chip.is_wanted is None) == bool(segments)

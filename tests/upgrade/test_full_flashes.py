@@ -7,8 +7,11 @@ import pytest
 from frostline.formats.limits import HOUR_S
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, snapshot_of
+from tests.store.chips import BadFlash
+from tests.store.test_misreads import misread_blocks
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.stored import address_of, held, overwrite, seal_all
+from tests.support.stored import address_of, blocks_of, held, overwrite, seal_all
 from tests.upgrade.seasons import unpack
 
 
@@ -47,3 +50,17 @@ def test_a_zero_that_follows_damage_is_no_seal_and_other_seals_stay(hit, tmp_pat
     assert held(host) == {one: one in sealed for one in readings}
     seal_all(host)
     assert held(host.reboot()) == dict.fromkeys(readings, True)
+
+
+@pytest.mark.parametrize("wrong", ["noise", "zeros", pytest.param("ones", marks=known_bug("M35"))])
+def test_a_block_that_its_first_boot_misreads_keeps_its_readings(wrong, tmp_path, monkeypatch):
+    host, fates = boot("young", tmp_path)
+    flash = BadFlash(snapshot_of(next(tmp_path.rglob("young.img")).read_bytes()))
+    with monkeypatch.context() as patch:
+        misread_blocks(patch, flash, blocks_of(host.mote.state.store.readings.stream)[:1], wrong)
+        (host := MoteHost(flash, host.clock_s)).wait(HOUR_S)
+        for _ in range(3):
+            host.offer_a_segment()
+    host.wait(2 * HOUR_S)
+    with promised():
+        assert {one for one, fate in fates.items() if fate == "pending"} <= held(host.reboot()).keys()

@@ -311,6 +311,9 @@ class Chip:
         self.free.remove(place)
         return True
 
+    def has_used_all_free(self) -> bool:
+        return all(self._is_blank[place] for place in self.free)
+
     def release(self, place: int) -> None:
         """It is free even if this raises, unless it is worn."""
         self.free.append(place)

@@ -5,6 +5,9 @@ readings, and then the pending, which expire. Within the window only sealed read
 its room is wanted. Copies of other motes' shares make way for anything. ages.py says what is old.
 
 What is to spare follows from the pages on flash and their ages. No sum is kept that could run dry.
+
+What a boot misses may come back. Readings are then pending again, however many boots have passed, and
+registers rank below those that were begun in their stead.
 """
 
 from collections.abc import Callable, Iterator
@@ -24,7 +27,17 @@ from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.readings import READING_FOOTPRINT, Readings, next_with, record_of
 from frostline.mote.store.registers import Registers
 from frostline.mote.store.room import DATA_SEGMENTS, READING_SEGMENTS_MIN, Room
-from frostline.mote.store.stream import COPIES, PAGES, READINGS, REGISTERS, ROSTER, Entry, Segment, Stream
+from frostline.mote.store.stream import (
+    COPIES,
+    PAGES,
+    POSITION_BYTES,
+    READINGS,
+    REGISTERS,
+    ROSTER,
+    Entry,
+    Segment,
+    Stream,
+)
 
 if TYPE_CHECKING:
     from frostline.mote.ports import Flash
@@ -34,9 +47,10 @@ _MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
 PAGES_STREAM = PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
 _VAIN_TRIES_MAX = 3  # an hour apart, after which what cannot be read counts as lost
-_HISTORY_BLOCKS = 1 << 21  # more than the registers ever write. A later history begins at a greater multiple
-_HISTORY_S = 60 * 24 * HOUR_S
-_HISTORIES_MAX = 60
+_HISTORY_BLOCKS = 1 << 21  # more than the registers ever write
+_HISTORY_BLOCK_S = 4  # far less than they take to fill one
+_HISTORY_LEAD_BLOCKS = 1_000  # that a mote may fill while it stores no page and no reading
+_HISTORY_START_MAX = 60 * _HISTORY_BLOCKS  # after 15 years. Its blocks' numbers are still plausible
 _FREE_MIN = 2  # before a stream of data may take one
 
 
@@ -92,6 +106,14 @@ def _newest_in(stream: Stream, segment: Segment) -> bytes:
     return newest
 
 
+def _first_pending(stream: Stream, start: int, stop: int) -> int:
+    """Its position, or 0 if there is none between those."""
+    for one in stream.entries(start, stop + BLOCK_BYTES):
+        if one.record and not one.is_flagged and one.position < stop:
+            return one.position
+    return 0
+
+
 class Store:
     """`now_s` is always the mote's monotonic time. Any call may raise `OSError`, and so may a boot."""
 
@@ -125,8 +147,13 @@ class Store:
         if self._last_reading >= settled and own.has_lost(self._last_reading):
             chip.is_damaged = True
             own.doubt_end(self._last_reading)
+        self._missed = self.registers.get(registers.MISSED)
+        if self._missed and (back := _first_pending(own, int.from_bytes(self._missed, "big"), settled)):
+            settled, fetched = back, min(fetched, back - back % own.segment_bytes)
         self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
-        if len(own.segments) < self._own_segments or own.has_lost_newest:  # which may only be misread
+        if self._missed or self._misses_a_segment():  # which may only be misread
+            since = self.readings.settled.to_bytes(POSITION_BYTES, "big")
+            self._missed = min(self._missed or since, since)
             chip.free = stably_sorted(reversed(chip.free), key=chip.has_entries)  # the likeliest go last
             chip.is_wanted = self._has_come_back
         visits = b"" if self.registers.is_damaged else self.registers.get(registers.VISITS)
@@ -143,6 +170,24 @@ class Store:
         self._copied_bytes = 0  # in a refill that has yet to end
         self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
         self.has_data = any(stream.segments for stream in streams[PAGES:])
+        if kept := streams[REGISTERS].segments:  # whose note is the first block of their history
+            streams[REGISTERS].note = kept[-1].note
+        elif self.has_data or chip.is_damaged:
+            streams[REGISTERS].note = self._next_history()
+            streams[REGISTERS].skip(streams[REGISTERS].note)
+
+    def _misses_a_segment(self) -> bool:
+        own, chip = self.readings.stream, self.chip
+        if len(own.segments) < self._own_segments or own.has_lost_newest:
+            return True
+        is_uncounted = len(self.registers.get(registers.MARKS)) == _MARKS_BYTES_MIN
+        return is_uncounted and any(map(chip.has_entries, chip.free))
+
+    def _next_history(self) -> int:
+        """The block at which new registers would begin. It grows with the time, so they outrank the old."""
+        stamp_s = max([one.block_stamp_s for one in self._streams])
+        block = min(_HISTORY_BLOCKS + stamp_s // _HISTORY_BLOCK_S, _HISTORY_START_MAX)
+        return block - block % self.chip.blocks_each
 
     def _recall_marks(self) -> tuple[int, ...]:
         """Marks that may be of another history than the readings would hide pending ones."""
@@ -157,12 +202,13 @@ class Store:
     def blocks_written(self) -> int:
         """Since the flash was blank. Each costs one erase, sooner or later."""
         blocks = [-(-stream.end // BLOCK_BYTES) for stream in self._streams]
-        return blocks[REGISTERS] % _HISTORY_BLOCKS + sum(blocks[PAGES:])
+        return max(sum(blocks) - self._streams[REGISTERS].note, 0)
 
     def save_marks(self) -> None:
         readings = self.readings
         marks = readings.settled, readings.expired, readings.fetched, self.pages.note
         packed = pack(_MARKS, *(marks + (self._last_reading, self._own_segments, self.is_damage_untold)))
+        self.registers.update(registers.MISSED, self._missed)
         self.registers.update(registers.MARKS, packed + bytes(self.chip.worn))
         self.registers.update(registers.VISITS, self.ages.pack())
 
@@ -172,6 +218,8 @@ class Store:
         self._finish_moves(now_s)
         with suppress(NoRoom, BadBlock):
             self._take_in_displaced(now_s)
+        if self._missed and self.chip.has_used_all_free() and not self.readings.stream.displaced:
+            self._missed = b""
         self._last_reading = self._newest_reading
         if not (self.has_expired or self.readings.half_moved()):
             self._own_segments = len(self.readings.stream.segments)
@@ -190,6 +238,8 @@ class Store:
         self.ages.advance(now_s)
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
         self.save_marks()
+        if self._streams[REGISTERS].end // BLOCK_BYTES + _HISTORY_LEAD_BLOCKS > self._next_history():
+            self.pages.skip(0)  # so the visit's record opens a block, with a later stamp
 
     def hear_of_visit(self, true_s: int, hardware_s: int, now_s: int) -> None:
         """The round says that the drone has just met another mote."""
@@ -399,12 +449,8 @@ class Store:
             self.chip.withdraw(place)
 
     def _try_frozen(self) -> None:
-        """The new registers must outrank the old, should those come back."""
         self._vain_tries += self.chip.is_frozen
-        if self.chip.is_frozen and self._vain_tries >= _VAIN_TRIES_MAX:
-            self.chip.is_frozen = False
-            history = 1 + min(self.newest_stamp_s // _HISTORY_S, _HISTORIES_MAX)
-            self._streams[REGISTERS].skip(history * _HISTORY_BLOCKS)
+        self.chip.is_frozen &= self._vain_tries < _VAIN_TRIES_MAX
 
     def _take_back_expired(self) -> bool:
         """A segment that was set aside, and can be read again. Its sensor is then told, and it is erased."""

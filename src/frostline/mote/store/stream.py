@@ -107,6 +107,7 @@ class Stream:
         self.displaced = b""  # the places of segments that have entries, but lost their number to another
         self.later_drops = 0  # of segments other than its oldest, in this boot
         self.has_lost_newest = False  # blocks, as the boot found
+        self.block_stamp_s = 0  # of its newest
         self._chip = chip
         self._kind = kind
         self._block = -1  # the newest
@@ -146,6 +147,7 @@ class Stream:
             self._block, header = block, self._header_of(block)
             if header:
                 self._link, self.has_lost_newest = header.checksum(), header.has_successor
+                self.block_stamp_s = header.stamp_s
                 break
             if self._chip.failures > failures:
                 unread = max(unread, block)
@@ -516,6 +518,7 @@ class Stream:
             self.segments.append(Segment(block // chip.blocks_each, chip.open_segment(header), header))
             self.unread_segments = 0
         self._block, self._head, self._last_end, self._link = block, ROOM_START, ROOM_START, header.checksum()
+        self.block_stamp_s = header.stamp_s
         if previous < block and self._header_of(previous):
             with suppress(BadBlock):
                 chip.note_successor(self._address_of(previous))
