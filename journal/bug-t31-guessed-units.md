@@ -24,3 +24,5 @@ A hint converts nothing, and makes the command ask. I also took `(F)` anywhere i
 **A fourth such test** found a column that turns from `C` to `F`, which now refuses the file, and `depth_uom`, which is now heeded like any column that speaks of depth and holds a unit of length.
 
 **A later test of the clients** joined downloads titled `# Units: °C` and `# Units: °F`. One `--unit` silenced both hints. A later part whose titles hint at another unit now refuses the file (`tests/inputs/test_what_a_file_says.py`).
+
+**A later test of the clients** stored °F as °C under `TempUnit: F` and `Temperature scale: F`. A letter counted only after a whole word from a short list. It now hints after any word that ends in `unit` or `scale` too (`tests/inputs/test_titles.py`).

@@ -178,3 +178,9 @@ def test_the_id_of_a_row_a_profile_or_a_sensor_parts_nothing(tmp_path, name) -> 
     row = name + ",2025-01-1{day},{depth},5\n"
     rows = (row.format(day=day, depth=depth) for day in range(3) for depth in (1, 2))
     assert len(read(tmp_path, "id,time,depth,temperature\n" + "".join(rows)).rows) == 3
+
+
+@pytest.mark.parametrize("title", ["TempUnit: F", "TemperatureUnits=F", "Temperature scale: F", "Einheit: F"])
+def test_a_title_that_hints_at_fahrenheit_is_asked_about(tmp_path, title) -> None:
+    with pytest.raises(UserError, match="give --unit"):
+        read(tmp_path, f"{title}\ntime,0\n{TIME},41\n")

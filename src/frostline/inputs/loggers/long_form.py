@@ -70,7 +70,7 @@ def widened(
     [said] = said_of([(table.headings[value[0]], table.units[value[0]])])
     [unit], _ = temperature_units([table.headings[value[0]]], [said], told_unit)
     table = _uncut(table, depth[0], value[0], LastNumbers(True, codes), habits, unit)
-    rows, unended = _by_time(table, depth[0], value[0])
+    rows, unended, may_be_mixed = _by_time(table, depth[0], value[0])
     depths = sorted({one for _, _, by_depth in rows for one in by_depth})
     if len(depths) > _DEPTHS_MAX:
         raise UserError(f"{path}: over {_DEPTHS_MAX} depths, which is the limit; give one borehole's")
@@ -99,6 +99,7 @@ def widened(
         [[]] * len(times) + [list(said.stated.values())] * len(depths),
         table.broken,
         ends_in_times=len(table.headings) - 1 in times,
+        may_be_mixed=may_be_mixed,
     )
 
 
@@ -217,10 +218,18 @@ def _cut_depths(rows: list[Record], depth: int, times: tuple[int, ...]) -> dict[
 _Profile = tuple[int, tuple[str, ...], dict[float, str]]  # its first line, its time, and a cell by depth
 
 
-def _by_time(table: Table, depth: int, value: int) -> tuple[list[_Profile], int]:
-    """A cell that may be wrong gets a row of its own, with its own line. So does a depth's second value."""
+def _by_time(table: Table, depth: int, value: int) -> tuple[list[_Profile], int, frozenset[int]]:
+    """A cell that may be wrong gets a row of its own, with its own line. So does a depth's second value.
+
+    A time's rows may be mixed if its depths differ in number of values, or one row is gathered from afar.
+    All may, if the rows do not keep each depth's order.
+    """
     rows: list[_Profile] = []
-    latest: dict[tuple[str, ...], dict[float, str]] = {}
+    profiles: dict[tuple[str, ...], list[int]] = {}  # their places among the rows
+    reached: dict[float, int] = {}  # the last such place of each depth
+    is_in_order = True
+    seen: Counter[tuple[tuple[str, ...], float]] = Counter()
+    lines: dict[tuple[str, ...], dict[int, float]] = {}  # each with its depth
     named, unended = table.of_the_whole, 0
     for line, cells in table.rows:
         if line == table.unended and len(cells) <= max(depth, value, *table.time_columns, *named) + 1:
@@ -234,8 +243,19 @@ def _by_time(table: Table, depth: int, value: int) -> tuple[list[_Profile], int]
         if value_in(cells[value]) is None and not is_missing(cells[value]):
             rows.append((line, time, {depth_m: cells[value]}))
             continue
-        if time not in latest or depth_m in latest[time]:
-            latest[time] = {}
-            rows.append((line, time, latest[time]))
-        latest[time][depth_m] = cells[value]
-    return rows, unended
+        if (turn := seen[time, depth_m]) == len(profiles.setdefault(time, [])):
+            profiles[time].append(len(rows))
+            rows.append((line, time, {}))
+        rows[at := profiles[time][turn]][2][depth_m] = cells[value]
+        is_in_order &= at >= reached.get(depth_m, 0)
+        reached[depth_m] = at
+        seen[time, depth_m] += 1
+        lines.setdefault(time, {})[line] = depth_m
+    mixed = (
+        its
+        for its in lines.values()
+        if not is_in_order
+        or len(counts := set(Counter(its.values()).values())) > 1
+        or (counts == {1} and max(its) - min(its) >= len(its))
+    )
+    return rows, unended, frozenset(line for its in mixed for line in its)

@@ -51,6 +51,7 @@ from frostline.inputs.loggers.times import (
     ShownOrder,
     UnclearDates,
     Written,
+    came_twice,
     in_zone,
     interval_among,
     read_times,
@@ -367,8 +368,8 @@ class _Reader:
                     need = (
                         f"`{table.headings[place]:.50}` may hold the time of day, as"
                         f" {row.cells[place]!r:.30} in"
-                        f" line {row.line}, so write each time as 2026-08-01T14:00, or take that column out"
-                        f" with {_to_ignore(table.headings[place])}"
+                        f" line {row.line}, so write each time as 2026-08-01T14:00, or if it does not, take"
+                        f" that column out with {_to_ignore(table.headings[place])}"
                     )
             yield row
         if halves and has_rows:
@@ -525,9 +526,13 @@ class _Reader:
                 table, [time for time, _ in zoneless], zoneless[0][1] if len(zoneless) < len(read) else 0
             )
         timed = []
-        for placed, (_, line) in zip(in_zone([time for time, _ in read], zone), read, strict=True):
+        for placed, (written, line) in zip(in_zone([time for time, _ in read], zone), read, strict=True):
             if isinstance(placed, str):
                 self._faults[line.number] = placed
+            elif line.number in table.may_be_mixed and came_twice(written, zone):
+                self._faults[line.number] = (
+                    f"{written.time} came twice in {zone}, and not every depth has both; add the offsets"
+                )
             elif line.number not in self._faults:
                 timed.append((placed, line))
         return timed

@@ -69,6 +69,7 @@ class Table(NamedTuple):
     filled: float = inf  # most of the full ones have nothing beyond so many cells
     ends_in_times: bool = False  # as its lines did, before a long table was widened
     no_depths: str = ""  # words by which the numbers in the header may be no depths
+    may_be_mixed: frozenset[int] = frozenset()  # the lines of widened rows, if their times came twice
 
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:

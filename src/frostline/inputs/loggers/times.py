@@ -175,6 +175,10 @@ def in_zone(times: Sequence[Written], zone: tzinfo) -> list[datetime | str]:
     ]
 
 
+def came_twice(written: Written, zone: tzinfo) -> bool:
+    return _in_zone(written, zone) is None
+
+
 def _in_zone(written: Written, zone: tzinfo) -> datetime | str | None:
     """None in an hour that came twice."""
     time, word = written

@@ -36,7 +36,8 @@ _DEGREES = re.compile(
 )
 _LETTER = re.compile(r"[(\[][cfkCFK][)\]]|(?<=[_ ])[CFK](?=$|[_ ])")
 _LETTER_IN_A_TITLE = re.compile(  # where a lone one may be a site's
-    r"(?<![a-z])(?:units?|temp(?:erature)?s?|values|readings|data)\W+(?:(?:are|in)\W+)*([cfk])\b"
+    r"(?:units?|scale|(?<![a-z])(?:uom|einheit|unité|unidad|temp(?:erature)?s?|values|readings|data))"
+    r"[\W_]+(?:(?:are|is|in)[\W_]+)*([cfk])\b"
     r"|\bin ([cfk])\W*$",
     re.IGNORECASE,
 )
