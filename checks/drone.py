@@ -7,6 +7,7 @@ import shutil
 import signal
 import sqlite3
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 
 from checks.program import PATIENCE_S, call, read_as_of, read_table, read_verdicts, start
@@ -45,9 +46,15 @@ class Archive:
         return {hour for hour in self.complete if self.as_of.get(hour, -1) >= self.at - ROUNDING}
 
 
-def motes_of_a_landing(database):
-    """A flight that is killed after landing prints no report, but leaves this. A silence may be older."""
+def motes_of_a_landing(database, visits=()):
+    """A flight that is killed after landing prints no report, but leaves this. A silence may be older.
+
+    Only the rows of `visits.csv` tell flights of one instant apart, so they count if it got to write them.
+    """
     states = dict(database.execute(FOUND_BY_A_LANDING))
+    (last,) = database.execute("SELECT max(flight) FROM flights").fetchone()
+    if states and (own := Counter(row["state"] for row in visits if row["flight"] == str(last))):
+        states = own
     return {state: states.get(state, 0) for state in ("current", "behind", "silent")}
 
 
@@ -119,7 +126,8 @@ class Drone:
             if database.execute("SELECT 1 FROM sqlite_master").fetchone():
                 archive.at = database.execute(LAST_FLIGHT).fetchone()[0]
                 archive.take_offs = [at for (at,) in database.execute("SELECT at_s / 3600 FROM flights")]
-                archive.motes = motes_of_a_landing(database)
+                visits = copy / "visits.csv"
+                archive.motes = motes_of_a_landing(database, read_table(visits) if visits.exists() else ())
                 rows = database.execute("SELECT reading, mote, payload, state FROM readings")
                 self.stored = {name: (mote, value.hex(), state) for name, mote, value, state in rows}
                 self.count = database.execute("SELECT total(readings) FROM landings").fetchone()[0]

@@ -8,7 +8,7 @@ import time
 from checks.clients import Clients
 from checks.drone import Drone
 from checks.program import call, family, mote_processes, read_table, signal_all
-from checks.record import Fault, read_run
+from checks.record import MINUTE, Fault, read_run
 from checks.seasons.small import small_plan, traffic
 from frostline.testbed.live import LiveMesh
 
@@ -81,7 +81,9 @@ class LiveSeason:
             if content is not None:
                 self.flash(mote).write_bytes(content)
         signal_all(victims, signal.SIGKILL)
-        self.faults += [(mote, Fault(since, self.mesh.status().hour + 1e-6, kind)) for mote in motes]
+        # The status has the hour at which a step began. What a mote took later in it goes with its disk too.
+        until = self.mesh.status().hour + (MINUTE - 1e-6 if disks else 1e-6)
+        self.faults += [(mote, Fault(since, until, kind)) for mote in motes]
         deadline = time.monotonic() + REBOOT_S
         while dead := set(motes) - self._booted(victims):
             if time.monotonic() > deadline or not self.mesh.status().running:
