@@ -382,7 +382,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [The other team's flight passed for one that had upheld the record](bug-other-teams-flight-upheld-the-record.md)
 - [A backup that was made after any damage healed nothing](bug-backup-after-damage-healed-nothing.md)
 - [One bad sector took all of an archive of 0.2.0](bug-first-sector-of-an-unchecked-archive.md)
-- [A flight at the same time as the archive's own was never missed](bug-teams-in-the-air-at-once.md)
+- [A69: a flight at the same time as the archive's own was never missed](bug-a69-teams-in-the-air-at-once.md)
 - [A merge hid damage, or began a second archive](bug-merge-hid-damage.md)
 - [M4: two teams each met one clone](bug-m4-clones-of-two-teams.md)
 - [M48: a mote far from its stripe could not refill](bug-m48-refills-from-afar.md)

@@ -1,12 +1,15 @@
 """A visit that falls within one of the record's own sorties may yet have been another team's."""
 
+from dataclasses import replace
+
 import pytest
 
+from frostline.drone.archive import open_archive
 from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.formats.visit import TimeSync
 from tests.drone.teams import Teams
 from tests.support import desk
-from tests.support.statements import Killed, killed_after_reports, killed_at_commit
+from tests.support.statements import Killed, after_each_commit, killed_after_reports, killed_at_commit
 
 
 @pytest.fixture
@@ -100,3 +103,93 @@ def test_nor_for_coming_before_the_sorties_last_visit(tmp_path, monkeypatch, end
     teams.log(1)
     teams.fly("a", over=[3])
     assert teams.told("a")["rosters"].upholders is not None
+
+
+def test_nor_for_coming_just_after_its_sortie_was_killed(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    with killed_after_reports([0]):
+        teams.desk.fly("--trust-clock", out="a", route=[0, 1])
+    teams.desk.wait(20)
+    teams.fly("b", over=[3])
+    teams.log(1)
+    assert "lacks a flight" in teams.fly("a", over=[3]).stdout
+
+
+def as_of_0_4_0(path):
+    with open_archive(path, create=True) as archive:
+        archive.keep_rosters(replace(archive.rosters(), sent_to={}, last_sent={}))
+
+
+@pytest.mark.parametrize("route", [[6, 7], [3, 6, 7]])
+@pytest.mark.parametrize("cause", ["a fast clock had set the mote", "0.4.0 flew it"])
+def test_nor_for_falling_within_a_sortie(tmp_path, monkeypatch, cause, route):
+    def call(link, excused, real=desk._Link.call):
+        if link._route == [6, 7] and 6 in excused:
+            teams.desk.wait(600)
+            teams.fly("b", over=[3])
+        return real(link, excused)
+
+    teams = Teams(tmp_path, monkeypatch)
+    if "fast" in cause:
+        teams.desk.fly("--trust-clock", out="a", lead_hours=10)
+    teams.copy("a", "b")
+    monkeypatch.setattr(desk._Link, "call", call)
+    assert "lacks a flight" not in teams.desk.fly("--trust-clock", out="a", route=route).stdout
+    if "0.4.0" in cause:
+        as_of_0_4_0(teams.path("a"))
+    teams.log(1)
+    assert "lacks a flight" not in teams.fly("a", over=[0, 6]).stdout
+    assert "lacks a flight" in teams.fly("a", over=[3]).stdout
+
+
+def visit_in_turn(teams, lead_s):
+    """Team a, and a minute later b. Returns what a's next flight says."""
+    teams.copy("a", "b")
+    began_s = teams.desk.now_s
+    teams.desk.fly("--trust-clock", out="a", route=[3])
+    teams.desk.wait(began_s + 60 - teams.desk.now_s)
+    teams.desk.forget_archives()
+    teams.desk.fly("--trust-clock", out="b", route=[3], lead_hours=lead_s / 3_600)
+    teams.log(1)
+    return teams.fly("a", over=[3]).stdout
+
+
+@pytest.mark.parametrize("lead_s", [-59, -61, -70, -600])
+def test_nor_for_a_slow_clock_that_dates_it_beside_its_own(tmp_path, monkeypatch, lead_s):
+    assert "lacks a flight" in visit_in_turn(Teams(tmp_path, monkeypatch), lead_s)
+
+
+@pytest.mark.parametrize("commit", range(1, 26, 3))
+def test_a_kill_makes_no_visit_of_its_own_a_strangers(tmp_path, monkeypatch, commit):
+    teams = Teams(tmp_path, monkeypatch)
+    with killed_at_commit(commit):
+        teams.fly("a")
+    assert "OLD ARCHIVE" not in teams.fly("a").stdout
+
+
+@pytest.mark.parametrize("lead_hours", [0, 10])
+def test_nor_does_a_rollback(tmp_path, monkeypatch, lead_hours):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.desk.fly("--trust-clock", out="a", lead_hours=lead_hours)
+    image = bytes(teams.desk.hosts[3].flash.image)
+    for _ in range(2):
+        teams.log(1)
+        teams.fly("a")
+    teams.desk.hosts[3].flash.image[:] = image
+    teams.desk.kill(3)
+    teams.desk.start(3)
+    assert "OLD ARCHIVE" not in teams.fly("a").stdout
+
+
+def test_a_copy_from_mid_sortie_lacks_the_rest_until_it_is_merged(tmp_path, monkeypatch):
+    def copy(archive):
+        if [*archive.reported_to(1)] == [0]:
+            teams.copy("a", "b")
+
+    teams = Teams(tmp_path, monkeypatch)
+    with after_each_commit(copy):
+        teams.desk.fly("--trust-clock", out="a", route=range(8))
+    teams.log(1)
+    assert "lacks a flight" in teams.fly("b", over=[3]).stdout
+    assert teams.merge("a", "b").orders.rosters.upholders is None

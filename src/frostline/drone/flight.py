@@ -368,7 +368,6 @@ class Flight:
         """Until it lands it covers nothing, like one that was killed."""
         self.decoder.finish_decoding()
         self._uphold()
-        self.rosters.note_landing(self._began_s)
         self._keep(self.rosters)
         return self.so_far()
 
@@ -432,7 +431,6 @@ class Flight:
             self.rosters.certain_frontiers = [(page, certain_s) for page in decoder.certain_frontier]
         awaited = self._note_fetched(cover)
         self.rosters.newly_retired, self.rosters.newly_replaced = set(), set()
-        self.rosters.note_landing(self._began_s)
         self._save(self.rosters)
         archive.mark_misdated()
         judged = archive.judged()
@@ -561,6 +559,7 @@ class Flight:
         if self._is_real and clock.is_trusted:
             now_s = date_of(self._link.now_s())
             has_news |= rosters.note_in_the_air(min(self._began_s, now_s), now_s)
+            rosters.note_sent_to(self._began_s, 0)
         votes = len(clock.leads_s) + len(clock.last_set) + len(clock.steady) + clock.is_sure
         has_set_any = clock.is_trusted or self._votes > 0
         if self._is_real and has_set_any and self._votes != votes:

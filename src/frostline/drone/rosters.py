@@ -8,8 +8,9 @@ A retired mote is presumed to hold no roster, until the drone hears it. A roster
 presumption is kept, so that it can open again. A record that proves to be old or lost knows too little to
 vouch for anything, and must `recover`.
 
-It is plain data. Whoever keeps it must make a new roster or key durable before any mote hears of it. The rest
-may be saved late, since to forget that a roster closed only makes the drone more careful.
+It is plain data. Whoever keeps it must make a new roster or key durable before any mote hears of it, and so
+each time that a real mote is sent: a visit that the record lacks is another team's.
+The rest may be saved late, since to forget that a roster closed only makes the drone more careful.
 """
 
 import secrets
@@ -50,6 +51,7 @@ _VERSION_MAX = 1 << 15
 _EPOCH_MAX = 1 << 48
 
 Spell = tuple[int, int, int]  # of a mote's refusals: the first and the last by its clock, and their number
+Sending = tuple[int, int]  # a sortie, and a time that it sent
 
 
 class RollCall(NamedTuple):
@@ -161,9 +163,8 @@ class Rosters:
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
-    # By mote, the latest time that it was sent, and by sortie, until when all that it sent are noted so.
-    sent_s: dict[int, int] = field(default_factory=dict)
-    sent_until_s: dict[int, int] = field(default_factory=dict)
+    sent_to: dict[int, bytes] = field(default_factory=dict)  # by sortie: a bit for each mote sent a time
+    last_sent: dict[int, set[Sending]] = field(default_factory=dict)  # by mote: all of the last such sortie
     # By mote: between which times the record surely sent it none, and it had a visit at the second.
     unsent_s: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
     given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
@@ -300,33 +301,41 @@ class Rosters:
         if self.clocks.setter_of(self.in_the_air_s, at_s, sortie, None) is not None:
             self.set_by[mote] = at_s, sortie
 
-    def note_opening(self, at_s: int, sortie: int) -> None:
-        """Of a visit, before it saves anything. Neither it nor a later one will send an earlier time."""
-        self.sent_until_s[sortie] = at_s - 1
+    def note_sending(self, mote: int, at_s: int, sortie: int) -> bool:
+        """Return whether it is news, which must be durable before the time goes."""
+        known = self.last_sent.get(mote, set())
+        self.last_sent[mote] = {one for one in known if one[0] == sortie} | {(sortie, at_s)}
+        self.note_sent_to(sortie, 1 << mote)
+        return (sortie, at_s) not in known
 
-    def note_sending(self, mote: int, at_s: int) -> None:
-        """Before the time goes, since its reply may be lost. A kill may lose this too."""
-        self.sent_s[mote] = max(at_s, self._last_sent_s(mote))
+    def note_sent_to(self, sortie: int, bits: int) -> None:
+        bits |= int.from_bytes(self.sent_to.get(sortie, b""))
+        self.sent_to[sortie] = bits.to_bytes((bits.bit_length() + 7) // 8)
 
-    def note_landing(self, sortie: int) -> None:
-        if sortie in self.in_the_air_s:
-            self.sent_until_s[sortie] = LAST_S
+    def last_sent_s(self, mote: int) -> set[int]:
+        return {at_s for _, at_s in self.last_sent.get(mote, ())}
 
     def note_unsent(self, mote: int, visited_s: int) -> None:
-        if (sent_s := self._last_sent_s(mote)) < visited_s:
-            self.unsent_s[mote] = sorted({*self.unsent_s.get(mote, []), (sent_s, visited_s)})[-_UNSENT_MAX:]
+        span = min(self._latest_sent_s(mote), visited_s - 1), visited_s
+        self.unsent_s[mote] = sorted({*self.unsent_s.get(mote, []), span})[-_UNSENT_MAX:]
 
-    def _last_sent_s(self, mote: int) -> int:
-        return max(self.sent_s.get(mote, 0), self.set_s.get(mote, 0))
+    def _latest_sent_s(self, mote: int) -> int:
+        return max([self.set_s.get(mote, 0), *self.last_sent_s(mote)])
 
-    def may_have_sent(self, mote: int, at_s: int, flying: int | None = None) -> bool:
-        """Whether one of its sorties may have told that mote that time. Two teams may fly at once."""
-        is_sent = at_s <= self._last_sent_s(mote)
-        is_sent &= not any(after_s < at_s <= until_s for after_s, until_s in self.unsent_s.get(mote, []))
-        return any(
-            is_sent or ((first_s != flying or at_s <= first_s) and at_s > self.sent_until_s.get(first_s, -1))
+    def may_have_sent(self, mote: int, at_s: int) -> bool:
+        """Whether one of its sorties may have told that mote that time. Two teams may fly at once.
+
+        Of the last that sent it any, it knows exactly. A rollback can bring back an earlier one's.
+        """
+        if any(after_s < at_s <= until_s for after_s, until_s in self.unsent_s.get(mote, [])):
+            return False
+        last = {sortie for sortie, _ in self.last_sent.get(mote, ())}
+        return at_s in self.last_sent_s(mote) or any(
+            int.from_bytes(self.sent_to[first_s]) >> mote & 1
+            if first_s in self.sent_to
+            else at_s <= self._latest_sent_s(mote)  # an earlier release noted no more
             for first_s, last_s in self.in_the_air_s.items()
-            if first_s - 1 <= at_s <= last_s
+            if first_s - 1 <= at_s <= last_s and first_s not in last
         )
 
     def note_clocks(self, clocks: ClockHistory) -> None:
@@ -350,8 +359,8 @@ class Rosters:
         """Whether the mote had that visit after it had upheld the record, though perhaps before all had."""
         if self.upheld_before_s is None or mote in self.retired:
             return False
-        told_s = (until_s for _, until_s in self.unsent_s.get(mote, []))
-        return visited_s > max(self.upheld_before_s, self._last_sent_s(mote), *told_s)
+        is_new = all(visited_s != told_s for _, told_s in self.unsent_s.get(mote, []))
+        return is_new and visited_s > max(self.upheld_before_s, self._latest_sent_s(mote))
 
     def note_missed_flight(self, visited_s: int, take_off_s: int, after_s: int = 0) -> bool:
         """It may have called the roll, and retired motes. Return whether this is news.

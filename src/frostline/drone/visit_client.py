@@ -247,8 +247,6 @@ class VisitClient:
         """Hand over the standing roster if the mote lacks it, any change of key, and the time."""
         context = self._context
         rosters = self._context.rosters
-        if context.backup_check:
-            rosters.note_opening(self._bracket_s[0], context.clock.began_s)
         is_believed = not rosters.is_shut_out(self.mote)
         if is_believed:
             self._note_report()
@@ -305,7 +303,7 @@ class VisitClient:
             context.keep_news(rosters.note_jump(self.mote, self.report.wall_s, nearest_s))
         sync = visit.TimeSync(*bracket_s, newest=newest)
         if bracket_s != NO_TIME_S and context.backup_check:
-            rosters.note_sending(self.mote, sync.earliest_s)
+            context.keep_news(rosters.note_sending(self.mote, sync.earliest_s, context.clock.began_s))
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
         is_twin = bool(self.freshness.marks & visit.IS_TWIN)
@@ -500,12 +498,13 @@ class VisitClient:
     def _is_of_another_flight(self, visited_s: int) -> bool:
         """Whether that visit was none of the record's. A recovery allows for those before it."""
         rosters = self._context.rosters
-        later_s = 0 if self.mote in rosters.sent_s else _PROMPT_S  # an earlier release's time may be inexact
-        is_own = -_PROMPT_S <= visited_s - rosters.set_s.get(self.mote, 0) <= later_s
-        is_own |= rosters.may_have_sent(self.mote, visited_s, self._context.clock.began_s)
+        sent_s, set_s = rosters.last_sent_s(self.mote), rosters.set_s.get(self.mote, 0)
+        is_own = visited_s in sent_s or rosters.may_have_sent(self.mote, visited_s)
+        if all(at_s < set_s for at_s in sent_s):  # so an earlier release set it, whose time may be inexact
+            is_own |= abs(visited_s - set_s) <= _PROMPT_S
         is_own |= visited_s == rosters.before_recovery_s.get(self.mote)
         # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
-        is_own |= visited_s < min(rosters.set_s.get(self.mote, 0), rosters.tells_ids_s)
+        is_own |= visited_s < min(set_s, rosters.tells_ids_s)
         is_late = visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
         return not is_own and (is_late or rosters.came_after_upholding(self.mote, visited_s))
 

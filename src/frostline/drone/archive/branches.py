@@ -38,8 +38,6 @@ _Copies = Mapping[FlightKey, list[FlightRow]]
 # By each key:
 _LATEST = (
     "set_s",
-    "sent_s",
-    "sent_until_s",
     "replaced_s",
     "doubted_s",
     "behind_s",
@@ -280,16 +278,13 @@ def _missed_by_all(record: Rosters, others: Sequence[Rosters]) -> set[int]:
     """The visits that it has missed, and that none of the others can have made."""
     flown = {sortie for one in others for sortie in one.in_the_air_s.items()} - record.in_the_air_s.items()
     of_keys = {visit_that_gave(epoch) for one in others for epoch in one.key_epochs}
-    strange_s = [
-        at_s
-        for mote, spans in record.unsent_s.items()
-        for _, at_s in spans
-        if not any(one.may_have_sent(mote, at_s) for one in others)
-    ]
+    told = [(mote, at_s) for mote, spans in record.unsent_s.items() for _, at_s in spans]
+    strange_s = [at_s for mote, at_s in told if not any(one.may_have_sent(mote, at_s) for one in others)]
+    made_s = {at_s for _, at_s in told}.difference(strange_s)  # perhaps in a sortie of which it has a part
     return {
         at_s
         for at_s in record.missed_visits_s - of_keys
-        if not any(a - 1 <= at_s <= b for a, b in flown)
+        if not (at_s in made_s or any(a - 1 <= at_s <= b for a, b in flown))
         or any(are_of_one_flight(at_s, one) for one in strange_s)
     }
 
@@ -471,6 +466,10 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
             setattr(merged, field, max(getattr(merged, field), getattr(record, field)))
         for field in _OF_ANY:
             getattr(merged, field).update(getattr(record, field))
+        for sortie, bits in record.sent_to.items():
+            merged.note_sent_to(sortie, int.from_bytes(bits))
+        for mote, sent in record.last_sent.items():
+            merged.last_sent[mote] = merged.last_sent.get(mote, set()) | sent
         merged.set_in_ram_s = record.set_in_ram_s | merged.set_in_ram_s
         merged.set_in_ram_flight = record.set_in_ram_flight | merged.set_in_ram_flight
         for mote, corrections in record.corrections.items():
