@@ -9,3 +9,5 @@
 **The fix.** It serves them as a stream of their own, as a real one does.
 
 **The test.** `tests/drone/test_replayed_streams.py`.
+
+**What it cost.** A flight over a finished run now asks a refilled mote for its copies, as a real flight does. No format changed, and the time was not measured.

@@ -342,8 +342,8 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A45: lost and refused readings lay outside every named stretch](bug-a45-losses-outside-every-stretch.md)
 - [A45: a file's refused rows were not counted](bug-a45-refused-rows-of-a-file.md)
 - [A33: a boot that one flight had cleared was judged again](bug-a33-cleared-boots.md)
-- [A sortie or a kill swallowed a flight's warning](bug-swallowed-warnings.md)
-- [A flight that a missed one had put in doubt still put the deadline off](bug-doubted-deadline.md)
+- [A78: a sortie or a kill swallowed a flight's warning](bug-a78-swallowed-warnings.md)
+- [A73: a flight that a missed one had put in doubt still put the deadline off](bug-a73-doubted-deadline.md)
 - [A45: a clock that gained ended a silence too early](bug-a45-gaining-clock.md)
 - [A46: restarts alone made the archive name readings as `MISSING`](bug-a46-boots-invent-missing-readings.md)
 - [A47: sorties set no clock, and one mote undated them](bug-a47-sorties-and-clocks.md)
@@ -377,13 +377,13 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [M36: new settings dropped every radio's binding](bug-m36-binding-outlasts-settings.md)
 - [M37, A62: a flight passed over some of a source's own readings](bug-m37-two-readings-one-short-id.md)
 - [M38: Damage to the newest pending reading passed for a torn write](bug-m38-newest-reading.md)
-- [A merge presumed motes silent that a damaged archive had heard](bug-merge-presumes-silent-after-damage.md)
-- [Damage brought back a verdict that a merge had withdrawn](bug-damage-brought-back-a-verdict.md)
-- [The other team's flight passed for one that had upheld the record](bug-other-teams-flight-upheld-the-record.md)
-- [A backup that was made after any damage healed nothing](bug-backup-after-damage-healed-nothing.md)
-- [One bad sector took all of an archive of 0.2.0](bug-first-sector-of-an-unchecked-archive.md)
+- [A76: a merge presumed motes silent that a damaged archive had heard](bug-a76-merge-presumes-silent-after-damage.md)
+- [A72: damage brought back a verdict that a merge had withdrawn](bug-a72-damage-brought-back-a-verdict.md)
+- [A77: the other team's flight passed for one that had upheld the record](bug-a77-other-teams-flight-upheld-the-record.md)
+- [A71: a backup that was made after any damage healed nothing](bug-a71-backup-after-damage-healed-nothing.md)
+- [A74: one bad sector took all of an archive of 0.2.0](bug-a74-first-sector-of-an-unchecked-archive.md)
 - [A69: a flight at the same time as the archive's own was never missed](bug-a69-teams-in-the-air-at-once.md)
-- [A merge hid damage, or began a second archive](bug-merge-hid-damage.md)
+- [A75: a merge hid damage, or began a second archive](bug-a75-merge-hid-damage.md)
 - [M4: two teams each met one clone](bug-m4-clones-of-two-teams.md)
 - [M48: a mote far from its stripe could not refill](bug-m48-refills-from-afar.md)
 - [M49: a full disk stranded readings that were taken with no radio](bug-m49-blind-on-a-full-disk.md)

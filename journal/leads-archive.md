@@ -15,7 +15,7 @@ These were suspected in 0.4.0, mostly by reading.
 | Clones with one life that different teams have met | It repeated: [M4](bug-m4-clones-of-two-teams.md) |
 | A copy in reach whose original answers first; advice to erase a sound flash after a dismissal | Both are cases of [the flight over several boards](bug-m4-one-board-a-flight.md), and pass since its mend |
 | To merge a found archive after a recovery moves the deadline back for good | It did not repeat in eight histories on a desk: 4 or 52 hours before the recovery, with and without a restart of all, from a backup or from nothing |
-| Both copies of a large record may lie on adjacent pages | Not tried. The loss of both now [leaves no verdict](bug-damage-brought-back-a-verdict.md), and a recovery goes on from it |
+| Both copies of a large record may lie on adjacent pages | Not tried. The loss of both now [leaves no verdict](bug-a72-damage-brought-back-a-verdict.md), and a recovery goes on from it |
 | A merge of a damaged archive has readings that its export lacks | By reading only: a merge decodes the shares that the archive still has, and an export does not |
 | An upgrade of many hosts | Tried once on one machine: three hosts of 0.4.0 with 24 motes, and their observer, were restarted on this release in turn. `check` found every promise kept |
 | The upgrade needs more than 512 KB | True, by reading: two images, their MAC and new settings. A worn block makes it write that file again beside the first. The manual now asks for 2 MB |

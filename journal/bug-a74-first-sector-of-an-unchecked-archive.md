@@ -1,4 +1,4 @@
-# One bad sector took all of an archive of 0.2.0
+# A74: one bad sector took all of an archive of 0.2.0
 
 **Who found it.** An independent test of the operator's tools, on real daemons. It was in 0.4.0.
 

@@ -1,4 +1,4 @@
-# A backup that was made after any damage healed nothing
+# A71: a backup that was made after any damage healed nothing
 
 **Who found it.** An independent test of the operator's tools, on real daemons. It was in 0.4.0.
 

@@ -1,4 +1,4 @@
-# The other team's flight passed for one that had upheld the record
+# A77: the other team's flight passed for one that had upheld the record
 
 **Who found it.** An independent test of the operator's tools, on real daemons. It was in 0.4.0.
 

@@ -1,4 +1,4 @@
-# A flight that a missed one had put in doubt still put the deadline off
+# A73: a flight that a missed one had put in doubt still put the deadline off
 
 **Found by** an independent test of the operator's tools, on daemons.
 

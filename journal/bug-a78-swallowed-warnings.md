@@ -1,4 +1,4 @@
-# A sortie or a kill swallowed a flight's warning
+# A78: a sortie or a kill swallowed a flight's warning
 
 **Found by** an independent test of the operator's tools, on daemons.
 

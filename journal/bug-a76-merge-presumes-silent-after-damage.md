@@ -1,4 +1,4 @@
-# A merge presumed motes silent that a damaged archive had heard
+# A76: a merge presumed motes silent that a damaged archive had heard
 
 **Who found it.** An independent test of the operator's tools, on real daemons. It was in 0.4.0.
 

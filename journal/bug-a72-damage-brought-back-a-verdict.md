@@ -1,4 +1,4 @@
-# Damage brought back a verdict that a merge had withdrawn
+# A72: damage brought back a verdict that a merge had withdrawn
 
 **Who found it.** An independent test of the operator's tools, on real daemons. It was in 0.4.0.
 

@@ -1,4 +1,4 @@
-# A merge hid damage, or began a second archive
+# A75: a merge hid damage, or began a second archive
 
 **Who found it.** An independent test of the operator's tools left two leads, and both repeated.
 
