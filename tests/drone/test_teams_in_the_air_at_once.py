@@ -116,9 +116,9 @@ def test_nor_for_coming_just_after_its_sortie_was_killed(tmp_path, monkeypatch):
     assert "lacks a flight" in teams.fly("a", over=[3]).stdout
 
 
-def as_of_0_4_0(path):
+def as_of_0_4_0(path, **others):
     with open_archive(path, create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), sent_to={}, last_sent={}))
+        archive.keep_rosters(replace(archive.rosters(), sent_to={}, last_sent={}, **others))
 
 
 @pytest.mark.parametrize("route", [[6, 7], [3, 6, 7]])
@@ -193,3 +193,16 @@ def test_a_copy_from_mid_sortie_lacks_the_rest_until_it_is_merged(tmp_path, monk
     teams.log(1)
     assert "lacks a flight" in teams.fly("b", over=[3]).stdout
     assert teams.merge("a", "b").orders.rosters.upholders is None
+
+
+def test_a_visit_that_0_4_0_did_not_record_costs_no_verdict_once_all_are_met(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch)
+    before_s = teams.told("a")["rosters"].set_s[3]
+    teams.log(4)
+    teams.fly("a")
+    as_of_0_4_0(teams.path("a"), set_s=teams.told("a")["rosters"].set_s | {3: before_s})
+    teams.log(4)
+    teams.fly("a")
+    rosters = teams.told("a")["rosters"]
+    assert rosters.upheld_s and rosters.upholders is None
+    assert teams.lasting("a") >= set(range(1, 6))
