@@ -532,6 +532,7 @@ class Rosters:
         self.upholders, self.upheld_before_s, self.recovered_version = None, None, version
         self.recovered_epoch, self.upheld_s = self.next_key_epoch, LAST_S  # `bring_back_to` dates it
         self.added.update(mote for mote in members if mote >= survey.deployed)
+        self.digests[self.standing.version] = digest_of(parts_of(self.standing))
         self.standing = self._roster_of(survey, version, members)
         self._presume_silent(survey, self.retired, None)
 
