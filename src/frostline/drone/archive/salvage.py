@@ -8,6 +8,7 @@ import sqlite3
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
+from itertools import accumulate
 from pathlib import Path
 
 from msgspec.msgpack import decode, encode
@@ -15,6 +16,7 @@ from msgspec.msgpack import decode, encode
 from frostline.drone.archive import blocks
 from frostline.drone.archive.building import Contents, Progress, fill
 from frostline.drone.archive.pages import rows_in
+from frostline.drone.archive.saves import lacks_last_flight
 from frostline.drone.archive.series import SERIES, joined
 from frostline.drone.archive.tables import (
     COLUMNS,
@@ -155,12 +157,24 @@ def gather(images: Sequence[Path], heap: Heap, identify: Identify) -> set[Part] 
     damaged, tables = _damaged_parts(head, found, recorded), heap.tables
     for table in _OF_ONE_ROW:
         del tables[table][:-1]
-    first, second = (tables[table] for table in _TWINS)
-    are_alike = len(first) == 1 and first == second
-    kept = [tables[table] for table in _TWINS if (table, 0) not in damaged or are_alike]
-    tables["rosters"] = kept[0] if kept else []
+    tables["rosters"], is_kept = _record_among(tables, damaged, head, found, recorded)
     damaged -= {(table, 0) for table in _TWINS}
-    return damaged if kept else {*damaged, ("rosters", 0)}
+    return damaged if is_kept else {*damaged, ("rosters", 0)}
+
+
+def _record_among(
+    tables: Mapping[str, list[Row]], damaged: set[Part], head: Head | None, found: Totals, recorded: Totals
+) -> tuple[list[Row], bool]:
+    """The rows of `rosters`, and whether they are whole. Dropped writes leave old copies that look sound."""
+    copies = [tables[table] for table in _TWINS if (table, 0) not in damaged]
+    earlier = sorted(tables["flights"], key=lambda row: row[0])[:-1]
+    sums = accumulate(checksum("flights", row) for row in earlier)
+    are_totals_old = any(total & SUM_MASK == recorded.get(("flights", 0)) for total in sums)
+    if are_totals_old or not (head and head.total in (found.of_all(), recorded.of_all())):
+        first, second = (tables[table] for table in _TWINS)
+        copies += [first] * (len(first) == 1 and first == second)
+        copies = [one for one in copies if not any(lacks_last_flight(*row, tables["flights"]) for row in one)]
+    return (copies[0], True) if copies else ([], False)
 
 
 def identified(row: Row) -> tuple[Part, Row] | None:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from frostline.drone.archive.tables import Tables
+from frostline.drone.archive.tables import COLUMNS, Row, Tables
 from frostline.drone.rosters import Rosters
 
 _NAME_BYTES = 8
@@ -66,6 +66,13 @@ def of_earlier_release(in_the_air_s: Mapping[int, int]) -> Saves:
 
 def exact_take_offs_s(saves: Saves) -> set[float]:
     return {one.take_off_s for name, one in saves.items() if len(name) == 2 * _NAME_BYTES}
+
+
+def lacks_last_flight(text: str, flights: Iterable[Row]) -> bool:
+    """Whether that has saved a record, and this is an older one. An earlier release's cannot show it."""
+    last = dict(zip(COLUMNS["flights"], max(flights, key=lambda row: row[0], default=()), strict=False))
+    known_s = exact_take_offs_s(msgspec.json.decode(text, type=_Text).saves or {})
+    return bool(known_s) and (last.get("saves") or 0) > 0 and last["began_s"] not in {None, *known_s}
 
 
 def pooled(every: Iterable[Saves]) -> Saves:
