@@ -164,7 +164,7 @@ class Rosters:
     upheld_s: int = 0  # when they were last all, or it was recovered. Flights before that are allowed for
     may_lack_retirements: bool = False  # those of such a flight, until the operator names the motes
     sent_to: dict[int, bytes] = field(default_factory=dict)  # by sortie: a bit for each mote sent a time
-    last_sent: dict[int, set[Sending]] = field(default_factory=dict)  # by mote: all of the last such sortie
+    last_sent: dict[int, list[Sending]] = field(default_factory=dict)  # by mote: all of the last such sortie
     # By mote: between which times the record surely sent it none, and it had a visit at the second.
     unsent_s: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
     given_epochs: dict[int, int] = field(default_factory=dict)  # by mote: of the newest key that it was sent
@@ -303,8 +303,8 @@ class Rosters:
 
     def note_sending(self, mote: int, at_s: int, sortie: int) -> bool:
         """Return whether it is news, which must be durable before the time goes."""
-        known = self.last_sent.get(mote, set())
-        self.last_sent[mote] = {one for one in known if one[0] == sortie} | {(sortie, at_s)}
+        known = {one for one in self.last_sent.get(mote, []) if one[0] == sortie}
+        self.last_sent[mote] = sorted(known | {(sortie, at_s)})
         self.note_sent_to(sortie, 1 << mote)
         return (sortie, at_s) not in known
 

@@ -259,14 +259,37 @@ def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) ->
     if not record or not maker or not record.outdated_by or record.is_forked or maker.is_old:
         return False
     leads = _allows_for_rosters(maker, one) and _allows_for_keys(maker, one)
-    return leads and _has_made_all_that_was_strange(maker, record) and not _has_further_doubts(record, maker)
+    records = [tip.rosters for tip in tips if tip.rosters]
+    return (
+        leads
+        and _has_made_all_that_was_strange(maker, record, records)
+        and not _has_further_doubts(record, maker)
+    )
 
 
-def _has_made_all_that_was_strange(maker: Rosters, record: Rosters) -> bool:
+def _has_only_missed_ids(record: Rosters, records: Sequence[Rosters]) -> bool:
+    """Whether its survey's file was old, and the flights that told the motes of more ids are all here."""
+    if record.key_epoch != record.next_key_epoch:  # a third team may have put that key to use
+        return False
+    return (
+        bool(record.missed_visits_s)
+        and not _missed_by_all(record, records)
+        and any(
+            not one.is_old
+            and record.known_ids <= one.certain_ids
+            # A mote that a recovery has not asked may know of ids from before that.
+            and all(one.given_epochs.get(mote, 0) >= record.recovered_epoch for mote in record.outdated_by)
+            for one in records
+        )
+    )
+
+
+def _has_made_all_that_was_strange(maker: Rosters, record: Rosters, records: Sequence[Rosters]) -> bool:
     """Or has recovered from it. A third team's roster may have the version of one of the maker's."""
     is_recovered = record.strange_version < maker.recovered_version
+    has_other_news = (record.news, record.next_key_epoch) != (maker.news, maker.next_key_epoch)
     return (
-        (record.news, record.next_key_epoch) != (maker.news, maker.next_key_epoch)
+        (has_other_news or _has_only_missed_ids(record, records))
         and record.strange_version <= maker.standing.version
         and (is_recovered or record.strange_digests <= {*_digests_of(maker).values(), *maker.too_high})
         and (record.strange_epoch in maker.key_epochs or record.strange_epoch < maker.recovered_epoch)
@@ -469,7 +492,7 @@ def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
         for sortie, bits in record.sent_to.items():
             merged.note_sent_to(sortie, int.from_bytes(bits))
         for mote, sent in record.last_sent.items():
-            merged.last_sent[mote] = merged.last_sent.get(mote, set()) | sent
+            merged.last_sent[mote] = sorted({*merged.last_sent.get(mote, []), *sent})
         merged.set_in_ram_s = record.set_in_ram_s | merged.set_in_ram_s
         merged.set_in_ram_flight = record.set_in_ram_flight | merged.set_in_ram_flight
         for mote, corrections in record.corrections.items():
@@ -546,7 +569,7 @@ def _pool_doubts(merged: Rosters, records: Sequence[Rosters]) -> None:
             merged.unsent_s.setdefault(mote, []).append(span)
     voided_s = [one.reopened_s for one in records if one.reopened_s is not None]
     for record in records:
-        if record.outdated_by and not _has_made_all_that_was_strange(merged, record):
+        if record.outdated_by and not _has_made_all_that_was_strange(merged, record, records):
             merged.outdated_by |= record.outdated_by
             voided_s.append(0)
         merged.is_forked |= record.is_forked and record.next_key_epoch >= merged.recovered_epoch
