@@ -48,7 +48,7 @@ def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: N
     for table in SMALL:
         tables.insert(table, contents.tables.get(table, ()), "IGNORE")
     tables.insert("rosters_copy", contents.tables.get("rosters", ()))
-    _number_without_holes(tables, contents.sources)
+    number_without_holes(tables, contents.sources)
     closer, settled = Closer(tables), archive.settled_flights()
     brought, heard_s = Counter[int](), dict[int, float]()
     loose: dict[str, list[Row]] = {table: [] for table in SERIES}
@@ -69,10 +69,10 @@ def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: N
     filed_s = dict(tables.run("SELECT flight, at_s FROM flights WHERE is_undated = 1"))
     heard_s = {flight: filed_s.get(flight, at_s) for flight, at_s in heard_s.items()}
     tables.insert("landings", ((one, heard_s.get(one), brought[one]) for one in sorted({*brought, *heard_s})))
-    _number_without_holes(tables, contents.sources)
+    number_without_holes(tables, contents.sources)
 
 
-def _number_without_holes(tables: Tables, sources: list[int]) -> None:
+def number_without_holes(tables: Tables, sources: list[int]) -> None:
     """Motes and flights, whose rows damage may have taken."""
 
     def last(column: str, *names: str) -> int:

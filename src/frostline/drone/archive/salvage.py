@@ -14,9 +14,9 @@ from pathlib import Path
 from msgspec.msgpack import decode, encode
 
 from frostline.drone.archive import blocks
-from frostline.drone.archive.building import Contents, Progress, fill
+from frostline.drone.archive.building import Contents, Progress, fill, number_without_holes
 from frostline.drone.archive.pages import rows_in
-from frostline.drone.archive.saves import lacks_last_flight
+from frostline.drone.archive.saves import exact_take_offs_s, lacks_last_flight, saves_in
 from frostline.drone.archive.series import SERIES, joined
 from frostline.drone.archive.tables import (
     COLUMNS,
@@ -173,7 +173,9 @@ def _record_among(
     if are_totals_old or not (head and head.total in (found.of_all(), recorded.of_all())):
         first, second = (tables[table] for table in _TWINS)
         copies += [first] * (len(first) == 1 and first == second)
-        copies = [one for one in copies if not any(lacks_last_flight(*row, tables["flights"]) for row in one)]
+        copies = [
+            one for one in copies if not any(lacks_last_flight(row[0], tables["flights"]) for row in one)
+        ]
     return (copies[0], True) if copies else ([], False)
 
 
@@ -205,12 +207,15 @@ def _damaged_parts(head: Head | None, found: Totals, recorded: Totals) -> set[Pa
 def record_damage(new: Archive, lost: set[str], hours: Mapping[int, int | None]) -> None:
     """`lost` are tables. `hours` have lost readings, and each has the sum that its ids had, if known."""
     tables, flights, lost = new.tables, len(new.flights()), lost.intersection(COLUMNS)
+    if "flights" in lost and not flights and (saves := saves_in(tables)):  # only the record shows them
+        flights = max(len(exact_take_offs_s(saves) - {0}), 1)
     rows: list[Row] = []
     for first, last in spans_of(sorted(hours)):
         sums = [hours[hour] for hour in range(first, last + 1)]
         rows.append(("readings", first, last, None if None in sums else sum(filter(None, sums)) & SUM_MASK))
     rows += [(table, 0, LAST_HOUR if table in OF_VERDICTS else -1, None) for table in sorted(lost)]
     tables.insert("damage", ((flights, *row) for row in rows or [(STRUCTURE, 0, -1, None)]))
+    number_without_holes(tables, [])
     if "depths" in lost:  # some of them would pass for all
         tables.run("DELETE FROM depths")
     if "branches" in lost:  # likewise

@@ -1,0 +1,42 @@
+"""An archive that is cut short may show nothing of its last flights, which no older backup makes good."""
+
+import os
+
+import pytest
+
+from frostline.drone.archive.tables import PAGE_BYTES
+from tests.drone.teams import Teams, page_of
+
+
+@pytest.mark.parametrize("before", ["totals", "start", "rosters", "flights", "motes", "health", "landings"])
+@pytest.mark.parametrize("into", ["ab", "ba", "abb"])
+def test_a_roll_call_since_the_backup_is_kept_or_allowed_for(tmp_path, monkeypatch, before, into):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.fly("a")
+    teams.copy("a", "b")
+    teams.desk.kill(7)
+    teams.desk.apart = {4, 5, 6}
+    assert "version 1" in teams.fly("a", "--retire", 7, "--roll-call", over=range(4)).stdout
+    teams.desk.until(2.05)
+    assert teams.log(2, range(4)) <= teams.sealed_by_s.keys()
+    path = teams.path("a")
+    has_its_record = page_of(path, "rosters") < page_of(path, before)
+    os.truncate(path, page_of(path, before) * PAGE_BYTES)
+    for other in into[1:]:
+        rosters = teams.merge(into[0], other).orders.rosters
+        assert rosters.retired == {7} if has_its_record else rosters.may_lack_retirements
+    teams.fly(into[0], over=teams.desk.apart)
+    teams.assert_true(into[0])
+
+
+@pytest.mark.parametrize("before", ["rosters", "flights"])
+def test_a_backup_of_every_flight_gives_back_the_verdicts(tmp_path, monkeypatch, before):
+    teams = Teams(tmp_path, monkeypatch, motes=6)
+    teams.log(6)
+    teams.fly("a")
+    teams.copy("a", "b")
+    os.truncate(teams.path("a"), page_of(teams.path("a"), before) * PAGE_BYTES)
+    teams.merge("a", "b")
+    assert teams.lasting("a") == teams.lasting("b") != set()
+    teams.fly("a")
+    assert teams.lasting("a") >= teams.lasting("b") and teams.told("a")["rosters"].upholders is None
