@@ -198,6 +198,7 @@ class Flight:
             roster_witnesses=setup.roster_witnesses,
             backup_check=check if setup.may_be_a_backup else None,
             keep_news=self._keep_news,
+            keep_sending=lambda: self._save(self.rosters, may_stay_in_log=True),
             expect=setup.expect,
             take_off_s=date_of(self.at_s),
             flight=self.number,
@@ -599,13 +600,13 @@ class Flight:
         self._save(rosters)
         self._keep_copy(rosters)
 
-    def _save(self, rosters: Rosters) -> None:
+    def _save(self, rosters: Rosters, may_stay_in_log: bool = False) -> None:
         rosters.note_ids(self._survey)
         with self._archive.saving():
             if rosters.reopened_s is not None:
                 self._archive.void_covers(rosters.reopened_s, rosters)
                 rosters.reopened_s = None
-            self._archive.keep_rosters(rosters)
+            self._archive.keep_rosters(rosters, may_stay_in_log)
 
     def _brief(self, briefed: set[int], mote: int) -> bool:
         """If this fails, the mote's neighbours will give it the roster."""

@@ -122,6 +122,7 @@ class VisitContext:
     backup_check: BackupCheck | None = None
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
+    keep_sending: Callable[[], None] = lambda: None  # the time that a mote is about to be sent
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
     own_boards: set[int] = field(default_factory=set)  # the motes that have answered from no dismissed board
@@ -302,8 +303,9 @@ class VisitClient:
             nearest_s = min(max(self.report.wall_s, bracket_s[0]), bracket_s[1])
             context.keep_news(rosters.note_jump(self.mote, self.report.wall_s, nearest_s))
         sync = visit.TimeSync(*bracket_s, newest=newest)
-        if bracket_s != NO_TIME_S and context.backup_check:
-            context.keep_news(rosters.note_sending(self.mote, sync.earliest_s, context.clock.began_s))
+        is_noted = bracket_s != NO_TIME_S and context.backup_check is not None
+        if is_noted and rosters.note_sending(self.mote, sync.earliest_s, context.clock.began_s):
+            context.keep_sending()
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
         is_twin = bool(self.freshness.marks & visit.IS_TWIN)

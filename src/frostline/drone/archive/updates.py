@@ -91,7 +91,7 @@ class Archive(Queries):
         if self._has_new_rosters:  # so that a copy of this one file, without SQLite's log, has them too
             self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
-    def keep_rosters(self, rosters: Rosters) -> None:
+    def keep_rosters(self, rosters: Rosters, may_stay_in_log: bool = False) -> None:
         """The record is on disk when this returns, or when the `saving` around it ends."""
         with self.saving():
             text = self._saver.next_text(rosters)
@@ -99,7 +99,7 @@ class Archive(Queries):
                 self.tables.replace(table, [(text,)])
             # By which a merge tells the later of two copies that were made during one flight.
             self._run("UPDATE flights SET saves = saves + 1 WHERE flight = (SELECT max(flight) FROM flights)")
-            self._has_new_rosters = True
+            self._has_new_rosters |= not may_stay_in_log
 
     def begin_flight(
         self, survey: Survey, places_m: Sequence[Point | None], at_s: float, is_provisional: bool = False
