@@ -22,14 +22,16 @@ A mote could keep the name of the sortie that set it, which alone would remove w
 
 **The test.** `tests/drone/test_teams_in_the_air_at_once.py`. Eight of its cases fail without the second fix.
 
-**What it cost.** A real flight saves its record at every visit, as only the first flight did. For a made-up record of 200 sorties, the median of 15 saves on a busy machine was:
+**What it cost.** A real flight saves its record at every visit, as only the first flight did. These are for a made-up record of 200 sorties, over 15 saves on an overloaded machine:
 
-| motes | record | one save |
-| --- | --- | --- |
-| 100 | 23 KB | 2 ms |
-| 1,000 | 156 KB | 7 ms |
-| 3,000 | 463 KB | 15 ms |
-| 30,000 | 4.7 MB | 196 ms |
+| motes | record | processor time, mean | wall time, median |
+| --- | --- | --- | --- |
+| 100 | 23 KB | 1.5 ms | 28 ms |
+| 1,000 | 156 KB | 8 ms | 47 ms |
+| 3,000 | 463 KB | 19 ms | 64 ms |
+| 30,000 | 4.7 MB | 220 ms | 611 ms |
+
+At first each such save also began SQLite's log anew, as other saves of the record do. A folder that was copied file by file in mid-flight then lost its record, as `tests/device/test_backups.py` showed. These saves now stay in the log.
 
 A visit that 0.4.0 made and did not record, because it was killed or lost the reply, now passes for a missed flight. So does the rest of a sortie for a copy made in the middle of it. A flight over all motes ends the doubt of the verdicts.
 

@@ -383,6 +383,11 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A71: a backup that was made after any damage healed nothing](bug-a71-backup-after-damage-healed-nothing.md)
 - [A74: one bad sector took all of an archive of 0.2.0](bug-a74-first-sector-of-an-unchecked-archive.md)
 - [A69: a flight at the same time as the archive's own was never missed](bug-a69-teams-in-the-air-at-once.md)
+- [A79: an old record of rosters passed for the last one](bug-a79-old-record-passes-for-whole.md)
+- [A80: a routine flight was in conflict with another team's recovery](bug-a80-recovery-beside-a-routine-flight.md)
+- [A81: an added mote put two teams in conflict](bug-a81-added-mote-makes-a-conflict.md)
+- [A82: a backup hid the last flights of an archive that was cut short](bug-a82-cut-archive-hides-flights.md)
+- [A86: a backup that lacks one flight gives back no verdict](bug-a86-older-backup-heals-no-verdict.md)
 - [A75: a merge hid damage, or began a second archive](bug-a75-merge-hid-damage.md)
 - [M4: two teams each met one clone](bug-m4-clones-of-two-teams.md)
 - [M48: a mote far from its stripe could not refill](bug-m48-refills-from-afar.md)

@@ -1,0 +1,14 @@
+# A82: a backup hid the last flights of an archive that was cut short
+
+**Who found it.** An independent test of the operator's tools, on real daemons. It was in 0.4.0.
+
+**How it showed.** An archive was cut before its table of flights, and merged with a backup from before a roll call. The merge named no damage, the roll call was gone, and an hour was then falsely `complete`.
+
+**The cause.** With no flight left, the archive had no branch, and any backup seemed to have all that it had.
+
+**The fix.** If its record is left, the saves in that give the number of its flights. If not, the merged record allows for a missed flight after its last.
+To leave the damage on record instead would have withdrawn every verdict, even with a backup that lacks nothing.
+
+**The test.** `tests/drone/test_cut_archives.py`.
+
+**What it cost.** If the record is gone too, the merge says `OLD ARCHIVE` however new the backup is. A flight must then meet nearly all motes, and the next key needs `--new-key-for`.
