@@ -112,7 +112,7 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
     ground = ground._replace(slow=rosters.clocks.doubts(rosters.in_the_air_s, only_of_the_dated=True))
     lost_s = archive.rosters_lost_s()
     forgotten = [Rival(0, lost_s, False, None)] if lost_s else []
-    listed = (row.mote for row in archive.motes()) if archive.last_health() else ()
+    listed = (row.mote for row in archive.motes()) if archive.last_health() or archive.damage() else ()
     return {
         mote: _account_of(
             summaries.get(mote, Summary()),

@@ -86,7 +86,8 @@ def write_exports(
         accounts = {mote: every_account[mote] for mote in chosen.among(every_account)}
         if reporting := len(chosen.among(archive.last_health())):
             write_links(archive, files.draft("links.csv"), chosen)
-        if has_accounts := bool(reporting) or any(one.proved or one.holes for one in accounts.values()):
+        had_reports = bool(reporting or archive.damage())  # which may have taken them all
+        if has_accounts := had_reports or any(one.proved or one.holes for one in accounts.values()):
             write_missing(accounts, metadata, files.draft("missing.csv"))
         for name, made_of in ("readings", source), ("health", source), ("hours", archive.tables.head().total):
             if parquet and (table := files.places.get(folder / f"{name}.csv")):
