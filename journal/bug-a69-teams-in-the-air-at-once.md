@@ -33,7 +33,7 @@ A mote could keep the name of the sortie that set it, which alone would remove w
 
 At first each such save also began SQLite's log anew, as other saves of the record do. A folder that was copied file by file in mid-flight then lost its record, as `tests/device/test_backups.py` showed. These saves now stay in the log.
 
-A visit that 0.4.0 made and did not record, because it was killed or lost the reply, now passes for a missed flight. So does the rest of a sortie for a copy made in the middle of it. A flight over all motes ends the doubt of the verdicts.
+A visit that 0.4.0 made and did not record, because it was killed or lost the reply, now passes for a missed flight. So does one whose fast time a later flight with 0.4.0 struck from the record. And so does the rest of a sortie for a copy made in the middle of it. A flight over all motes ends the doubt of the verdicts.
 
 **What is left.** A mote knows its last visit only by the second. Another team's passes for the record's own if it told the very same second, or one within 20 s of a visit by 0.4.0.
 If its clock was so slow that the time falls within an earlier sortie over that mote, the mote passes for one that was rolled back. `tests/known/test_teams_at_once.py` shows all three.

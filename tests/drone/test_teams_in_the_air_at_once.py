@@ -206,3 +206,11 @@ def test_a_visit_that_0_4_0_did_not_record_costs_no_verdict_once_all_are_met(tmp
     rosters = teams.told("a")["rosters"]
     assert rosters.upheld_s and rosters.upholders is None
     assert teams.lasting("a") >= set(range(1, 6))
+
+
+def test_a_fast_flight_with_0_4_0_stays_its_own_once_it_is_put_right(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.desk.fly("--trust-clock", out="a", lead_hours=10)
+    as_of_0_4_0(teams.path("a"))
+    for motes in range(4), range(4, 8):
+        assert "OLD ARCHIVE" not in teams.fly("a", over=motes).stdout

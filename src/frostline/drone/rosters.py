@@ -37,6 +37,7 @@ from frostline.mote.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 
 UNKNOWN_VISIT_S = -2  # stands for a missed visit of which the time is not known
+_UNKNOWN_SORTIE = -LAST_S
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
 _UNSENT_MAX = 4  # of each mote's visits by other teams
@@ -783,6 +784,9 @@ class Rosters:
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
+        for mote, at_s in self.set_s.items():
+            if at_s > date_of(now_s) and self.in_the_air_s:  # an earlier release noted that time only here
+                self.last_sent.setdefault(mote, [(_UNKNOWN_SORTIE, at_s)])
         for times_s in self.off_until_s, self.set_s, self.replaced_s, self.doubted_s, self.behind_s:
             times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
