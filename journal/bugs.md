@@ -346,6 +346,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A73: a flight that a missed one had put in doubt still put the deadline off](bug-a73-doubted-deadline.md)
 - [A45: a clock that gained ended a silence too early](bug-a45-gaining-clock.md)
 - [A46: restarts alone made the archive name readings as `MISSING`](bug-a46-boots-invent-missing-readings.md)
+- [A84: an old stall made a later loss pass for a restart](bug-a84-old-stall-hides-a-loss.md)
 - [A47: sorties set no clock, and one mote undated them](bug-a47-sorties-and-clocks.md)
 - [A48: looking into a backup changed the survey's archive](bug-a48-backup-hides-the-archive.md)
 - [A49: after a routine flight, `status` said that nothing seals](bug-a49-routine-flight.md)

@@ -149,3 +149,20 @@ def test_boots_whose_numbers_are_near_make_up_no_loss(field: Field):
 def test_a_hole_is_named_only_where_nothing_tells_of_a_restart(readings, up_s, lacking):
     boots = boots_of([Numbered(number, False, at_s) for number, at_s in readings], up_s)
     assert sum(one.readings for one in proof_of_all(boots).holes) == lacking
+
+
+@pytest.mark.parametrize("logs_after_it", [False, True])
+def test_an_old_stall_makes_no_restart_of_a_later_hole(field: Field, logs_after_it: bool):
+    field.fly("--trust-clock")
+    field.log(1, 2)
+    field.frozen = {2}
+    field.log(1)
+    field.frozen = set()
+    field.log(1)
+    field.fly("--trust-clock")
+    field.log(1, *[2] * logs_after_it)
+    source = field.hosts[2].mote.source
+    source.next_number += (lost := -source.next_number % 256)
+    field.log(1, 2)
+    field.fly("--trust-clock")
+    assert [one.readings for one in field.accounts()[2].holes] == [lost]

@@ -139,14 +139,17 @@ def proof_of_all(boots: Sequence[Boot]) -> Proof:
 
 
 def boots_of(
-    numbered: Sequence[Numbered], up_s: Sequence[Span] = (), met_s: float | None = None
+    numbered: Sequence[Numbered],
+    up_s: Sequence[Span] = (),
+    met_s: float | None = None,
+    ran_s: Sequence[Span] = (),
 ) -> list[Boot]:
     """They are in the order of their numbers. `up_s` has each report's boot and its own time.
 
-    `met_s` is for a source that may have been upgraded.
+    `met_s` is for a source that may have been upgraded. `ran_s` lie within one boot, which may be earlier.
     """
     times_s, boots = _times_of(numbered), []
-    for readings in _parted(numbered, times_s, up_s):
+    for readings in _parted(numbered, times_s, up_s, ran_s):
         if met_s is not None and not has_numbers([one[:4] for one in readings], met_s):
             continue
         dated = [(one.flight, one.at_s) for one in readings if one.at_s is not None]
@@ -160,16 +163,18 @@ def boots_of(
 
 
 def _parted(
-    numbered: Sequence[Numbered], times_s: Sequence[float], up_s: Sequence[Span]
+    numbered: Sequence[Numbered], times_s: Sequence[float], up_s: Sequence[Span], ran_s: Sequence[Span]
 ) -> Iterator[Sequence[Numbered]]:
     start = 0
     for end in range(1, len(numbered) + 1):
-        if end == len(numbered) or not _is_one_boot(numbered[end - 1], numbered[end], times_s, up_s):
+        if end == len(numbered) or not _is_one_boot(numbered[end - 1], numbered[end], times_s, up_s, ran_s):
             yield numbered[start:end]
             start = end
 
 
-def _is_one_boot(before: Numbered, one: Numbered, times_s: Sequence[float], up_s: Sequence[Span]) -> bool:
+def _is_one_boot(
+    before: Numbered, one: Numbered, times_s: Sequence[float], up_s: Sequence[Span], ran_s: Sequence[Span]
+) -> bool:
     """No reading has a number between theirs. `times_s` are those of all the source's."""
     lacking = one.number - before.number - 1
     if one.is_bridged or lacking <= 0 or lacking < numbers.surely_before(one.number):
@@ -180,7 +185,7 @@ def _is_one_boot(before: Numbered, one: Numbered, times_s: Sequence[float], up_s
     if before.at_s is None or one.at_s is None:
         return not may_be_a_first
     from_s, until_s = before.at_s, one.at_s
-    if any(booted_s + RIGHT_TO_S <= from_s <= until_s <= heard_s for booted_s, heard_s in up_s):
+    if any(booted_s + RIGHT_TO_S <= from_s <= until_s <= heard_s for booted_s, heard_s in (*up_s, *ran_s)):
         return True
     has_others_between = bisect_right(times_s, from_s) < bisect_left(times_s, until_s)
     has_booted = any(from_s + RIGHT_TO_S < booted_s <= until_s + RIGHT_TO_S for booted_s, _ in up_s)

@@ -15,7 +15,7 @@ from itertools import accumulate
 from math import ceil, floor, inf
 from typing import NamedTuple
 
-from frostline.drone.archive import Archive, HealthRow
+from frostline.drone.archive import Archive, HealthRow, with_the_one_before
 from frostline.drone.archive.summaries import Summary
 from frostline.drone.clock_history import Jump
 from frostline.drone.coverage import date_of, name_spans
@@ -177,7 +177,12 @@ def _boots_of(summary: Summary, dated: Sequence[HealthRow], since_s: float | Non
         return []
     met_s = min((row.heard_s for row in dated if row.heard_s + 1 >= since_s), default=inf)
     up_s = [(row.booted_s, row.heard_s) for row in dated if not row.vitals.clock_gaps]
-    return boots_of(summary.numbered, up_s, met_s if since_s else None)
+    ran_s, from_s = [], inf
+    for before, row in with_the_one_before(dated):  # an uptime may leave out the gaps of its clock
+        from_s = min(from_s, row.booted_s) if before and row.continues(before) else row.booted_s
+        if row.vitals.clock_gaps:
+            ran_s.append((from_s, row.heard_s))
+    return boots_of(summary.numbered, up_s, met_s if since_s else None, ran_s)
 
 
 def _first_s(summary: Summary, dated: Sequence[HealthRow]) -> float:
