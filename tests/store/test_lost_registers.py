@@ -1,15 +1,18 @@
 """Registers that a boot went without do not displace later ones when they come back (M35)."""
 
+from dataclasses import replace
+
 import pytest
 
-from frostline.formats.limits import BLOCK_BYTES, HOUR_S
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.formats.records import KeyRecord
 from frostline.sim.flash import deployed
 from tests.store.chips import BadFlash
 from tests.store.test_misreads import WRONG, misread_blocks
 from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
-from tests.support.stored import blocks_of, registers_of, write_blocks
+from tests.support.small_mesh import SURVEY
+from tests.support.stored import blocks_of, held, registers_of, write_blocks
 
 FAULTS = ["unreadable", *WRONG]
 
@@ -25,7 +28,8 @@ def hide_registers(patch, host, fault):
             raise OSError("Input/output error")
         return read(offset, size)
 
-    blocks = blocks_of(registers_of(host))
+    each = host.mote.state.store.chip.blocks_each
+    blocks = [one.place * each + block for one in registers_of(host).segments for block in range(each)]
     if fault == "unreadable":
         patch.setattr(host.flash, "read", failing)
     else:
@@ -91,3 +95,43 @@ def test_nor_at_a_boot_that_can_read_only_the_old_ones(host, monkeypatch):
     host = host.reboot()
     with promised():
         assert has_settings(host, 2) or host.mote.clock.is_in_doubt
+
+
+@known_bug("M35")
+@pytest.mark.parametrize("stream", ["roster", "copies"])
+def test_a_late_block_of_another_stream_does_not_rank_the_first_spell_higher(host, monkeypatch, stream):
+    (host := used(host)).wait(9 * HOUR_S)
+    getattr(host.mote.state.store, stream).open_block(host.mote.state.now_s)
+    with monkeypatch.context() as patch:
+        for number in 2, 3:
+            host = after_a_spell(patch, host, "unreadable", number)
+    with promised():
+        assert has_settings(host.reboot(), 3)
+
+
+@known_bug("M35")
+def test_nor_does_a_late_block_of_a_large_segment():
+    config = replace(SURVEY.config_of(0), flash_bytes=4 * FLASH_BYTES)
+    (host := used(MoteHost(BadFlash(deployed(flash_bytes=config.flash_bytes)), config=config))).wait(
+        9 * HOUR_S
+    )
+    host.offer_a_segment()
+    with pytest.MonkeyPatch.context() as patch:
+        for number in 2, 3:
+            host = after_a_spell(patch, host, "unreadable", number)
+    with promised():
+        assert has_settings(host.reboot(), 3)
+
+
+@known_bug("M35")
+@pytest.mark.parametrize("wrong", WRONG)
+def test_readings_that_are_misread_with_them_are_kept(host, monkeypatch, wrong):
+    readings = {host.offer() for _ in range(100)}
+    with monkeypatch.context() as patch:
+        hide_registers(patch, host, wrong)
+        misread_blocks(patch, host.flash, blocks_of(host.mote.state.store.readings.stream)[:1], wrong)
+        host = host.reboot()
+        readings |= {host.offer() for _ in range(200)}
+    host.wait(2 * HOUR_S)
+    with promised():
+        assert readings <= held(host.reboot()).keys()
