@@ -16,6 +16,8 @@ Steps of two records are checked too, since loggers that are half an interval ap
 - To choose by the order of taking, or by the minute of the hour, is a guess. Files go in in any order.
 - To deny a mean to any period with too many values leaves them in the series as good.
 
-**Cost.** Such a logger that runs over a third faster than its `every` has no values until `every` is mended. A sample taken by hand costs its neighbours until it is discarded.
+**An independent test of this mend** found that one quick day, 200 days before a swap, had become conflicts. A crowded spell now counts only if it reaches the swap, or if its times go back as they do where two files overlap.
+
+**Cost.** If such a logger runs over a third faster than its `every` next to the swap, that spell has no values until `every` is mended. A sample that is added later costs its neighbours until it is discarded.
 
 **Tests.** `tests/sites/test_whose_rows.py`.

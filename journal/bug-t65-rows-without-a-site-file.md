@@ -10,8 +10,9 @@
 
 **Limit.** A file with only some of a deployment's depths stays `UNREAD`, and the message now says to submit it with `--site`. To try every subset of 18 depths would let one foreign payload in 16,000 pass the check.
 My first mend also joined rows to a deployment with `unit = "F"`, where they may have been taken as °C. Those stay `UNREAD` too.
+An independent test of the mend showed the same for `zone` and `columns`, where it spoilt a series that had been right. Now no such row joins a deployment that says how to read its files.
 
-**Cost.** None is known.
+**Cost.** Rows that went in with a wrong option and no `--site` now count, as in any other survey, until they are withdrawn.
 
 **Tests.** `tests/sites/test_whose_rows.py`.
 

@@ -68,6 +68,21 @@ def test_a_quick_swap_and_clocks_that_jitter_are_no_conflict(camp, seed):
     assert [row[0] for row in camp.series().values()] == [IN_GROUND] * 72
 
 
+@pytest.mark.parametrize("quick", [range(4), range(8, 12), range(30, 34), range(44, 48)])
+def test_nor_is_one_files_quicker_spell_away_from_the_swap(camp, quick):
+    camp.site.write_text(OLD + NEW)
+    hours = sorted([*range(48), *(hour + 0.5 for hour in quick)])
+    for name in "new", "old":
+        camp.submit(0, table("0", dict.fromkeys(hours, IN_GROUND)), "--for", name, hour=50)
+    camp.fly(51)
+    assert [row[0] for row in camp.series().values()] == [IN_GROUND] * 52
+
+
+def test_two_files_that_overlap_only_away_from_the_swap_are(camp):
+    swap(camp, range(30, 36), [hour + 0.25 for hour in range(24, 72)])
+    assert {row[0] for row in camp.series().values()} == {IN_GROUND, None}
+
+
 @known_bug("T64")
 @pytest.mark.parametrize("new", [range(48, 72), range(24, 30)], ids=["later", "shorter"])
 def test_an_old_loggers_rows_are_not_the_new_ones_where_that_has_none(camp, new):
@@ -94,8 +109,9 @@ def test_they_join_no_borehole_that_lacks_one_of_their_columns_nor_one_of_two(ca
     assert "UNREAD: 2 readings" in camp.export()
 
 
-def test_nor_one_whose_unit_only_the_site_file_may_have_said(camp):
-    camp.site.write_text(ONE + 'unit = "F"')
+@pytest.mark.parametrize("how", ['unit = "F"', 'zone = "UTC-9"', 'dates = "dmy"', 'time_column = "t"', ""])
+def test_nor_one_that_says_how_to_read_its_files(camp, how):
+    camp.site.write_text(ONE + how if how else ONE.replace("depths_m = [0, 0.5, 2]", "columns = [2, 0.5, 0]"))
     camp.submit(0, table("0,0.5,2", {0: "30,31,32"}), site=False)
     camp.fly()
     assert camp.series() == {} and "UNREAD: 1 readings" in camp.export()

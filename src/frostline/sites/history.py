@@ -306,8 +306,8 @@ def _as_a_survey_profile(
     deployed = (one for station, one in site.by_mote[reading.mote] if station.kind == "borehole")
     depths_m = set(values if probe == metadata.probe else probe.depths_m)
     fits = [one for one in deployed if one.covers(time_s) and depths_m <= set(one.channels)]
-    if probe != metadata.probe and any(one.unit not in (None, "C") for one in fits):
-        return None  # the command was not told that unit
+    if probe != metadata.probe and any(one.says_how_to_read for one in fits):
+        return None  # the command was not told
     if profile.time:
         is_in_doubt = not is_possible_for(time, reading, metadata)
     else:

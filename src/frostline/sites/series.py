@@ -117,19 +117,25 @@ def _has_a_value(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
 def are_crowded(station: Station, raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
     """By record, whether it is among more than one logger gives, where another's could pass for its own.
 
-    A record does not name its logger, so nothing says which of them are whose.
+    A record does not name its logger, so nothing says which of them are whose. A spell of them passes for one
+    file's only if it was taken in order, and does not reach the swap.
     """
     found = np.zeros(len(raw.times_s), bool)
     for place, one in enumerate(station.deployments):
-        if not any(other.may_pass_for(one) for other in station.deployments):
+        if not (others := [other for other in station.deployments if other.may_pass_for(one)]):
             continue
         rows = (raw.deployments == place) & _has_a_value(flags)
-        times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
+        times_s, turns, at_time = np.unique(raw.times_s[rows], return_index=True, return_inverse=True)
         is_crowded = np.zeros(len(times_s), bool)
         for steps in 1, 2:  # each step between two loggers that are half an interval apart passes for jitter
             firsts = np.flatnonzero(times_s[steps:] - times_s[:-steps] < (steps - _JITTER_MAX) * one.every_s)
             is_crowded[firsts[:, None] + np.arange(steps + 1)] = True
-        found[rows] = is_crowded[at_time]
+        is_suspect = np.diff(turns, prepend=0) < 0
+        is_suspect[1:] &= is_crowded[:-1]
+        is_suspect[:1] |= others[0].from_s < one.from_s
+        is_suspect[-1:] |= others[-1].from_s > one.from_s
+        spells = np.cumsum(~is_crowded)
+        found[rows] = (is_crowded & np.isin(spells, spells[is_crowded & is_suspect]))[at_time]
     return found
 
 

@@ -50,6 +50,10 @@ class Deployment:
     time_column: str | None = None
     ignored: tuple[str, ...] = ()
 
+    @property
+    def says_how_to_read(self) -> bool:
+        return any([self.columns, self.zone, self.dates, self.time_column, self.unit not in (None, "C")])
+
     def covers(self, times_s: Any) -> Any:
         return (self.from_s <= times_s) & (times_s < self.until_s)
 
