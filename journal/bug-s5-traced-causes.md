@@ -35,3 +35,16 @@ In the fog the two releases decide the same pages until it falls, and afterwards
 
 The order changes with the seed, so these runs show no step back. They are too few to rule out a small one. Both weathers are mostly late, in both releases.
 With the mends of this page, fog on seed 802 had one reading of the backlog late.
+
+## A step back in harsh flicker
+After the third mends, one run of `make weathers` fell from 87.0% sealed within 90 minutes to 79.4%, where 0.4.0 had 83.1%. To see whether that was chance, `benchmarks.weathers play --only flicker --grade harsh --no-decode` played two more seeds on 3,000 motes.
+
+| seed | 7255b360 | after those mends and [that of S29](bug-s29-a-busy-source-on-lossy-links.md) |
+| --: | --: | --: |
+| 1 | 91.0% | 84.7% |
+| 2 | 85.2% | 80.8% |
+
+Every pair fell, by 4 to 8 points. Seeds differ by as much, and three pairs prove little, but it is likely to be real. Release 0.4.0 was not played on these two.
+
+The cause is not traced, since a run takes 16 to 20 minutes, and so nothing was undone. By reading, the first to try is 0b5f47c0: it hurries no turn while relays afford under half a page, and in flicker they afford little.
+The next is 7847d5c4, by which an owner waits longer where links are poor.

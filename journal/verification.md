@@ -13,7 +13,7 @@ Edits to tests and checkers were reviewed afterwards, apart from the work that m
 | recorded histories of real daemons, by an independent checker | 7255b360 | 19, with 115,455 readings, 190 flights and 507 faults, had no wrong value, false `complete` or lost seal. 77 of the 140 promises had no case |
 | `make demo` from a fresh clone, a wheel and a git URL; the tutorial as printed | 0a6b0415 | passed |
 | `make fuzz`, which needs about 49 core-hours | several | three fuzzers ran all 200 seeds, and ten ran 3 to 101. They found two faults, both mended |
-| harsh flicker among 3,000 motes, one run of each | before and after the round's mends | **87.0% in time, and then 79.4%.** Not traced |
+| harsh flicker among 3,000 motes, one run of each | before and after the round's mends | **87.0% in time, and then 79.4%.** [Two more seeds fell too](bug-s5-traced-causes.md#a-step-back-in-harsh-flicker). Not traced |
 | the 114 scripts of 0.4.0's bugs, `make blackbox`, `history` and `upgrade`, the other tortures, and 3,000 real processes | | not run whole |
 
 The benchmark below, run in the same way, gave these for b0a62ed1 and 05d79e8c: `fly` 4.6 (4.3 to 4.7) and 4.9 (4.8 to 5.0), `health` 0.7 (0.7 to 0.8) and 1.0 (1.0 to 1.1), `export` 12.1 (10.8 to 12.6) and 13.3 (12.5 to 15.6).
