@@ -73,6 +73,8 @@ While `MISSED` is set, each boot reads the free places and the readings since th
 - A full mote that opens a block which is still misread needs another at once, and has made room for only one. It refuses that reading with "the flash is full".
 - The first boot after 0.4.0 cannot tell a block that reads as blank from a free one.
 - A full mote may need the place of a block that is still misread. And when it moves the pending readings of its oldest segment, after their window, it drops those that it misreads, untold.
+- A missed block that comes back in part is erased once that part has been copied.
+- One boot that misreads the registers now costs them, since its empty ones outrank them before any visit. That came with the mend, and they used to come back. It stays because the mote then marks its readings and says what it doubts, while an old setting that won misdated them unmarked. A large flash can lose its key too, and then seals nothing until a flight.
 - Those three hours of refusals, which begin again at each restart.
 - Readings of the two minutes before a restart are not yet in the marks. If that boot misreads them, they are just what a torn write leaves, or a write that never began. To mark each at once would double the writes.
 - Over eight rows of seals that their own flags cannot take. A row cannot span damage, or it would seal what was only misread. To move the readings would erase sealed ones that no drone has fetched. A larger register only moves the limit. So they wait.

@@ -22,7 +22,8 @@ A later independent test found three more, which `tests/upgrade/test_misreads.py
 | The oldest block was erased, and all of nine | Only gaps in the ring were kept, and none if there were too many | Any block that is not blank and may be of the ring is kept, as are blank gaps. Of too many, the newest eight are |
 
 To give a kept block up after a window would have freed its room, but lost its readings to a longer misreading.
-A ninth block is still erased, since each that is kept takes room from sound readings. So is one that misreads just as a sound ring might look: a blank oldest block, or blank last records.
+A ninth block is still erased, since each that is kept takes room from sound readings. So is one that misreads just as a sound ring might look: a blank oldest block, blank last records, or any but the first of several blank newest blocks.
+To keep blank gaps made a flash that had been replaced wait for a block of the old one, as an independent test showed. A block that has become blank is now let go. One that always was stays withheld, but no sensor waits for it.
 
 **Options that lost.**
 | option | why not |

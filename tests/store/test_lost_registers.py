@@ -73,6 +73,15 @@ def test_after_one_spell(host, monkeypatch, fault):
         write_blocks(host, 3)
 
 
+@known_bug("M35")
+def test_they_count_again_if_no_drone_came_meanwhile(host, monkeypatch):
+    with monkeypatch.context() as patch:
+        hide_registers(patch, host := used(host), "noise")
+        (host := host.reboot()).wait(600)
+    with promised():
+        assert has_settings(host.reboot(), 1)
+
+
 @pytest.mark.parametrize("first_passes", [False, True])
 @pytest.mark.parametrize("second", FAULTS)
 @pytest.mark.parametrize("first", FAULTS)

@@ -272,3 +272,21 @@ def test_a_lost_block_is_sought_only_until_every_free_one_has_been_used():
         logger.log_segments(segments)
         store.tidy(logger.now_s)
         assert (logger.boot().chip.is_wanted is None) == bool(segments)
+
+
+@known_bug("M35")
+def test_a_block_that_comes_back_in_part_keeps_the_rest(monkeypatch):
+    logger = Logger(blank(FLASH_BYTES))
+    logger.log_segments(3)
+    logger.store.tidy(logger.now_s)
+    block = blocks_of(logger.store.readings.stream)[1]
+    with monkeypatch.context() as patch:
+        misread_blocks(patch, logger.flash, [block], "noise")
+        store = logger.boot()
+        patch.undo()
+        misread(patch, logger.flash, block * BLOCK_BYTES + SECTOR_BYTES, WRONG["noise"])
+        store.try_bad_blocks()
+        store.tidy(logger.now_s)
+    logger.boot()
+    with promised():
+        logger.check()

@@ -11,6 +11,7 @@ import pytest
 from frostline.device import daemon
 from frostline.device.folder import MoteFolder
 from frostline.device.settings_file import read_settings
+from frostline.device.unread_blocks import take_in_unread
 from frostline.device.upgrade import upgraded
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
@@ -152,3 +153,23 @@ def test_a_sensor_waits_only_a_window_for_lasting_damage(tmp_path, monkeypatch):
     assert "failed" not in fate_of_a_stranger()["error"] and folder.unread.exists()
     run_for(6 * HOUR_S)
     assert fate_of_a_stranger() == {"state": "unknown"} and folder.unread.exists()
+
+
+@pytest.mark.parametrize("wrong", WRONG)
+def test_nor_at_all_once_the_flash_has_been_replaced(tmp_path, wrong):
+    folder = mote_of(*FULL, tmp_path)
+    with misreading([OTHERS[0] * BLOCK_BYTES], BLOCK_BYTES, wrong), started(folder):
+        pass
+    folder.flash.unlink()
+    with started(folder) as boot:
+        host = boot()
+        assert not take_in_unread(folder, host.config, host.flash, host.mote.state)
+        assert wrong == "ones" or not folder.unread.exists()
+
+
+@known_bug("M35")
+def test_the_newest_blocks_are_kept_if_they_read_as_blank(tmp_path):
+    fault = misreading([51 * BLOCK_BYTES], 4 * BLOCK_BYTES, "ones")
+    has_all = has_all_after(mote_of(*FULL, tmp_path), fault)
+    with promised():
+        assert has_all

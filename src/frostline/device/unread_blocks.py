@@ -16,6 +16,7 @@ from typing import NamedTuple
 from frostline.device.files import sync_folder, write_private
 from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
 from frostline.device.folder import MoteFolder
+from frostline.device.image_flash import ERASED
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
 from frostline.formats.reading import describe_reading, salt_of, sign_reading
@@ -83,19 +84,22 @@ def take_in_unread(
     unread, unchanged = recall_unread(folder, config, flash), set()
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):
         with suppress(OSError, UserError, NoRoom):
-            image = _with_block(unread.image, block, flash.read(block * BLOCK_BYTES, BLOCK_BYTES))
+            contents = flash.read(block * BLOCK_BYTES, BLOCK_BYTES)
+            image = _with_block(unread.image, block, contents)
             if image == unread.image and block in damaged_blocks(image):
                 unchanged.add(block)
                 continue
             into = state or State(config, flash, room_of(config), 0, Telemetry())
             _add_readings(FormerMote(unread.image), FormerMote(image), into)
-            rest = Unread(image, unread.blocks - {block}.difference(damaged_blocks(image)))
+            # One that has become blank is of a flash that was replaced or erased.
+            stays = bool(contents.strip(ERASED)) and block in damaged_blocks(image)
+            rest = Unread(image, unread.blocks if stays else unread.blocks - {block})
             _keep(folder, config, flash, rest)
             unread = rest
     if unread.blocks and not state:
         _log.warning("blocks %s of the flash wait to be upgraded, with their readings", sorted(unread.blocks))
     if state and unchanged and unchanged == unread.blocks:
-        return state.now_s <= FormerMote(unread.image).state.monotonic_s + config.window_s
+        return 0 <= state.now_s - FormerMote(unread.image).state.monotonic_s <= config.window_s
     return bool(unread.blocks)
 
 
