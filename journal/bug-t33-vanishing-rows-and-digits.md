@@ -45,3 +45,4 @@ The same mistake passed `-69` of a nearby `-6999` among true values, which is na
 
 My first try named a true -9 among -10 near `-9999`, in 11 of 400 drawn files of whole degrees, so the start of a code must be over 2 degrees out. It also judged a long table's number by another depth's.
 Of 4,800 drawn whole files that hover at the start of their code, 84 are refused, as many as before. All are among those in which three rows in ten are codes.
+An independent test of this mend found a true -2 amid -127 called cut, for a -2.5 beyond them. Codes now judge only a number that begins the cell next to it.

@@ -13,3 +13,6 @@
 **Test.** `tests/inputs/test_titles.py` has five units in eight places, under each of four notes.
 
 **The same test** found `Channel,1,2,3` under `Depth (m),0.5,1,2` stored at 1, 2 and 3 m, since the last row that could be a header won. Bare numbers now ask for `--depths` if they are labelled as channels, or another row gives each a different depth.
+
+**An independent test of this mend** found that the month in `Date (m/d/y)/Depth` now stated metres, and that plain titles such as `Soil depth (cm)` were refused, as were a column `code` and `GMT (UTC+00:00)`. All are read again.
+It also found older misreads, which now ask: `centimètres`, `Zentimeter`, `Depths: 5, 10 cm`, and a row of depths with `air` in it.

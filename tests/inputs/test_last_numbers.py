@@ -209,3 +209,7 @@ def test_no_whole_number_of_a_sensor_that_fails_now_and_then_is_named(tmp_path, 
 def test_in_a_long_table_the_first_number_of_a_depth_is_judged_by_that_depth(tmp_path) -> None:
     cells = ["-1", "-9999", *["-12.7", "-12.6"] * 4]
     assert named(tmp_path, ["3.25"] * 10, cells, is_long=True) == {1}
+
+
+def test_a_true_value_amid_codes_that_it_does_not_begin_is_whole(tmp_path) -> None:
+    assert not named(tmp_path, [*["-2", "-2.5"] * 4, *["-127"] * 5, "-2", *["-127"] * 5, *["-2.5", "-2"] * 4])

@@ -41,6 +41,9 @@ def test_a_stated_unit_of_depth_is_heeded_whatever_a_note_says(tmp_path, form, u
     "text",
     [
         *(f"{title}\ntime,5\n{TIME},1" for title in [*NOTES, ",ft", "Units,in", "Depths in cm\nDepths in m"]),
+        f"Date/Profondeur (centimètres),5\n{TIME},1",
+        f"Tiefe in Zentimeter\nDatum,5\n{TIME},1",
+        f"Depths: 5 cm\ntime,5\n{TIME},1",
         f"Date/Depth (dm),5\n{TIME},1",
         f"time,5\n,dm\n{TIME},1",
         f"time,depth,temperature\n,dm,°C\n{TIME},5,1",
@@ -79,7 +82,15 @@ def test_a_title_that_only_counts_from_utc_or_has_a_height_names_no_zone(tmp_pat
 
 
 @pytest.mark.parametrize(
-    "title", ["Time zone,UTC", "Time zone: Z", "Time zone,UTC,0", "# UTC", "Time zone: UTC+0"]
+    "title",
+    [
+        "Time zone,UTC",
+        "Time zone: Z",
+        "Time zone,UTC,0",
+        "# UTC",
+        "Time zone: UTC+0",
+        "Time zone: GMT (UTC+00:00)",
+    ],
 )
 def test_one_that_states_utc_does(tmp_path, title) -> None:
     assert read(tmp_path, f"{title}\ntime,0\n{TIME},1\n", Told()).rows[0][0] == TRUE.replace(hour=6)
@@ -149,6 +160,7 @@ def test_decimal_commas_are_told_from_separators_by_where_the_date_ends(tmp_path
         "Depth (m),0.5,1,2\ntime,1,2,3",
         "time,1,2,3\nDepth (m),0.5,1,2",
         "Sensor no.,1,2,3",
+        "Depth (m),air,1,2\ntime,1,2,3",
     ],
 )
 def test_the_numbers_of_channels_are_no_depths(tmp_path, head) -> None:
@@ -184,3 +196,21 @@ def test_the_id_of_a_row_a_profile_or_a_sensor_parts_nothing(tmp_path, name) -> 
 def test_a_title_that_hints_at_fahrenheit_is_asked_about(tmp_path, title) -> None:
     with pytest.raises(UserError, match="give --unit"):
         read(tmp_path, f"{title}\ntime,0\n{TIME},41\n")
+
+
+@pytest.mark.parametrize(
+    ("head", "metres"),
+    [
+        ("Soil depths in cm\nDate (m/d/y)/Depth", 0.01),
+        ("Date (DD/MM/YYYY h:mm)/Depth", 1),
+        ("Depths (cm),5,10\ntime", 0.01),
+        ("Temperatures in °C, depths in cm\ntime", 0.01),
+    ],
+)
+def test_plain_titles_state_the_unit_and_the_form_of_a_date_does_not(tmp_path, head, metres) -> None:
+    assert read(tmp_path, f"{head},5,10\n{TIME},1,1\n").channels == [5 * metres, 10 * metres]
+
+
+def test_a_long_table_may_have_a_column_of_codes_and_a_gap_in_its_units(tmp_path) -> None:
+    rows = "".join(f"2025-01-1{day},5,1,{day % 2}\n" for day in range(4))
+    assert len(read(tmp_path, f"time,depth_m,temperature,code\n,NA,degC,\n{rows}").rows) == 4

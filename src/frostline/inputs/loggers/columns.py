@@ -18,14 +18,18 @@ _LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
 _DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
 _LENGTH_ALONE = re.compile(
     r"(?:(?<![^\W_])|(?<=depth)|(?<=tiefe))(?<!\d )"
-    r"([cdm]?m|(?:centi|deci|milli)?met(?:re|er)s?|ft|feet|foot|inch(?:es)?"
-    r"|in(?=\.? ?(?:[)\],]|$)))(?![^\W_])"
+    r"([cdm]?m|(?:[cz]enti|d[eé][cz]i|mill?[ií]|centí)m[eè]t[a-z]*|met(?:re|er)s?"
+    r"|ft|feet|foot|inch(?:es)?|in(?=\.? ?(?:[)\],]|$)))(?![^\W_])"
 )
 _OF_DEPTHS = re.compile("depths?|tiefen?|profondeurs?")
-_FORM_OF_A_DATE = re.compile(r"(?:yy|dd|hh)\W?mm|mm\W?(?:yy|dd|ss)")
+_LISTED = re.compile(r"(depths|tiefen|profondeurs)\b.*\d ?([cm]m|ft|feet|inch)")
+_FORM_OF_A_DATE = re.compile(
+    r"(?<![a-z])[ymdhsjta]{1,4}(?:[-/:.][ymdhsjta]{1,4})+(?![a-z])|(?:yy|dd|hh)\W?mm|mm\W?(?:yy|dd|ss)"
+)
 # Any other word may make it another depth, as of snow or of the hole.
 _STATING_WORDS = re.compile(
     r"all|the|are|is|in|en|of|given|sensors?|thermistors?|below|ground|surface|units?|uom"
+    r"|soil|temperatures?|and|[cfk]"
 )
 _DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t[sg]?|[sg]t|depth|[sgdz]$|at|avg|mean|smp)*")
 _MISSING = re.compile(
@@ -99,7 +103,7 @@ def metres_of_a_bare_depth(heading: str, titles: Iterable[str]) -> tuple[float |
             stated[None] = text
         elif is_of_depths and (is_plain or not at):
             stated |= dict.fromkeys(units, text)
-        elif units - {1} and (is_of_depths or is_plain):
+        elif (units - {1} and (is_of_depths or is_plain)) or _LISTED.search(words):
             hint = hint or text
     if len(stated) > 1:
         return None, " and ".join(dict.fromkeys(stated.values()))

@@ -170,15 +170,16 @@ class LastNumbers:
         for place, row in enumerate(rows):
             own, near = every[row], _around(every, row)
             beside = _around(self._column, place, 1) + [one for one in near if one.value in codes]
-            wholes = {one.value for one in beside if one.cell.startswith(own.cell)} - {own.value}
+            wholes = {one for one in beside if one.cell.startswith(own.cell) and one.value != own.value}
             if not wholes:
                 continue
-            # A run of codes is steady too. And the ground may have changed during one, or not.
-            runs = [near] + [
+            runs = [  # the ground may have changed during a run of codes, or not
                 [one for one in run if one.value not in codes and one.depth == own.depth]
                 for run in (near, _around(self._column, place))
             ]
-            kinds = product(runs, {one in codes for one in wholes})
+            kinds = list(product(runs, {one.value in codes for one in wholes}))
+            # A run of the codes that it begins is steady too.
+            kinds += ((near, one.value in codes) for one in _around(every, row, 1) if one in wholes)
             if own.cell[-1] in ".," or any(self._is_a_spike(own, *kind) for kind in kinds):
                 yield own
 

@@ -20,7 +20,8 @@ _DEPTHS_MAX = 200
 _DEPTH = re.compile(r"(depth|tiefe)[ _(\[]*(m|cm|mm|ft|in|inches)?[)\]]?", re.IGNORECASE)
 OF_QUALITY = re.compile(r"qual|q[ac]|status|^(uu)?id$", re.IGNORECASE)
 _OF_A_NAME = re.compile(
-    r"(well|bh|bohrloch|bohrung|forage|plot|profile|string|logger)?[ _]?(id|name|code|n[or]\.?|number)?",
+    r"(?!code$|number$)(well|bh|bohrloch|bohrung|forage|plot|profile|string|logger)?"
+    r"[ _]?(id|name|code|n[or]\.?|number)?",
     re.IGNORECASE,
 )
 _TEMPERATURE = re.compile(r"((ground|soil)[ _])?temp|value$", re.IGNORECASE)
@@ -78,6 +79,7 @@ def widened(
         fullest = max(rows, key=lambda one: len(one[2]))[2]
         depths = _in_turn(list(fullest), depths, told_depths, path)
     units = [row[depth[0]] for row in table.below[:1] if re.search(r"[^\W\d_]", row[depth[0]])]
+    units = [one for one in units if not is_missing(one)]
     units += (one for one in table.units[depth[0]] if unit_spelt(one) in LENGTHS)
     table.titles[:0] = table.headings[depth[0]], *(f"depth unit: {one}" for one in units)
     table.titles.extend(f"{heading}, perhaps in {unit}" for unit, heading in said.hints_against("C").items())

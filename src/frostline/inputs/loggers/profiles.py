@@ -266,7 +266,8 @@ class _Reader:
         return columns
 
     def _columns_of(self, table: Table) -> list[Column]:
-        metres, words = headed.metres_of_a_bare_depth(_heading_of_times(table), table.titles)
+        titles = (one.removesuffix(", ".join(["", *table.headings[1:]])) for one in table.titles)
+        metres, words = headed.metres_of_a_bare_depth(_heading_of_times(table), titles)
         self._open_depths = "" if metres else f"{words!r:.80} leaves the unit of its depths open"
         if table.no_depths:
             metres, self._open_depths = None, f"by {table.no_depths!r:.80}, its headings may be no depths"

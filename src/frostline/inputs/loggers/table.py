@@ -187,14 +187,14 @@ def read_table(path: Path, lines: list[str] | None = None, time_column: str | No
 
 
 def _against_depths(headings: list[str], time: int, head: list[list[str]]) -> str:
-    """A label such as `Channel`, or that of another row which has a depth for each of those numbers."""
+    """A label such as `Channel`, or that of another row which has other depths for those numbers."""
     if _OF_CHANNELS.fullmatch(headings[time]):
         return headings[time]
     own = {at: number for at, one in enumerate(headings) if (number := number_in(one)) is not None}
     for cells in head if len(own) > 1 or 1 in own.values() else ():
         if cells != headings and re.search("depth|tiefe|profondeur", cells[0], re.IGNORECASE):
-            its = {at: depth_in(cells[at]) for at in own if at < len(cells)}
-            if len(its) == len(own) and None not in its.values() and its != own:
+            its = [(depth_in(cell), own[at]) for at, cell in enumerate(cells) if at in own and cell]
+            if len(its) >= min(len(own), 2) and any(depth not in (None, number) for depth, number in its):
                 return _text_of(cells)
     return ""
 

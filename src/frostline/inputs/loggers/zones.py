@@ -28,13 +28,13 @@ _PLAIN_WORDS = re.compile(
 )
 _BESIDE_A_ZONE = "local", "offset"
 _FROM_UTC = re.compile(
-    r"\b(not|from|behind|ahead of)\W+(utc|gmt)|(utc|gmt)[\W_]*?(offset|minus|plus|[-+−–] ?\d)", re.IGNORECASE
+    r"\b(not|from|behind|ahead of)\W+(utc|gmt)|(utc|gmt)[\W_]*?(offset|minus|plus|[-+−–] ?[0:]*[1-9])",
+    re.IGNORECASE,
 )
 # It heads an offset, which is in another cell.
 _HEADS_AN_OFFSET = re.compile(
     r"(zone|tz)\W*[(\[](utc|gmt)[)\]]|(utc|gmt)\W*, \+?[1-9][\d.]*( ?h\w*)?(,|$)", re.IGNORECASE
 )
-_BARE_UTC = re.compile(r"(utc|gmt)(?! ?[-+−–] ?0)", re.IGNORECASE)  # and not UTC+0
 _LONE_Z = re.compile(r"((?i:time\w*|time.?zone|zeitzone|tz)\W*Z|\dZ)|(?<![A-Za-z])Z(?![A-Za-z])")
 # Windows names a place with its winter's offset, as in (UTC-09:00) Alaska.
 _MAY_CHANGE = re.compile(r"dst|daylight|summer|sommer|\d/[-+]\d|:\d\d\) [a-z]{3}", re.IGNORECASE)
@@ -160,11 +160,7 @@ def _zones_in_a_title(title: str) -> set[tzinfo] | None:
         return None if named - {UTC} or _OF_A_ZONE.search(rest) else set()
     if named == {UTC} and "offset" in rest.lower():  # from UTC, and its size is in another cell
         return None
-    if (
-        named == {UTC}
-        and (_FROM_UTC.search(title) or _HEADS_AN_OFFSET.search(title))
-        and _BARE_UTC.search(title)
-    ):
+    if named == {UTC} and (_FROM_UTC.search(title) or _HEADS_AN_OFFSET.search(title)):
         return None
     for phrase in re.split("[,;]", title):
         zones, rest = _zones_in(phrase)
