@@ -68,8 +68,8 @@ While `MISSED` is set, each boot reads the free places and the readings since th
 
 **What is left.**
 - Old registers that come back at the very boot that cannot read the new ones look like the only ones.
-- A second history can still rank below the first, as an independent test of the mend showed. Time resumes from the stamps of segments of pages and readings, and the first may have begun from a later one: of a roster, of copies, or of a block within a large segment.
-- A boot that has lost its marks has no count of segments, and erases one that it misreads. The same test found that.
+- A second history can still rank below the first, as an independent test of the mend showed. Time resumes from the stamps of segments of pages and readings, and the first may have begun from a later block of a large segment. Those of rosters and copies no longer count.
+- A boot that has lost its marks has no count of segments, and writes over one that reads as blank. Until the same test, it erased any that it misread.
 - A full mote that opens a block which is still misread needs another at once, and has made room for only one. It refuses that reading with "the flash is full".
 - The first boot after 0.4.0 cannot tell a block that reads as blank from a free one.
 - A full mote may need the place of a block that is still misread. And when it moves the pending readings of its oldest segment, after their window, it drops those that it misreads, untold.

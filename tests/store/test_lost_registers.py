@@ -106,7 +106,6 @@ def test_nor_at_a_boot_that_can_read_only_the_old_ones(host, monkeypatch):
         assert has_settings(host, 2) or host.mote.clock.is_in_doubt
 
 
-@known_bug("M35")
 @pytest.mark.parametrize("stream", ["roster", "copies"])
 def test_a_late_block_of_another_stream_does_not_rank_the_first_spell_higher(host, monkeypatch, stream):
     (host := used(host)).wait(9 * HOUR_S)
@@ -114,8 +113,7 @@ def test_a_late_block_of_another_stream_does_not_rank_the_first_spell_higher(hos
     with monkeypatch.context() as patch:
         for number in 2, 3:
             host = after_a_spell(patch, host, "unreadable", number)
-    with promised():
-        assert has_settings(host.reboot(), 3)
+    assert has_settings(host.reboot(), 3)
 
 
 @known_bug("M35")
@@ -132,8 +130,7 @@ def test_nor_does_a_late_block_of_a_large_segment():
         assert has_settings(host.reboot(), 3)
 
 
-@known_bug("M35")
-@pytest.mark.parametrize("wrong", WRONG)
+@pytest.mark.parametrize("wrong", ["noise", "zeros", pytest.param("ones", marks=known_bug("M35"))])
 def test_readings_that_are_misread_with_them_are_kept(host, monkeypatch, wrong):
     readings = {host.offer() for _ in range(100)}
     with monkeypatch.context() as patch:

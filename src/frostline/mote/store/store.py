@@ -180,12 +180,13 @@ class Store:
         own, chip = self.readings.stream, self.chip
         if len(own.segments) < self._own_segments or own.has_lost_newest:
             return True
-        is_uncounted = len(self.registers.get(registers.MARKS)) == _MARKS_BYTES_MIN
-        return is_uncounted and any(map(chip.has_entries, chip.free))
+        marks = self.registers.get(registers.MARKS)
+        has_lost_count = self.registers.is_damaged or (not marks and chip.is_damaged)
+        return (has_lost_count or len(marks) == _MARKS_BYTES_MIN) and any(map(chip.has_entries, chip.free))
 
     def _next_history(self) -> int:
         """The block at which new registers would begin. It grows with the time, so they outrank the old."""
-        stamp_s = max([one.block_stamp_s for one in self._streams])
+        stamp_s = max(self.pages.block_stamp_s, self.readings.stream.block_stamp_s)
         block = min(_HISTORY_BLOCKS + stamp_s // _HISTORY_BLOCK_S, _HISTORY_START_MAX)
         return block - block % self.chip.blocks_each
 
