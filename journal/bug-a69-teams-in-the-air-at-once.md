@@ -15,7 +15,7 @@ A visit up to 20 s after the record's own passed too. That allowance is now only
 That still left the old rule for sorties of an earlier release, for the minute after a kill, and for a mote that a fast clock had sent a later time.
 
 **The second fix.** Each time is on disk before it is sent, so a kill leaves no span open. The record keeps the exact times of the last sortie that sent a mote any, and a bit for each sortie and mote. Neither depends on the order of two clocks.
-A sortie of an earlier release excuses nothing after the mote's last recorded setting.
+A sortie of an earlier release excuses nothing after the mote's last recorded setting, but within a minute of its end. Without that minute a killed flight with 0.4.0 passed for a missed one, as an independent test of the fix found.
 
 Two other ways were weighed, and not built. To keep every time ever sent would add a number for each visit of the survey to every save.
 A mote could keep the name of the sortie that set it, which alone would remove what is left. That changes its settings, a reply and the rules of a merge, and was too much to test before the release.
@@ -33,7 +33,7 @@ A mote could keep the name of the sortie that set it, which alone would remove w
 
 At first each such save also began SQLite's log anew, as other saves of the record do. A folder that was copied file by file in mid-flight then lost its record, as `tests/device/test_backups.py` showed. These saves now stay in the log.
 
-A visit that 0.4.0 made and did not record, because it was killed or lost the reply, now passes for a missed flight. So does one whose fast time a later flight with 0.4.0 struck from the record. And so does the rest of a sortie for a copy made in the middle of it. A flight over all motes ends the doubt of the verdicts.
+A visit that 0.4.0 made and did not record, because it lost the reply, now passes for a missed flight. So does one whose fast time a later flight with 0.4.0 struck from the record. And so does the rest of a sortie for a copy made in the middle of it. A flight over all motes ends the doubt of the verdicts ([A83](bug-a83-own-visit-passes-for-missed.md)).
 
-**What is left.** A mote knows its last visit only by the second. Another team's passes for the record's own if it told the very same second, or one within 20 s of a visit by 0.4.0.
-If its clock was so slow that the time falls within an earlier sortie over that mote, the mote passes for one that was rolled back. `tests/known/test_teams_at_once.py` shows all three.
+**What is left.** A mote knows its last visit only by the second. Another team's passes for the record's own if it told the very same second, or one within 20 s of a visit by 0.4.0 or a minute of the end of its sortie.
+If its clock was so slow that the time falls within an earlier sortie over that mote, the mote passes for one that was rolled back. `tests/known/test_teams_at_once.py` shows each.

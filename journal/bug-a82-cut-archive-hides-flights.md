@@ -9,6 +9,10 @@
 **The fix.** If its record is left, the saves in that give the number of its flights. If not, the merged record allows for a missed flight after its last.
 To leave the damage on record instead would have withdrawn every verdict, even with a backup that lacks nothing.
 
+An independent test of the fix found that a second, later backup ended that doubt. It now counts as a save of each branch, and no other archive explains it.
+
+**What is left.** Nothing dates the lost flight, so it is put after the other archive's last. If that is a team's which flew later, its verdicts stay. To date it at hour 0 would take them for good from every backup too. `tests/known/test_older_backup.py` shows it.
+
 **The test.** `tests/drone/test_cut_archives.py`.
 
 **What it cost.** If the record is gone too, the merge says `OLD ARCHIVE` however new the backup is. A flight must then meet nearly all motes, and the next key needs `--new-key-for`.

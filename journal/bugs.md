@@ -388,6 +388,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [A80: a routine flight was in conflict with another team's recovery](bug-a80-recovery-beside-a-routine-flight.md)
 - [A81: an added mote put two teams in conflict](bug-a81-added-mote-makes-a-conflict.md)
 - [A82: a backup hid the last flights of an archive that was cut short](bug-a82-cut-archive-hides-flights.md)
+- [A83: an archive takes its own unrecorded visit for a missed flight](bug-a83-own-visit-passes-for-missed.md)
 - [A86: a backup that lacks one flight gives back no verdict](bug-a86-older-backup-heals-no-verdict.md)
 - [A75: a merge hid damage, or began a second archive](bug-a75-merge-hid-damage.md)
 - [M4: two teams each met one clone](bug-m4-clones-of-two-teams.md)

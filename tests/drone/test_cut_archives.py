@@ -40,3 +40,24 @@ def test_a_backup_of_every_flight_gives_back_the_verdicts(tmp_path, monkeypatch,
     assert teams.lasting("a") == teams.lasting("b") != set()
     teams.fly("a")
     assert teams.lasting("a") >= teams.lasting("b") and teams.told("a")["rosters"].upholders is None
+
+
+def cut_after_a_roll_call(teams):
+    teams.desk.apart = {5, 6, 7}
+    assert "version 1" in teams.fly("a", "--roll-call", over=range(5)).stdout
+    teams.desk.until(2.05)
+    assert teams.log(2, range(5)) <= teams.sealed_by_s.keys()
+    os.truncate(teams.path("a"), page_of(teams.path("a"), "rosters") * PAGE_BYTES)
+
+
+@pytest.mark.parametrize("backups", ["bc", "cb", "bcb"])
+def test_no_second_backup_ends_that_doubt(tmp_path, monkeypatch, backups):
+    teams = Teams(tmp_path, monkeypatch)
+    for team in "bc":
+        teams.fly("a")
+        teams.copy("a", team)
+    cut_after_a_roll_call(teams)
+    for team in backups:
+        assert teams.merge("a", team).orders.rosters.upholders is not None
+    teams.fly("a", over=teams.desk.apart)
+    teams.assert_true("a")

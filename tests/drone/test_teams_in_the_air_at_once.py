@@ -195,14 +195,26 @@ def test_a_copy_from_mid_sortie_lacks_the_rest_until_it_is_merged(tmp_path, monk
     assert teams.merge("a", "b").orders.rosters.upholders is None
 
 
-def test_a_visit_that_0_4_0_did_not_record_costs_no_verdict_once_all_are_met(tmp_path, monkeypatch):
-    teams = Teams(tmp_path, monkeypatch)
+def forget_a_visit(teams, flown_on_s):
+    """As 0.4.0 did, if it was killed or lost the reply. Returns what the next flight says."""
     before_s = teams.told("a")["rosters"].set_s[3]
     teams.log(4)
     teams.fly("a")
-    as_of_0_4_0(teams.path("a"), set_s=teams.told("a")["rosters"].set_s | {3: before_s})
+    rosters = teams.told("a")["rosters"]
+    rosters.in_the_air_s[max(rosters.in_the_air_s)] += flown_on_s
+    as_of_0_4_0(teams.path("a"), set_s=rosters.set_s | {3: before_s}, in_the_air_s=rosters.in_the_air_s)
     teams.log(4)
-    teams.fly("a")
+    return teams.fly("a").stdout
+
+
+def test_a_killed_flight_with_0_4_0_is_no_missed_one(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.desk.kill(7)
+    assert "OLD ARCHIVE" not in forget_a_visit(teams, flown_on_s=0)
+
+
+def test_a_visit_that_0_4_0_did_not_record_costs_no_verdict_once_all_are_met(tmp_path, monkeypatch):
+    forget_a_visit(teams := Teams(tmp_path, monkeypatch), flown_on_s=600)
     rosters = teams.told("a")["rosters"]
     assert rosters.upheld_s and rosters.upholders is None
     assert teams.lasting("a") >= set(range(1, 6))

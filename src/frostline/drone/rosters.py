@@ -40,6 +40,7 @@ UNKNOWN_VISIT_S = -2  # stands for a missed visit of which the time is not known
 _UNKNOWN_SORTIE = -LAST_S
 _LATELY_S = HOUR_S  # about a flight
 _AHEAD_S = 60  # a flight notes that it is in the air so far ahead, to spare a write at each visit
+_UNSAVED_S = 2 * _AHEAD_S  # of a sortie's end, in which a kill may have kept 0.4.0's visits from its record
 _UNSENT_MAX = 4  # of each mote's visits by other teams
 _STEP_S_MIN = 10 * 60  # a smaller setting hardly changes how long a reading seems to have waited
 _RANDOM_BITS = 32  # of a real drone's epoch, below its count. So no copy of a record makes the same key
@@ -334,7 +335,7 @@ class Rosters:
         return at_s in self.last_sent_s(mote) or any(
             int.from_bytes(self.sent_to[first_s]) >> mote & 1
             if first_s in self.sent_to
-            else at_s <= self._latest_sent_s(mote)  # an earlier release noted no more
+            else at_s <= self._latest_sent_s(mote) or at_s >= last_s - _UNSAVED_S  # an earlier release's
             for first_s, last_s in self.in_the_air_s.items()
             if first_s - 1 <= at_s <= last_s and first_s not in last
         )

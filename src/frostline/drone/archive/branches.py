@@ -21,11 +21,11 @@ from msgspec.msgpack import encode
 
 from frostline.drone.archive.dates import DISPLACED
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow
-from frostline.drone.archive.saves import Saves, lacking_in
+from frostline.drone.archive.saves import Saved, Saves, lacking_in, pooled
 from frostline.drone.archive.tables import Row
 from frostline.drone.archive.team_clocks import TeamClocks, may_be_after_parting
 from frostline.drone.clock_history import ClockHistory
-from frostline.drone.coverage import date_of
+from frostline.drone.coverage import SURELY_LATER_S, date_of
 from frostline.drone.rival_boards import renumbered
 from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, are_of_one_flight, visit_that_gave
 from frostline.formats.survey import Survey
@@ -144,6 +144,17 @@ class Branch(NamedTuple):
     def without_covers(self, flights: Container[FlightKey]) -> "Branch":
         pairs = zip(self.flights, self.rows, strict=True)
         return self._replace(rows=[row.doubted_from(0, inf) if key in flights else row for key, row in pairs])
+
+    def with_a_lost_flight(self) -> "Branch":
+        """After its last. That counts as a save, so that no backup passes for a copy of the result."""
+        if not (record := deepcopy(self.rosters)):
+            return self
+        take_off_s = max(self.flights)[0]
+        after_s = max([0, date_of(take_off_s), *record.in_the_air_s.values()]) + SURELY_LATER_S
+        record.note_missed_flight(after_s, after_s)
+        record.missed_visits_s.add(UNKNOWN_VISIT_S)
+        saves = pooled([self.saves, {f"?{after_s}": Saved(take_off_s, 1)}])
+        return self._replace(rosters=record, saves=saves)
 
     def continues(self, other: "Branch") -> bool:
         has_its_record = (self.rosters or not other.rosters) and not lacking_in(self.saves, other.saves)

@@ -34,7 +34,6 @@ from frostline.drone.archive.series import BATCH, FLIGHT, STATE
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, SUM_MASK, Row, select
 from frostline.drone.archive.team_boards import sightings_between
 from frostline.drone.archive.updates import Archive
-from frostline.drone.coverage import SURELY_LATER_S, date_of
 from frostline.drone.haul import Haul
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
@@ -193,11 +192,9 @@ class _Merge:
         self._flights = {key: self._one_flight(key, copies) for key, copies in doubted.items()}
         self.voided = sum(self._one_flight(key, plain[key]) != row for key, row in self._flights.items())
         self.numbers = {key: number for number, key in enumerate(in_order_flown(self.tips, self._flights))}
+        if any(one.may_hide_flights for one in self._inputs):
+            self.tips = [one.with_a_lost_flight() for one in self.tips]
         self.orders = combined(self.tips, self.numbers, survey)
-        if (rosters := self.orders.rosters) and any(one.may_hide_flights for one in self._inputs):
-            flown_s = [date_of(row.at_s) for row in self._flights.values()]
-            after_s = max([0, *flown_s, *rosters.in_the_air_s.values()]) + SURELY_LATER_S
-            rosters.note_missed_flight(after_s, after_s)
         self.places = self._places()
 
     def _one_flight(self, key: FlightKey, copies: list[FlightRow]) -> FlightRow:
