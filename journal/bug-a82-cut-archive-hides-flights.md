@@ -15,4 +15,4 @@ An independent test of the fix found that a second, later backup ended that doub
 
 **The test.** `tests/drone/test_cut_archives.py`.
 
-**What it cost.** If the record is gone too, the merge says `OLD ARCHIVE` however new the backup is. A flight must then meet nearly all motes, and the next key needs `--new-key-for`.
+**What it cost.** If the record is gone too, the merge says `OLD ARCHIVE` unless the cut file's head is the backup's. The first fix lacked that exception, as `tests/drone/test_each_page_and_kill.py` showed. A flight must then meet nearly all motes, and the next key needs `--new-key-for`.

@@ -29,6 +29,7 @@ from frostline.drone.archive.building import SMALL, Contents, Progress, fill, ne
 from frostline.drone.archive.checking import is_signed
 from frostline.drone.archive.earlier import lacks_checksums
 from frostline.drone.archive.file import open_archive, replacing, sole_flight
+from frostline.drone.archive.salvage import head_of
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow, flight_rows, keys_of, one_flight
 from frostline.drone.archive.series import BATCH, FLIGHT, STATE
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, SUM_MASK, Row, select
@@ -159,6 +160,14 @@ class _Input:
         earlier = {row for row in other.tables["damage"] if row[0] <= but[0] and row[:4] != but}
         return all(row[1] == STRUCTURE or row in earlier for row in self.tables["damage"])
 
+    def has_a_copy_in(self, others: Sequence["_Input"]) -> bool:
+        """A whole one, by the head of its file, which sums all that it had."""
+        try:
+            head = head_of(self.archive.path)
+            return bool(head) and any(one.is_whole and head_of(one.archive.path) == head for one in others)
+        except OSError:  # a sector that the disk cannot read
+            return False
+
     @property
     def may_hide_flights(self) -> bool:
         """Whether its last damage may have taken every trace of some."""
@@ -192,7 +201,7 @@ class _Merge:
         self._flights = {key: self._one_flight(key, copies) for key, copies in doubted.items()}
         self.voided = sum(self._one_flight(key, plain[key]) != row for key, row in self._flights.items())
         self.numbers = {key: number for number, key in enumerate(in_order_flown(self.tips, self._flights))}
-        if any(one.may_hide_flights for one in self._inputs):
+        if any(one.may_hide_flights and not one.has_a_copy_in(self._inputs) for one in self._inputs):
             self.tips = [one.with_a_lost_flight() for one in self.tips]
         self.orders = combined(self.tips, self.numbers, survey)
         self.places = self._places()
