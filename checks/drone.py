@@ -14,6 +14,9 @@ from checks.program import PATIENCE_S, call, read_as_of, read_table, read_verdic
 from checks.record import ROUNDING
 
 LAST_FLIGHT = "SELECT coalesce(max(at_s) / 3600, -1) FROM flights"
+AT_THE_LAST_INSTANT = """
+    SELECT max(flight), count(*) FROM flights WHERE at_s > (SELECT max(at_s) FROM flights) - 1
+"""
 FOUND_BY_A_LANDING = """
     SELECT state, count(*) FROM motes, (SELECT at_s, finished FROM flights ORDER BY flight DESC LIMIT 1)
     WHERE finished AND (state = 'silent' OR heard_s >= at_s) GROUP BY state
@@ -52,9 +55,9 @@ def motes_of_a_landing(database, visits=()):
     Only the rows of `visits.csv` tell flights of one instant apart, so they count if it got to write them.
     """
     states = dict(database.execute(FOUND_BY_A_LANDING))
-    (last,) = database.execute("SELECT max(flight) FROM flights").fetchone()
-    if states and (own := Counter(row["state"] for row in visits if row["flight"] == str(last))):
-        states = own
+    last, flights = database.execute(AT_THE_LAST_INSTANT).fetchone()
+    if states and flights > 1:
+        states = Counter(row["state"] for row in visits if row["flight"] == str(last)) or states
     return {state: states.get(state, 0) for state in ("current", "behind", "silent")}
 
 

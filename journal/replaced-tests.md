@@ -1007,3 +1007,22 @@ S11's mark moved from seed 2, which now passes, to seed 1, which had 16 late rea
 | `test_worn_flash` fails any write within the bad block | Writes are now shorter than a block, so the same ones fail |
 | `watch/test_sources` has less room, and three scripts of refusals have more rows, and longer to take them | Short readings take less flash, so the old loads no longer filled the mote. The demands are the same |
 | The RAM's tables, the manual's promises, and the lists of long tests | They follow the product, or the contract's words |
+
+## The last mends before 0.5.0
+An independent reading covered every change to an existing test, checker, model or promise from 8e6aacbc to 7e5f2896. The black box's failed records were judged again, and old tests were played on the new code where reading could not decide.
+
+| test or rule | verdict |
+| --- | --- |
+| `exports_hide_nothing` spares a killed flight the hour of its take-off | The rule was wrong, since a flight dates nothing until its clock is trusted. But the change also spared one that had dated verdicts. **Narrowed.** One that is killed between those two points is still spared |
+| `gaps_are_said_aloud` counts motes from `visits.csv` | The rule was wrong: it added up three flights of one instant. But the change stopped comparing any flight's report with the archive's own table. **Narrowed** to flights that share an instant |
+| A wipe or rollback lasts to the end of its step | Right. The reading was taken four seconds into the step of the rollback, before the reboot, and never sealed. A flight in the next step is still checked |
+| `check` keeps a roster open while most of it can store no other | Right. It goes by the run's faults, needs every write to fail, and touches only how long a mote may be `behind` |
+| S27's mark moved from seed 3 to seed 4 | As strict, and no mend. Seed 3 sealed 298 an hour for 300, and now passes. Seed 4 failed before too, and **fell from 278 to 258** |
+| `test_whole_files` has seeds 433 and 522, in every shape | Stricter |
+| The rival's `_SLEW_GAIN` is 0.8, for 0.6 | The test and its limit are the same. But the gain was twice chosen on that test's cases, so their passing says little. The default link layer does not use it |
+| T57's marks are off | Those of rows stamped too late pass as they were. The four of a mend by the mote's own time **pass only with the new key `written`**. Without it the sound rows are withheld aloud, which has its own test |
+| T40's marks are off three sound files | They are still refused, and taken with the `--ignore` that the refusal names. The heir also checks the first row's time and value |
+| `test_the_mesh_changes_over_as_one` has a shorter route | The old test fails, since the second sortie now sees the other team's visit (A69). Its history is kept in a second test: all readings seal, but **the new key waits** for the merge and a roll call |
+| The marks of A69, M35 and T33 are off their old cases | Each has an heir that asserts as much. New marks are on new cases only |
+| The pages' tests share two rehearsals; `test_own_rows` matches a longer message | The same steps, and stricter |
+| `docs/loggers.md` lets fewer rows without `--site` join a borehole | That narrows a sentence that 0.4.0 did not have, and no promise. The rows are kept and named `UNREAD`. To edit the site file before a swap's files go in is a way round T64, which stays open |

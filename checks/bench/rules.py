@@ -91,11 +91,12 @@ def exports_hide_nothing(record):
     """Promise 4. Every hour is shown, and a complete one lacks nothing that sealed by its date.
 
     A flight whose clock is doubted dates nothing, so it owes the hours up to the last flight that did.
-    Nor does one that is killed, but that also owes the hours up to the last reading that it brought.
+    One that is killed before it dates a verdict also owes the hours up to the last reading that it brought.
     """
     hours = set()
     for flight in record.flights:
-        if flight.exit == -signal.SIGKILL:
+        has_dated = any(as_of >= flight.at for as_of in flight.as_of.values())
+        if flight.exit == -signal.SIGKILL and not has_dated:
             brought = (min(float(row["at"]), flight.at) for row in flight.readings.values())
             hours |= set(range(int(max(brought, default=-1)) + 1))
         elif not flight.clock_off:
