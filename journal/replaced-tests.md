@@ -1009,7 +1009,7 @@ S11's mark moved from seed 2, which now passes, to seed 1, which had 16 late rea
 | The RAM's tables, the manual's promises, and the lists of long tests | They follow the product, or the contract's words |
 
 ## The last mends before 0.5.0
-An independent reading covered every change to an existing test, checker, model or promise from 8e6aacbc to 7e5f2896. The black box's failed records were judged again, and old tests were played on the new code where reading could not decide.
+An independent reading covered every change to an existing test, checker, model or promise from 8e6aacbc to e591863b. The black box's failed records were judged again, and old tests were played on the new code where reading could not decide.
 
 | test or rule | verdict |
 | --- | --- |
@@ -1026,3 +1026,4 @@ An independent reading covered every change to an existing test, checker, model 
 | The marks of A69, M35 and T33 are off their old cases | Each has an heir that asserts as much. New marks are on new cases only |
 | The pages' tests share two rehearsals; `test_own_rows` matches a longer message | The same steps, and stricter |
 | `docs/loggers.md` lets fewer rows without `--site` join a borehole | That narrows a sentence that 0.4.0 did not have, and no promise. The rows are kept and named `UNREAD`. To edit the site file before a swap's files go in is a way round T64, which stays open |
+| `test_a_visit_that_0_4_0_did_not_record…` flies on for 600 s | It asserts the same, and the old history has its own test. But the mend behind it **widens A69:** another team's visit within a minute of the end of a sortie by 0.4.0 passes for the archive's own. That is listed, and has a test |
