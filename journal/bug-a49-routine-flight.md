@@ -17,6 +17,7 @@ Each flight notes the survey's quorum and flash in the record.
 
 **A short visit.** One to fewer motes than a quorum still counted all the others as silent. For some hours it cannot be told from a flight over what a landslide has left, so the alarm had been kept. But only the operator knows the route, and `--roll-call` is how they say that it was the whole basin.
 Now the same signs decide after any flight. Links are followed from the last quorum of motes to report, since one mote may know of none. A flight over few survivors with no roll call says that they are no quorum, and names the dead once readings have waited three hours.
+That also spared motes that had never reported, after a first flight that met no quorum. A replay of an earlier release's scripts showed it, since one could no longer set up its alert. Now none is spared until a quorum has reported.
 
 **Tests.** `tests/watch/test_routine_flights.py`.
 

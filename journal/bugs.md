@@ -477,6 +477,7 @@ One decision stands behind several of these: [what may free room](what-may-free-
 - [T65: rows without `--site` joined no borehole](bug-t65-rows-without-a-site-file.md)
 - [T66: a lost file's gap was put down to the logger](bug-t66-lost-older-file.md)
 - [T67: a long table mixed the repeated hour](bug-t67-repeated-hour-of-a-long-table.md)
+- [T68: plain titles get a file refused, and other late finds](bug-t68-last-finds.md)
 - [A85: damage to the health reports hid silent motes](bug-a85-lost-reports.md)
 - [A70: a flight over a finished run fetched no copies](bug-a70-replayed-copies.md)
 - [K8: nothing sealed on the emulated devices](bug-k8-emulated-devices.md)

@@ -3,6 +3,27 @@
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
 ([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
+## Release 0.5.0
+Three small changes of `src/` followed e591863b: [two undone mends](bug-t68-last-finds.md), and one of [A49](bug-a49-routine-flight.md). No check below ran on those.
+
+| check | commit | result |
+| --- | --- | --- |
+| `.ci/run` | e591863b | passed |
+| the landslide on 3,000 real processes | 71be96b7 | every promise kept, with 48,836 sealed |
+| 114 scripts of 0.4.0's bugs | e591863b | 110 hold. **Four fail their set-up:** adapted copies of M33's and A45's hold, and one each of M15 and A32 has no verdict |
+| 115 of earlier releases | e591863b | **95 hold, of 98.** One held when played again, one holds since the mend of A49, and one twice found its port busy |
+| 15 independent records | e591863b | no wrong value, false `complete` or lost seal. **One lost three verdicts after `--start-over`,** which is not traced |
+| `make history` | e591863b | **the third run broke D34** seven times, by a silence between consecutive readings. Not traced |
+| `make upgrade` | e591863b | nine runs, no breach |
+| `make blackbox` | e591863b | 27 seasons ended, with 0 rules breached |
+| aimed tortures, 100 seeds of four kinds | e591863b | **14 of 400 failed:** 12 by S8, and two by A33 |
+| plain and `--settings` tortures | e591863b | 100 and 100 seeds passed, and 0 failed |
+| `make model` | 33963f37 | 125 of 125 |
+| the weathers and the energy | a40950c5 | in [the results](../docs/results.md) |
+| `make devices`, `fuzz` and `demo`, the wheel and the git URL | | not run |
+
+The machine's load was often over 100, on 32 cores.
+
 ## The third mends after release 0.4.0
 | check | commit | result |
 | --- | --- | --- |

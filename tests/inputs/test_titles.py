@@ -201,7 +201,7 @@ def test_a_title_that_hints_at_fahrenheit_is_asked_about(tmp_path, title) -> Non
 @pytest.mark.parametrize(
     ("head", "metres"),
     [
-        ("Soil depths in cm\nDate (m/d/y)/Depth", 0.01),
+        ("Sensor depths in cm\nDate (m/d/y)/Depth", 0.01),
         ("Date (DD/MM/YYYY h:mm)/Depth", 1),
         ("Depths (cm),5,10\ntime", 0.01),
         ("Temperatures in °C, depths in cm\ntime", 0.01),
@@ -209,6 +209,11 @@ def test_a_title_that_hints_at_fahrenheit_is_asked_about(tmp_path, title) -> Non
 )
 def test_plain_titles_state_the_unit_and_the_form_of_a_date_does_not(tmp_path, head, metres) -> None:
     assert read(tmp_path, f"{head},5,10\n{TIME},1,1\n").channels == [5 * metres, 10 * metres]
+
+
+def test_the_depth_of_a_sites_soil_gives_its_sensors_no_unit(tmp_path) -> None:
+    with pytest.raises(UserError, match="--depths"):
+        read(tmp_path, f"Soil depth (cm),\ntime,5,10\n{TIME},1,1\n")
 
 
 def test_a_long_table_may_have_a_column_of_codes_and_a_gap_in_its_units(tmp_path) -> None:

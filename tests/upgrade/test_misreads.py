@@ -155,7 +155,19 @@ def test_a_sensor_waits_only_a_window_for_lasting_damage(tmp_path, monkeypatch):
     assert fate_of_a_stranger() == {"state": "unknown"} and folder.unread.exists()
 
 
-@pytest.mark.parametrize("wrong", WRONG)
+def test_a_kept_block_outlasts_a_boot_that_misreads_it_as_blank(tmp_path):
+    folder, block = mote_of(*FULL, tmp_path), [OTHERS[0] * BLOCK_BYTES]
+    fates = fates_in(folder.flash.read_bytes())
+    for wrong in "noise", "ones":
+        with misreading(block, BLOCK_BYTES, wrong), started(folder):
+            pass
+    with started(folder) as boot:
+        assert has_each_once_with_no_false_seal(boot(), fates)
+
+
+@pytest.mark.parametrize(
+    "wrong", ["ones", *(pytest.param(one, marks=known_bug("M35")) for one in ("noise", "zeros"))]
+)
 def test_nor_at_all_once_the_flash_has_been_replaced(tmp_path, wrong):
     folder = mote_of(*FULL, tmp_path)
     with misreading([OTHERS[0] * BLOCK_BYTES], BLOCK_BYTES, wrong), started(folder):
@@ -164,7 +176,8 @@ def test_nor_at_all_once_the_flash_has_been_replaced(tmp_path, wrong):
     with started(folder) as boot:
         host = boot()
         assert not take_in_unread(folder, host.config, host.flash, host.mote.state)
-        assert wrong == "ones" or not folder.unread.exists()
+        with promised():
+            assert wrong == "ones" or not folder.unread.exists()
 
 
 @known_bug("M35")

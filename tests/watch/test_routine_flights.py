@@ -8,6 +8,7 @@ from tests.drone.teams import Teams
 from tests.support.bench import SIX
 from tests.support.commands import told_in_json
 from tests.support.seasons_on_a_desk import started
+from tests.support.statements import Field
 
 ROUTE, OTHERS = range(6), range(6, 12)
 
@@ -90,3 +91,12 @@ def test_nor_does_it_revive_the_dead(teams):
         teams.fly("a", over=route)
         said = told_in_json("status", teams.desk.survey.parent)
         assert set(map(int, said["to_replace"])) >= set(OTHERS) and "NOT SEALING" in str(said["troubles"])
+
+
+def test_no_flight_is_routine_until_a_quorum_has_reported(tmp_path, monkeypatch):
+    field = Field(tmp_path, monkeypatch)
+    field.log(1, 0)
+    field.kill(2, 3, 4, 5)
+    field.fly("--trust-clock")
+    said = told_in_json("status", field.survey.parent)
+    assert set(map(int, said["to_replace"])) >= {2, 3, 4, 5}

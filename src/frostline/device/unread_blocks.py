@@ -16,7 +16,6 @@ from typing import NamedTuple
 from frostline.device.files import sync_folder, write_private
 from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
 from frostline.device.folder import MoteFolder
-from frostline.device.image_flash import ERASED
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
 from frostline.formats.reading import describe_reading, salt_of, sign_reading
@@ -91,9 +90,7 @@ def take_in_unread(
                 continue
             into = state or State(config, flash, room_of(config), 0, Telemetry())
             _add_readings(FormerMote(unread.image), FormerMote(image), into)
-            # One that has become blank is of a flash that was replaced or erased.
-            stays = bool(contents.strip(ERASED)) and block in damaged_blocks(image)
-            rest = Unread(image, unread.blocks if stays else unread.blocks - {block})
+            rest = Unread(image, unread.blocks - {block}.difference(damaged_blocks(image)))
             _keep(folder, config, flash, rest)
             unread = rest
     if unread.blocks and not state:

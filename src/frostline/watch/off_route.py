@@ -3,6 +3,7 @@
 A routine flight passes a quorum and a few more, and the drone does not know its route. So a mote that it has
 not met counts as silent only if something else speaks against it. A shorter visit shows little of the mesh,
 so its links are followed from the motes of the flights before it too, as far back as makes a quorum.
+Until a quorum has reported, no flight is routine, and none is spared.
 """
 
 from collections import defaultdict
@@ -53,6 +54,8 @@ def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
     reached = set[int]()
     if len(met) < rosters.quorum:
         since = min(nlargest(rosters.quorum, (flights.get(row.mote, -1) for row in rows)))
+        if since < 0:
+            return set()
         reached = {mote for mote in may_live if flights.get(mote, -1) >= since}
     newest = met | reached
     while newest := {other for mote in newest for other in joined[mote] if other in may_live} - reached:

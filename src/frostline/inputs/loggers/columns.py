@@ -29,7 +29,7 @@ _FORM_OF_A_DATE = re.compile(
 # Any other word may make it another depth, as of snow or of the hole.
 _STATING_WORDS = re.compile(
     r"all|the|are|is|in|en|of|given|sensors?|thermistors?|below|ground|surface|units?|uom"
-    r"|soil|temperatures?|and|[cfk]"
+    r"|temperatures?|and|[cfk]"
 )
 _DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t[sg]?|[sg]t|depth|[sgdz]$|at|avg|mean|smp)*")
 _MISSING = re.compile(
