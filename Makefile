@@ -132,7 +132,8 @@ history: .venv/program
 COMMIT_0.2.0 := 8ac6b16
 COMMIT_0.3.0 := a1ef43ab
 COMMIT_0.4.0 := b0a62ed1
-.venv/0.2.0 .venv/0.3.0 .venv/0.4.0: .venv/%: | .venv/ready
+COMMIT_0.5.0 := ffb2b433
+.venv/0.2.0 .venv/0.3.0 .venv/0.4.0 .venv/0.5.0: .venv/%: | .venv/ready
 	rm -rf build/$* && mkdir -p build/$*
 	git archive --output build/$*.tar $(COMMIT_$*) && tar -xf build/$*.tar -C build/$*
 	$(PIP) --no-build-isolation --no-deps --target $@ build/$*
@@ -143,7 +144,7 @@ upgrade: .venv/0.2.0 .venv/0.3.0 .venv/0.4.0
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.4.0 --coded
 
 # Each is named for its release and its season.
-upgrade-fixtures: .venv/0.2.0 .venv/0.3.0 .venv/0.4.0
+upgrade-fixtures: .venv/0.2.0 .venv/0.3.0 .venv/0.4.0 .venv/0.5.0
 	for kept in $(CURDIR)/tests/upgrade/earlier/*.tar.xz; do name=$$(basename $$kept .tar.xz); \
 		(cd build/$${name%%-*} && PYTHONPATH=$$PWD/src:$$PWD $(abspath $(BIN))/python \
 		$(CURDIR)/tests/upgrade/make_earlier.py $${name#*-} $$kept) || exit; done

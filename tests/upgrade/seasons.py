@@ -13,7 +13,7 @@ from tests.support.desk import Desk
 
 EARLIER = Path(__file__).with_name("earlier")
 each_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])  # whose flash is rewritten
-every_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
+every_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 
 
 def unpack(name: str, folder: Path) -> Path:
