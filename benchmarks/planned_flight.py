@@ -26,12 +26,12 @@ from frostline.drone.archive import open_archive
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight
-from frostline.drone.missions import Mission
 from frostline.drone.visit_client import probe_for
 from frostline.formats.survey import FRAME_BYTES
 from frostline.formats.visit import in_pieces
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
+from frostline.routes.missions import Mission
 from frostline.sim.replayed_motes import ReplayedMotes
 
 _BYTE_S = 8 / 250_000

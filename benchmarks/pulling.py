@@ -14,8 +14,8 @@ import click
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive, open_archive
 from frostline.drone.flight import Flight
-from frostline.drone.routes import lawnmower, met_along
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.routes.paths import lawnmower, met_along
 from frostline.sim.drone_link import DroneLink
 from frostline.sim.replayed_motes import ReplayedMotes
 

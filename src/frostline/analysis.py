@@ -20,7 +20,11 @@ import numpy as np
 from frostline.drone.archive import Archive, HourVerdict, Readings, open_archive
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
-from frostline.drone.exports.boreholes import (
+from frostline.drone.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
+from frostline.drone.verdicts import Verdict
+from frostline.drone.whereabouts import archive_at, survey_at
+from frostline.errors import UserError, how_to_install
+from frostline.exports.boreholes import (
     Flag,
     LeftOut,
     Measurement,
@@ -29,12 +33,8 @@ from frostline.drone.exports.boreholes import (
     name_left_out,
     name_times_in_doubt,
 )
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.profiles import Profiles, profiles_of
-from frostline.drone.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
-from frostline.drone.verdicts import Verdict
-from frostline.drone.whereabouts import archive_at, survey_at
-from frostline.errors import UserError, how_to_install
+from frostline.exports.metadata import SurveyMetadata
+from frostline.exports.profiles import Profiles, profiles_of
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout, own_time_s, probe_at
 from frostline.formats.survey import HOUR_S, Survey

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from frostline.drone.routes import lawnmower, met_along, where_next
+from frostline.routes.paths import lawnmower, met_along, where_next
 
 
 @pytest.mark.parametrize("size_m", [(1_000, 1_000), (2_000, 200), (0, 700), (700, 0)])

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from frostline.drone.exports import cells
+from frostline.exports import cells
 
 
 def test_the_native_kernel_drops_just_the_zeros() -> None:
-    native = pytest.importorskip("frostline.drone.native_text", reason="it was not built")
+    native = pytest.importorskip("frostline.exports.native_text", reason="it was not built")
     rng = np.random.default_rng(1)
     for length in *range(40), 2**20 + 3:
         for share in 0, 0.05, 0.5, 1:

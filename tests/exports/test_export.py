@@ -19,8 +19,8 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive, Health, HealthRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.drone.exports.folder import write_exports
-from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.exports.folder import write_exports
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.origin import Origin
 from frostline.formats.probe import ProbeLayout
@@ -215,7 +215,7 @@ def test_gdal_reads_the_layer(export, options, expected):
 )
 def test_misuse_gets_one_line_and_leaves_the_last_export_alone(export, monkeypatch, options, mend):
     monkeypatch.setitem(sys.modules, "netCDF4", None)
-    monkeypatch.delitem(sys.modules, "frostline.drone.exports.netcdf", raising=False)
+    monkeypatch.delitem(sys.modules, "frostline.exports.netcdf", raising=False)
     export(*DECLARED)
     before = contents(Path("out"))
     (line,) = export(*options, status=2).splitlines()

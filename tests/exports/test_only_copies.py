@@ -10,8 +10,8 @@ import pytest
 
 from frostline.drone.archive import open_for_flight
 from frostline.drone.archive.merge import merge_archives
-from frostline.drone.exports.earlier import NOTE
 from frostline.errors import UserError
+from frostline.exports.earlier import NOTE
 from tests.drone.archives import PROBE, SURVEY, add_flight, reading, season, spoil
 from tests.exports.test_selections import at, export, files_in
 from tests.support.commands import frostline

@@ -14,10 +14,10 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import Readings, open_for_flight, queries
 from frostline.drone.archive.merge import merge_archives
 from frostline.drone.corrections import Correction, Doubt
-from frostline.drone.exports import bulk, cells, drafts, profiles
-from frostline.drone.exports.boreholes import measurements_of
-from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.errors import UserError
+from frostline.exports import bulk, cells, drafts, profiles
+from frostline.exports.boreholes import measurements_of
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.reading import IN_DOUBT
 from tests.drone.archives import PROBE, START_S, SURVEY, add_flight, close_early, reading, season
 from tests.support.commands import frostline, told_in_json

@@ -13,7 +13,6 @@ from pymavlink import mavutil, mavwp
 from pyproj import Geod
 
 from frostline.csv_files import rows_of, write_rows
-from frostline.drone.routes import met_along, sweep
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
 from frostline.geo import gdal
@@ -22,6 +21,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.plan.landslides import can_seal
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.radio import Radio
+from frostline.routes.paths import met_along, sweep
 from frostline.sim.scenario.resolve import load_scenario
 from tests.support.commands import frostline, told_in_json
 

@@ -6,11 +6,11 @@ from pathlib import Path
 import pytest
 from pymavlink import mavutil, mavwp
 
-from frostline.drone.missions import write_mission
 from frostline.formats.origin import Origin
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.visits import longest_visit_s
+from frostline.routes.missions import write_mission
 from tests.plan.made_up_terrain import ridge, write_model
 
 HERE = Origin.at(10.76, 46.8)

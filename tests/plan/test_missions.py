@@ -7,12 +7,12 @@ from pathlib import Path
 import pytest
 from pymavlink import mavutil, mavwp
 
-from frostline.drone.mission_files import Command
-from frostline.drone.missions import Mission, write_mission
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.terrain import load_terrain
 from frostline.inputs.layouts import load_route
+from frostline.routes.mission_files import Command
+from frostline.routes.missions import Mission, write_mission
 from tests.plan.made_up_terrain import ridge, write_model
 
 MAV = mavutil.mavlink

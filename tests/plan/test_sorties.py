@@ -8,12 +8,12 @@ import pytest
 from pymavlink import mavutil, mavwp
 from pyproj import Geod
 
-from frostline.drone.missions import write_mission
-from frostline.drone.routes import met_along
 from frostline.errors import UserError
 from frostline.inputs.layouts import load_route
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, Proposal, read_proposal
+from frostline.routes.missions import write_mission
+from frostline.routes.paths import met_along
 from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import MOTES, play_mesh
 

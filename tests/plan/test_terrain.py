@@ -11,7 +11,6 @@ from pymavlink import mavutil, mavwp
 from scipy.special import fresnel
 
 from frostline.csv_files import write_rows
-from frostline.drone.clearance import SLACK_M
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo import terrain as terrain_module
@@ -21,6 +20,7 @@ from frostline.plan.diffraction import knife_edge_db, terrain_loss_db
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.radio import Radio, shortened_by
+from frostline.routes.clearance import SLACK_M
 from tests.plan.made_up_terrain import heights_in, ridge, write_model
 from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline, told_in_json

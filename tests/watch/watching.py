@@ -15,7 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from frostline.drone.archive import Health, HealthRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S, Survey

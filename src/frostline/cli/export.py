@@ -21,12 +21,12 @@ from frostline.cli.options import (
 from frostline.cli.progress import status_line
 from frostline.drone.archive import Archive, open_archive
 from frostline.drone.coverage import name_spans
-from frostline.drone.exports.boreholes import name_left_out, name_times_in_doubt
-from frostline.drone.exports.folder import Exported, write_exports
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.selection import Selection
 from frostline.drone.whereabouts import archive_at, survey_at
 from frostline.errors import UserError
+from frostline.exports.boreholes import name_left_out, name_times_in_doubt
+from frostline.exports.folder import Exported, write_exports
+from frostline.exports.metadata import SurveyMetadata
+from frostline.exports.selection import Selection
 from frostline.formats.dates import Calendar, checked_start
 from frostline.formats.origin import Origin
 from frostline.formats.probe import probe_at

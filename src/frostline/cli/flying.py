@@ -16,11 +16,11 @@ from frostline.cli.flight_report import (
 from frostline.cli.next_route import write_next_route
 from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.flight import Flight, FlightSetup
-from frostline.drone.routes import lawnmower, length_of, met_along
 from frostline.errors import UserError
 from frostline.geo.geography import Geography, Point
 from frostline.geo.places import Places, add_layout
 from frostline.inputs.layouts import load_route
+from frostline.routes.paths import lawnmower, length_of, met_along
 from frostline.sim.drone_link import DroneLink
 
 

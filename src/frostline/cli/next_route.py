@@ -11,12 +11,12 @@ from frostline.atomic_write import atomic_writes, in_the_way, sync
 from frostline.cli.flight_report import some
 from frostline.csv_files import write_rows
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
-from frostline.drone.mission_files import PLAN, TEXT
-from frostline.drone.missions import Mission, mission_text
-from frostline.drone.routes import where_next
 from frostline.errors import UserError, writing
 from frostline.geo.geography import Geography, Point
 from frostline.plan.visits import longest_visit_s
+from frostline.routes.mission_files import PLAN, TEXT
+from frostline.routes.missions import Mission, mission_text
+from frostline.routes.paths import where_next
 
 NEXT_CSV = "next.csv"
 NEXT_MISSIONS = f"next{TEXT}", f"next{PLAN}"

@@ -23,11 +23,11 @@ from frostline.cli.options import (
 from frostline.cli.progress import status_line
 from frostline.cli.radio_options import radio_options
 from frostline.cli.sampling_options import Words, flash_option, sampling_options, visited_option
-from frostline.drone.missions import SPEED_M_S
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.formats.survey import DIRECT, MOTES_MAX
 from frostline.geo.geography import Point
+from frostline.routes.missions import SPEED_M_S
 
 if TYPE_CHECKING:
     from frostline.plan.flights import Flights

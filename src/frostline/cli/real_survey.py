@@ -45,7 +45,7 @@ def report_on(source: Path, as_json: bool) -> None:
 
 
 def view_of(source: Path, archive: Path | None) -> "View":
-    from frostline.drone.exports.metadata import SurveyMetadata
+    from frostline.exports.metadata import SurveyMetadata
     from frostline.watch.motes import Thresholds
     from frostline.watch.watcher import Watcher, sources_at
 

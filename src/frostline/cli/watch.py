@@ -8,9 +8,9 @@ import click
 
 from frostline.cli.options import Number, depths_option, site_option, start_option
 from frostline.cli.real_survey import BATTERY_DAYS
-from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.probe import probe_at
 from frostline.watch.motes import Thresholds
 from frostline.watch.watcher import Watcher, sources_at

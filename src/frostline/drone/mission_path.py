@@ -8,9 +8,9 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from frostline.drone.mission_files import Command, Item, read_mission
 from frostline.errors import UserError
 from frostline.geo.geography import Point
+from frostline.routes.mission_files import Command, Item, read_mission
 
 _STOPS = Command.NAV_LAND, Command.NAV_VTOL_LAND, Command.NAV_LOITER_UNLIM, Command.NAV_RETURN_TO_LAUNCH
 _GOES = (

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.csv_files import as_text, write_rows
-from frostline.drone import mission_files, mission_path
+from frostline.drone import mission_path
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.degrees import degree_keys, look_like_degrees, origin_of, origin_relating
@@ -25,6 +25,7 @@ from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.geo.places import Places, checked_names, require_distinct
 from frostline.inputs.tables import Row, mote_id, read_rows
 from frostline.inputs.text import require_file
+from frostline.routes import mission_files
 
 DEFAULT_BATTERY_J = 20_000.0
 MOTES_FILE = "motes.csv"  # in the folder of a run, a plan or a survey

@@ -6,13 +6,13 @@ from pathlib import Path
 import numpy as np
 import shapely
 
-from frostline.drone.mission_files import PLAN, TEXT
-from frostline.drone.missions import write_mission
 from frostline.formats.origin import Origin
 from frostline.geo import gdal
 from frostline.geo.gdal import Feature
 from frostline.plan.flights import Flights
 from frostline.plan.survey_plan import SurveyPlan
+from frostline.routes.mission_files import PLAN, TEXT
+from frostline.routes.missions import write_mission
 
 _GEOPACKAGE, _GPX = "plan.gpkg", "motes.gpx"
 

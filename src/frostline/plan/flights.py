@@ -12,9 +12,6 @@ from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
 from frostline.audit.record import Points
-from frostline.drone.clearance import is_ground_known
-from frostline.drone.missions import HEIGHT_M, SPEED_M_S, Mission, Stop
-from frostline.drone.routes import length_of, longest_passes_m, met_along, stretch, sweep
 from frostline.errors import UserError
 from frostline.formats.cc2420 import DRONE_CALL_S
 from frostline.formats.survey import DIRECT, Survey
@@ -28,6 +25,9 @@ from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
 from frostline.plan.visits import longest_visit_s, visits_s
 from frostline.report.page import counted
+from frostline.routes.clearance import is_ground_known
+from frostline.routes.missions import HEIGHT_M, SPEED_M_S, Mission, Stop
+from frostline.routes.paths import length_of, longest_passes_m, met_along, stretch, sweep
 
 _ANSWERING_SHARE = 0.85  # a pull still hears a quorum after the promised loss of 15% of the motes at random
 # Of the radio's reach over the ground: the farthest that a mote may be from its lane. Even that one is then

@@ -3,8 +3,8 @@
 import math
 from collections.abc import Callable, Iterable, Sequence
 
-from frostline.drone.missions import Mission, Stop
 from frostline.geo.geography import Point
+from frostline.routes.missions import Mission, Stop
 
 _HOVER_MIN_S = 60  # a sortie that has less left does not go on to a stop that needs more
 

@@ -15,7 +15,6 @@ import numpy as np
 from frostline.audit.promises.p7_liveness import PERCENT_IN_TIME, SLOW_TIER
 from frostline.audit.record import Mask, read_record
 from frostline.audit.subsets import distances_m
-from frostline.drone.routes import far_apart
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Point
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -23,6 +22,7 @@ from frostline.mote.settings import is_enough
 from frostline.plan.calm_run import Budget
 from frostline.plan.site import Site
 from frostline.plan.sizing import better_settings, fewest_motes, survivors_of
+from frostline.routes.paths import far_apart
 from frostline.sim.faults import Destroy
 from frostline.sim.random_streams import stream
 from frostline.sim.scenario.resolved import FlightPlan, ResolvedScenario

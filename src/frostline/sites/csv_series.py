@@ -6,9 +6,9 @@ from pathlib import Path
 
 import numpy as np
 
-from frostline.drone.exports import cells
-from frostline.drone.exports.cells import Cells
 from frostline.errors import writing
+from frostline.exports import cells
+from frostline.exports.cells import Cells
 from frostline.sites.history import History
 from frostline.sites.series import Flag
 from frostline.sites.stations import About, name_channel, name_interval

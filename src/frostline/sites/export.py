@@ -8,9 +8,9 @@ from pathlib import Path
 
 from frostline.atomic_write import in_the_way, require_replaceable
 from frostline.csv_files import as_text, write_rows
-from frostline.drone.exports.metadata import iso
-from frostline.drone.exports.selection import EVERYTHING, Selection
 from frostline.errors import UserError, writing
+from frostline.exports.metadata import iso
+from frostline.exports.selection import EVERYTHING, Selection
 from frostline.sites import csv_series, tables
 from frostline.sites.history import History, Holdings, doubts_of, history_of, unread_in
 from frostline.sites.stations import About, Site, name_stations

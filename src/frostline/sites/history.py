@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from frostline.drone.archive import Archive, Readings
 from frostline.drone.decode import Recovered
-from frostline.drone.exports.boreholes import is_possible_for
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.profiles import PLAINLY_POSSIBLE_S
 from frostline.drone.sources import Account, accounts_of
 from frostline.errors import Malformed
+from frostline.exports.boreholes import is_possible_for
+from frostline.exports.metadata import SurveyMetadata
+from frostline.exports.profiles import PLAINLY_POSSIBLE_S
 from frostline.formats.probe import ProbeLayout, Profile
 from frostline.formats.reading import is_clamped
 from frostline.sites import records

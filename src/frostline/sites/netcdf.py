@@ -6,8 +6,8 @@ from pathlib import Path
 
 import numpy as np
 
-from frostline.drone.exports.metadata import iso
-from frostline.drone.exports.netcdf import Variable, profile_variables, write_dataset
+from frostline.exports.metadata import iso
+from frostline.exports.netcdf import Variable, profile_variables, write_dataset
 from frostline.sites.history import History
 from frostline.sites.series import Flag
 from frostline.sites.stations import About

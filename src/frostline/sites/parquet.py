@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from frostline.drone.exports.parquet import InPieces
+from frostline.exports.parquet import InPieces
 from frostline.sites.history import History
 from frostline.sites.series import Flag
 

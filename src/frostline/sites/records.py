@@ -16,7 +16,7 @@ from zlib import crc32
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.drone.exports.profiles import crcs_of
+from frostline.exports.profiles import crcs_of
 from frostline.formats.probe import seconds_of
 from frostline.formats.survey import PAYLOAD_BYTES
 

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 from math import isfinite
 from typing import Any
 
-from frostline.drone.exports.metadata import iso
+from frostline.exports.metadata import iso
 from frostline.sites.history import History
 from frostline.sites.stations import Correction, Deployment, Station, name_channel, name_interval
 

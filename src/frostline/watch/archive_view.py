@@ -6,10 +6,10 @@ from math import inf
 
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow, Readings
 from frostline.drone.decode import Recovered
-from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.messengers import MEASURING_S
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.drone.waits import LATE_S, VISIT_S_MAX, late_motes
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.probe import own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S, Survey

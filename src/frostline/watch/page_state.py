@@ -8,7 +8,7 @@ from typing import Any
 
 import jinja2
 
-from frostline.drone.exports.boreholes import name_flags
+from frostline.exports.boreholes import name_flags
 from frostline.report.states import tally
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure

@@ -14,10 +14,10 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from frostline.drone.archive import Readings
 from frostline.drone.decode import Recovered
-from frostline.drone.exports.boreholes import Flag, measurements_of, merge_by_depth
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.profiles import Profiles, plain_profiles
 from frostline.errors import Malformed
+from frostline.exports.boreholes import Flag, measurements_of, merge_by_depth
+from frostline.exports.metadata import SurveyMetadata
+from frostline.exports.profiles import Profiles, plain_profiles
 from frostline.formats.probe import Profile, own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S

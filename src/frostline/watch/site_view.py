@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings, open_archive
-from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.formats.limits import HOUR_S
 from frostline.sites import records, tables
 from frostline.sites.gaps import CAUSES, Gap

@@ -10,9 +10,9 @@ from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from frostline.drone.coverage import CoverChain, name_spans
-from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.verdicts import Verdict
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Point
 from frostline.report.states import Waiting

@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from frostline.device.clock import SurveyClock
 from frostline.drone.archive import Readings, open_archive
-from frostline.drone.exports.metadata import SurveyMetadata
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey

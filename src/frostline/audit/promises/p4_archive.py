@@ -17,10 +17,10 @@ from frostline.audit.workers import begin
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.decode import Recovered
-from frostline.drone.exports.bulk import write_readings
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.tables import write_hours
 from frostline.errors import UserError
+from frostline.exports.bulk import write_readings
+from frostline.exports.metadata import SurveyMetadata
+from frostline.exports.tables import write_hours
 from frostline.formats.survey import HOUR_S
 from frostline.sim.replayed_motes import fly_again
 

@@ -6,9 +6,9 @@ from typing import Any, get_args
 
 import numpy as np
 
-from frostline.drone.exports.boreholes import Flag
-from frostline.drone.exports.profiles import Profiles
 from frostline.errors import UserError, how_to_install, writing
+from frostline.exports.boreholes import Flag
+from frostline.exports.profiles import Profiles
 
 try:
     import pyarrow as pa

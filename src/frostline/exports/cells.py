@@ -46,7 +46,7 @@ def plain_without_zeros(padded: NDArray[np.uint8]) -> bytes:
 
 
 try:
-    from frostline.drone.native_text import without_zeros
+    from frostline.exports.native_text import without_zeros
 except ImportError:
     without_zeros = plain_without_zeros
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from frostline.drone.archive import Archive, Health, HealthRow, MoteRow
-from frostline.drone.exports.metadata import SurveyMetadata, iso
+from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.formats.health import Battery
 from frostline.formats.survey import HOUR_S
 

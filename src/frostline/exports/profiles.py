@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings
-from frostline.drone.exports.boreholes import Borehole, Flag, LeftOut, Measurement, by_depth, measurements_of
-from frostline.drone.exports.metadata import SurveyMetadata
+from frostline.exports.boreholes import Borehole, Flag, LeftOut, Measurement, by_depth, measurements_of
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats import probe as layout
 from frostline.formats.probe import MEASURED_C_MAX, ProbeLayout, is_possible
 from frostline.formats.reading import LAST_TICK, TICK_S

@@ -9,19 +9,19 @@ from typing import NamedTuple
 
 from frostline.atomic_write import atomic_writes, publishing, sole_writer
 from frostline.drone.archive import Archive
-from frostline.drone.exports.boreholes import name_flags, write_flags
-from frostline.drone.exports.by_mote import ByMote
-from frostline.drone.exports.drafts import Drafts, has_an_export, remove_stale
-from frostline.drone.exports.earlier import digest_of
-from frostline.drone.exports.geojson import write_motes
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.selection import EVERYTHING, Selection
-from frostline.drone.exports.tables import (
+from frostline.drone.sources import accounts_of, source_lines
+from frostline.exports.boreholes import name_flags, write_flags
+from frostline.exports.by_mote import ByMote
+from frostline.exports.drafts import Drafts, has_an_export, remove_stale
+from frostline.exports.earlier import digest_of
+from frostline.exports.geojson import write_motes
+from frostline.exports.metadata import SurveyMetadata
+from frostline.exports.selection import EVERYTHING, Selection
+from frostline.exports.tables import (
     write_hours,
     write_links,
     write_missing,
 )
-from frostline.drone.sources import accounts_of, source_lines
 
 
 class Exported(NamedTuple):
@@ -63,7 +63,7 @@ def write_exports(
     Nothing is removed or replaced until all is drafted, and the earlier export is known to hold no only copy.
     """
     if parquet:
-        from frostline.drone.exports.parquet import convert
+        from frostline.exports.parquet import convert
     with sole_writer(folder), ExitStack() as at_last, atomic_writes(may_drop=True) as draft_of:
         say("checking the archive")
         # The files that this export replaces may be of any motes.

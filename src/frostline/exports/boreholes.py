@@ -15,8 +15,8 @@ from typing import Literal, NamedTuple
 
 from frostline.csv_files import write_rows
 from frostline.drone.decode import Recovered
-from frostline.drone.exports.metadata import SurveyMetadata, iso
 from frostline.errors import Malformed, UserError
+from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.formats.probe import MEASURED_C_MAX, ProbeLayout, Profile, is_error_code, is_possible
 from frostline.formats.reading import is_clamped
 

@@ -22,13 +22,13 @@ from numpy.typing import NDArray
 
 from frostline.drone.archive import Archive, Readings
 from frostline.drone.archive.rows import erase_cycles_of
-from frostline.drone.exports import cells
-from frostline.drone.exports.cells import Cells, Piece, lines_of, text_of
-from frostline.drone.exports.earlier import Head, Kept
-from frostline.drone.exports.metadata import SurveyMetadata, iso
-from frostline.drone.exports.profiles import Profiles
-from frostline.drone.exports.selection import Selection
 from frostline.errors import writing
+from frostline.exports import cells
+from frostline.exports.cells import Cells, Piece, lines_of, text_of
+from frostline.exports.earlier import Head, Kept
+from frostline.exports.metadata import SurveyMetadata, iso
+from frostline.exports.profiles import Profiles
+from frostline.exports.selection import Selection
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.survey import HOUR_S
 

@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from frostline.drone.exports.boreholes import Borehole, Flag, by_depth
 from frostline.errors import UserError, how_to_install
+from frostline.exports.boreholes import Borehole, Flag, by_depth
 
 try:
     import netCDF4

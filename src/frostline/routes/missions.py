@@ -16,11 +16,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.atomic_write import atomic_writes
-from frostline.drone.mission_files import PLAN, Command, Frame, Item, as_plan, as_text
-from frostline.drone.routes import length_of
 from frostline.errors import writing
 from frostline.formats.origin import Origin
 from frostline.geo.geography import Point
+from frostline.routes.mission_files import PLAN, Command, Frame, Item, as_plan, as_text
+from frostline.routes.paths import length_of
 
 if TYPE_CHECKING:
     from frostline.geo.terrain import Terrain
@@ -73,7 +73,7 @@ class Mission:
         """Rows of x, y and altitude."""
         if not self.terrain:
             return np.array([(*place_m, self.height_m) for place_m in self.round_trip_m])
-        from frostline.drone.clearance import follow_ground  # a drone's own computer has no use for scipy
+        from frostline.routes.clearance import follow_ground  # a drone's own computer has no use for scipy
 
         return follow_ground(self.round_trip_m, self.terrain, self.height_m)
 

@@ -8,9 +8,9 @@ from pathlib import Path
 from frostline.csv_files import write_rows
 from frostline.drone.archive import Archive, HourVerdict
 from frostline.drone.coverage import in_hours
-from frostline.drone.exports.metadata import SurveyMetadata, iso
-from frostline.drone.exports.selection import EVERYTHING, Selection
 from frostline.drone.sources import Account, HourDoubts, accounts_of, doubts_by_hour
+from frostline.exports.metadata import SurveyMetadata, iso
+from frostline.exports.selection import EVERYTHING, Selection
 from frostline.formats.health import Link
 from frostline.formats.survey import HOUR_S
 

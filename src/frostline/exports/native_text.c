@@ -1,4 +1,4 @@
-/* The native twin of `plain_without_zeros` in exports/cells.py. A year's export passes 2 GB through it. */
+/* The native twin of `plain_without_zeros` in cells.py. A year's export passes 2 GB through it. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -51,7 +51,7 @@ static PyObject *without_zeros(PyObject *module, PyObject *padded)
 static PyMethodDef methods[] = {{"without_zeros", without_zeros, METH_O, NULL}, {NULL, NULL, 0, NULL}};
 
 static PyModuleDef definition = {
-    PyModuleDef_HEAD_INIT, .m_name = "frostline.drone.native_text", .m_methods = methods};
+    PyModuleDef_HEAD_INIT, .m_name = "frostline.exports.native_text", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit_native_text(void)
 {

@@ -9,18 +9,18 @@ from math import inf
 from typing import TYPE_CHECKING
 
 from frostline.drone.archive import Archive, MoteRow, Readings
-from frostline.drone.exports.boreholes import Flag, LeftOut, site_ids
-from frostline.drone.exports.bulk import ReadingsTable, write_health, write_tsp
-from frostline.drone.exports.drafts import TEMPERATURES, Drafts
-from frostline.drone.exports.earlier import Head, Kept
-from frostline.drone.exports.metadata import SurveyMetadata
-from frostline.drone.exports.profiles import profiles_of
-from frostline.drone.exports.selection import Selection
 from frostline.errors import UserError, writing
+from frostline.exports.boreholes import Flag, LeftOut, site_ids
+from frostline.exports.bulk import ReadingsTable, write_health, write_tsp
+from frostline.exports.drafts import TEMPERATURES, Drafts
+from frostline.exports.earlier import Head, Kept
+from frostline.exports.metadata import SurveyMetadata
+from frostline.exports.profiles import profiles_of
+from frostline.exports.selection import Selection
 from frostline.formats.probe import ProbeLayout, probe_at
 
 if TYPE_CHECKING:
-    from frostline.drone.exports.parquet import Temperatures
+    from frostline.exports.parquet import Temperatures
 
 
 class ByMote:
@@ -49,7 +49,7 @@ class ByMote:
                 table = ReadingsTable(archive, self._metadata, path, kept, files.head_s)
                 stack.enter_context(closing(table))
             if probe and parquet and not files.keep(TEMPERATURES, source):
-                from frostline.drone.exports.parquet import Temperatures
+                from frostline.exports.parquet import Temperatures
 
                 stack.enter_context(writing(files.folder / TEMPERATURES))
                 self._temperatures = Temperatures(files.draft(TEMPERATURES), probe.depths_m)
@@ -124,7 +124,7 @@ class ByMote:
                 last_s = float(profiles.times_s[:older].max(initial=before.last_s))
                 head = Head(files.head_s, size, {"profiles": before.counts["profiles"] + older}, last_s)
             if len(own) > 1:
-                from frostline.drone.exports.netcdf import write_netcdf
+                from frostline.exports.netcdf import write_netcdf
 
                 write_netcdf(profiles.as_borehole(name, place, probe.depths_m), files.draft(own[1]))
             if self._temperatures:

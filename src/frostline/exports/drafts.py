@@ -11,7 +11,8 @@ import msgspec
 
 from frostline.atomic_write import begins_as, in_the_way
 from frostline.drone.archive import Archive
-from frostline.drone.exports.earlier import (
+from frostline.errors import Malformed, UserError, writing
+from frostline.exports.earlier import (
     NOTE,
     Head,
     Kept,
@@ -22,9 +23,8 @@ from frostline.drone.exports.earlier import (
     stamp_of,
     values_in,
 )
-from frostline.drone.exports.metadata import SurveyMetadata, iso
-from frostline.drone.exports.selection import EVERYTHING, Selection
-from frostline.errors import Malformed, UserError, writing
+from frostline.exports.metadata import SurveyMetadata, iso
+from frostline.exports.selection import EVERYTHING, Selection
 from frostline.formats.survey import HOUR_S
 
 _OPEN_HOURS = 48  # before the last take-off. Later flights seldom change anything older

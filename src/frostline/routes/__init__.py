@@ -1,0 +1,1 @@
+"""Where a drone flies: paths over the motes, their height above the ground, and files for autopilots."""
