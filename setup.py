@@ -8,7 +8,7 @@ FROSTLINE_COMPILE=1 also compiles the mote and the simulator's loop with mypyc, 
 
 FROSTLINE_PLAIN=1 builds nothing, so that only Python runs.
 
-FROSTLINE_RIVALS=1 takes in the rival designs of `rivals/`, which every other build leaves out. It is for
+FROSTLINE_RIVALS=1 takes in the rivals (`frostline.rivals`), which every other build leaves out. It is for
 `make compiled`: a rival subclasses the mote's classes, and a compiled class admits only compiled subclasses.
 
 FROSTLINE_PARTS=folder compiles each module by itself, from C that it writes in that folder. With ccache
@@ -73,8 +73,8 @@ HOT_MODULES = (
     "upgrade/codewords.py",
 )
 LEFT_PLAIN = "__init__.py", "ports.py"  # compiled, a protocol would admit only its own subclasses
-LEFT_OUT = "frostline.rivals.tests*" if os.environ.get("FROSTLINE_RIVALS") == "1" else "frostline.rivals*"
-PACKAGES = find_namespace_packages("src", exclude=[LEFT_OUT, "frostline.rivals.frozen*", "*.__pycache__"])
+LEFT_OUT = [] if os.environ.get("FROSTLINE_RIVALS") == "1" else ["frostline.rivals*"]
+PACKAGES = find_namespace_packages("src", exclude=[*LEFT_OUT, "*.__pycache__"])
 PARTS = os.environ.get("FROSTLINE_PARTS")
 JOBS = int(os.environ.get("JOBS") or os.cpu_count() or 1)
 

@@ -20,7 +20,7 @@ def listed(name: str) -> tuple[str, ...]:
 
 def _is_of_a_rival(item: pytest.Item) -> bool:
     given = item.callspec.params if hasattr(item, "callspec") else {}
-    return item.nodeid.startswith("rivals/") or given.get("link_layer") in tuple(LINK_LAYERS.rivals)
+    return item.nodeid.startswith("tests/rivals/") or given.get("link_layer") in tuple(LINK_LAYERS.rivals)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

@@ -20,9 +20,7 @@ _BUILD = Path(sys.prefix) / "compiled" / "frostline"
 
 @cache
 def source_digest() -> str:
-    rivals = _SOURCE / "rivals"  # in a checkout it is a link, which a search from above does not follow
-    paths = {*_SOURCE.rglob("*.py"), *rivals.rglob("*.py")} - {*rivals.glob("tests/*.py")}
-    return blake2s(b"".join(path.read_bytes() for path in sorted(paths))).hexdigest()
+    return blake2s(b"".join(path.read_bytes() for path in sorted(_SOURCE.rglob("*.py")))).hexdigest()
 
 
 def is_up_to_date() -> bool:

@@ -1,7 +1,7 @@
 """A table of designs by name, in which a rival is imported only when it is asked for.
 
-A rival is a design that a default is measured against. The rivals are in `rivals/` at the top of the
-repository. A checkout has that folder as `frostline.rivals`, through a link, and the wheel leaves it out.
+A rival is a design that a default is measured against. The rivals are in the package `frostline.rivals`,
+which the wheel leaves out.
 """
 
 from collections.abc import Iterator, Mapping

@@ -58,6 +58,5 @@ def test_the_check_finds_each_planted_use_and_no_other(tmp_path: Path) -> None:
 
 def test_no_code_of_a_mote_can_see_the_order_of_a_set() -> None:
     package = Path(frostline.__file__).parent
-    rivals = [path for path in (package / "rivals").glob("[a-z]*") if path.name not in ("frozen", "tests")]
-    found = uses_of_set_order(package / "mote", package / "formats", package / "coding", *rivals)
+    found = uses_of_set_order(package / "mote", package / "formats", package / "coding", package / "rivals")
     assert not found, f"use sorted(), a list or a dict at {found}"

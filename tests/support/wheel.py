@@ -10,7 +10,7 @@ REPOSITORY = Path(__file__).parents[2]
 
 def build_wheel(folder: Path) -> Path:
     source = folder / "source"
-    for name in "src", "scenarios", "rivals":
+    for name in "src", "scenarios":
         ignored = shutil.ignore_patterns("*.egg-info", "__pycache__", "*.so")
         shutil.copytree(REPOSITORY / name, source / name, symlinks=True, ignore=ignored)
     for name in "pyproject.toml", "setup.py", "README.md", "LICENSE":
