@@ -30,7 +30,7 @@ markdown_extensions:
       custom_fences:
         - {name: mermaid, class: mermaid, format: !!python/name:pymdownx.superfences.fence_code_format ""}
 
-not_in_nav: /journal/*.md  # its first page lists them
+not_in_nav: /journal/**/*.md  # its first page lists them
 
 nav:
   - Start:

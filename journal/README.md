@@ -1,7 +1,7 @@
 # The journal
 
 Each page is one decision: the problem and how it showed, the options with their numbers, the choice, and the wrong guesses.
-Its figures are of the commit that it names. Today's are in [the results](../docs/results.md), and [what was run on which commit](verification.md) lists the failed runs too. [The bugs](bugs.md) have a list of their own.
+Its figures are of the commit that it names. Today's are in [the results](../docs/results.md), and [what was run on which commit](verification.md) lists the failed runs too. [The bugs](bugs/README.md) have a list of their own.
 
 ## The key decisions
 Read these first, in this order.
@@ -194,7 +194,7 @@ Of designs that have been replaced:
 - [Recorded histories of the round of pages](recorded-histories-of-pages.md)
 - [Recorded histories of release 0.4.0](recorded-histories-of-the-release.md)
 - [The round of pages, checked from outside](closing-checks-from-outside.md)
-- [Tests and rules that were replaced](replaced-tests.md)
+- [Tests and rules that were replaced](replaced-tests/README.md)
 - Checks that had been loosened, judged again: of [the store](loosened-checks-store.md), [the round](loosened-checks-round.md), [flights](loosened-checks-flights.md) and [the black box](loosened-checks-files.md)
 - [The manual against the contract](manual-against-contract.md)
 - [The time that tests take](test-time.md)

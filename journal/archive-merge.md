@@ -34,4 +34,4 @@ Teams that take turns see each other as a missed flight. To drop that doubt at a
 
 `tests/drone/test_merge.py` merges every case in every order, one at a time and all at once. Four random seasons of two teams add partitions, restarts and roll calls. No model was checked, and nobody else has yet tried to break the rules.
 
-**Since 0.4.0.** Others have tried, and [broke several](bug-a41-merge-picks-a-side.md). That page has the rules that replace them, and the mend of A30.
+**Since 0.4.0.** Others have tried, and [broke several](bugs/a41-merge-picks-a-side.md). That page has the rules that replace them, and the mend of A30.

@@ -111,7 +111,7 @@ The following were measured with 64 motes on the cc2420, at a loss of 10%, after
 ## What did not work
 - **Counting lost calls against a link.** A call also fails by its aim or by a collision, so a link that delivered 95% read as 90%. That was deleted.
 - **Head starts and back-off** for callers that collide at a standby sample. The next sample is 7.5 s away, and they met there again. Follow-up samples cured it.
-- **Metering all wake-up frames as one purpose.** That hid a sweep's 390 mJ from the tests that limit the cost of discovery ([replaced tests](replaced-tests.md#when-csl-met-the-whole-suite)).
+- **Metering all wake-up frames as one purpose.** That hid a sweep's 390 mJ from the tests that limit the cost of discovery ([replaced tests](replaced-tests/README.md#when-csl-met-the-whole-suite)).
 
 A review found five defects, and all were mended. A replay kept a radio on for 105 s. Jamming with a reboot passed the limit on the radio's time. A mote could go for 15 s without listening for the drone.
 Sequence numbers were used again. And some keep-alives never began.

@@ -37,7 +37,7 @@ To date the fork by each mote's last clean visit would keep more, but one holder
 0.3.0 took any first quorum for sure of its window. Now a flight moves the deadline only if a quorum vouches for the time since the last such flight, or if every mote that may hold anything has been emptied.
 
 - The first way takes a mote's own word for the time before the drone met it, which a verdict does not. Without that, a healthy survey that is flown over one quorum is overdue at the end of its first window. A wiped mote, a copy of a first image that no round has cleared, and a second flash under one id give no such word. A majority that is set up again from copies before any flight does, and nothing can show it.
-- The second mends A27. [It was tried before](bug-a27-overdue-for-a-window-after-a-recovery.md), and undone since a reinstated mote could hold readings. It is now worked out afresh from each mote's last report, so a reinstatement brings the deadline back.
+- The second mends A27. [It was tried before](bugs/a27-overdue-for-a-window-after-a-recovery.md), and undone since a reinstated mote could hold readings. It is now worked out afresh from each mote's last report, so a reinstatement brings the deadline back.
 - To leave out the motes that a roll call had just written off was rejected: four wiped motes of six then write off the two that have the readings. So after a restart of all, one silent mote holds the deadline until it is met or retired, and `fly` names it.
 
 ## Keys

@@ -37,7 +37,7 @@ The limit is 2.8. On smooth, made-up ground all of these are smooth too, so a lo
 - A site 60 m from a sea cliff was refused, because the shortest lanes strayed over the water. The sweep now takes the shortest of its 24 paths that has known ground.
 
 ## Left open
-The first was [mended later](bug-t39-terrain-without-a-unit.md), by asking.
+The first was [mended later](bugs/t39-terrain-without-a-unit.md), by asking.
 
 - Low ground in feet with no unit is a sound model of higher ground. In the Alps that is any site under 1,490 m, and in Alaska under 2,130 m.
 - A wrong offset, a pit with gentle sides, and a void that was filled with plausible heights look like terrain.

@@ -1,6 +1,6 @@
 # Checks of flights that had been eased
 
-Each was judged against the promises, by someone who had not eased it. [Why they were eased](replaced-tests.md) is told elsewhere.
+Each was judged against the promises, by someone who had not eased it. [Why they were eased](replaced-tests/README.md) is told elsewhere.
 
 | check | verdict | reason and evidence |
 | --- | --- | --- |
@@ -12,7 +12,7 @@ Each was judged against the promises, by someone who had not eased it. [Why they
 | `check`: a setting that no write can have held counts as a rollback (K4) | Stays | Without it, `torture --aimed --wear --seeds 29` has 28 readings two minutes early, which is their sources' own earlier jump. Those motes took no write from before the setting until a boot, so their flash is that of a rollback, which promise 4 lets undo a setting. The stamps are signed, and `decode` may be given no answer of their source. A real survey's archive corrects them (`device/test_lost_setting.py`). One that is flown from a run's record does not |
 | `test_page_flight`: waits could be 35% | **Restored** to a third | They are 10.6 of 37.8 virtual seconds |
 | A `Desk` dates first meetings at hour 0 | Stays, and no longer stands alone | It gives the drone more chances to say `complete`, so a false one shows sooner. It did hide verdicts that were owed, as in A47 and in A14's untold time. Those are held with the real code by the tests on a `Field`, such as `test_drawn_flights`, `test_untold_time` and `test_half_stayed_up` |
-| Two cases of `test_sorties`, marked as A14 once they broke | **Restored,** and [mended](bug-a14-flights-on-time.md) | The marks are off, and the demands are the same |
+| Two cases of `test_sorties`, marked as A14 once they broke | **Restored,** and [mended](bugs/a14-flights-on-time.md) | The marks are off, and the demands are the same |
 | `test_made_up_motes`, and two cases of a dying root, likewise | Still marked | They stay as strict. That page says what a mend would take |
 
 One rule asks less than it did. Once a twin has given up its id, the archive calls that id silent until its flash is erased, since one board's numbers prove nothing of the other's readings.

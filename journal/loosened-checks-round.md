@@ -3,11 +3,11 @@
 | check | verdict | reason and evidence |
 | --- | --- | --- |
 | `check` attacked at most 160 groups | **Restored** | Promise 2 is of every reading. Now every page's coefficients meet every shape and the adversary. By the old comment's figure that takes half a second each at full size |
-| `test_hints`: one report may be missing | **Restored** | It stood for [a real fault](bug-s5-latecomers.md). All 64 are counted in each turn |
+| `test_hints`: one report may be missing | **Restored** | It stood for [a real fault](bugs/s5-latecomers.md). All 64 are counted in each turn |
 | `test_hints`: jumps of a clock, marked S5 once they broke | **Restored** | The same fault. All five cases pass unmarked |
 | `test_hints`: a stale hint may start a wave | Stays | A rolled-back mote cannot know that its turn is past. Nobody else may join that wave, and the next turn must come at the calm run's time |
 | `test_poor_links`: a small mesh at half loss, marked S1 once it broke | **Restored** | It had since passed by chance: 4 seeds of 12 were late. Now none is, and the case of 120 motes passes too |
-| `lpl` after reboots, marked S5 once it broke | **Restored** | The round [repeated frames too soon](bug-s5-latecomers.md#two-faults-of-links-that-this-brought-out). It passes unmarked, and so does `tsch` |
+| `lpl` after reboots, marked S5 once it broke | **Restored** | The round [repeated frames too soon](bugs/s5-latecomers.md#two-faults-of-links-that-this-brought-out). It passes unmarked, and so does `tsch` |
 | `test_thin_monitor`: 59 to 63 holders | Stays, with a new demand | Promise 1 asks for 40 at the seal, which need not wait for the last vote. What 63 also showed is now asserted: in the end all hold every page |
 | `test_necks`: 85% of fresh readings are invited | Stays | Twice the neck's room is waiting there, so the 86.6% that go are 1.7 times what a page can take |
 | `test_necks`: a backlog may be invited at three times the room | Stays | One in 127 is the least chance that a forecast can give, and that is 3.15 times the room for a backlog of 400 times. Relays drop what they cannot afford, old readings first |

@@ -21,7 +21,7 @@ Their tests were read this time. Heirs in `tests/store/test_streams.py`, `test_r
 | `test_log` | Every flipped bit is put right. Worse damage costs one record. No number of flips gives a wrong record or a silent loss. Any image boots, as damaged. Repeated cuts are no damage | **Restored** in `tests/store/test_rot.py`. A flash that was all noise passed for a wiped one, with no damage told. That is mended |
 | | A record with a flipped bit survives right after noise | Not restored. To mend a bit at every offset of noise would sooner or later invent a record. The loss is told |
 | | A block's records outlast both its headers | True only within a segment of several blocks. Otherwise two damaged places, at opposite ends, make it a lost block, which promise 5 allows for |
-| `test_store`, `test_overflow` | Rounds that did not seal make way within the window, and the limits of the index | The index has gone, and such pages are [kept on purpose](bug-s10-a-backlog-takes-flash-twice.md) |
+| `test_store`, `test_overflow` | Rounds that did not seal make way within the window, and the limits of the index | The index has gone, and such pages are [kept on purpose](bugs/s10-a-backlog-takes-flash-twice.md) |
 | `test_freshness` | A mote's own witnesses and doubts | The drone now judges those from its pages, in `tests/store/test_runs.py` |
 | `test_repair` | The next peer goes on where the last ended | That was for speed. Each request lists what the mote has, so no whole page is copied twice |
 | `test_thin_daemon` | A bad block stops the mote (two tests) | They asserted M35. 15 of the other 16 have the same names in `tests/device`, and that of retried refusals gave way to `test_awaited_readings.py` |

@@ -1,7 +1,7 @@
 # One id, one board
 
 ## The problem
-A seal counts a copy of a mote, the drone meets only the original, and a quorum is one short. [No protocol can tell the two apart](bug-m4-twins.md), since all that one can prove, the other can. But they do not share a radio.
+A seal counts a copy of a mote, the drone meets only the original, and a quorum is one short. [No protocol can tell the two apart](bugs/m4-twins.md), since all that one can prove, the other can. But they do not share a radio.
 
 ## The choices
 | question | chosen | the other way |

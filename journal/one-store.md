@@ -19,13 +19,13 @@ Each history that can still happen was played on the new store.
 
 | history | what the new store did | the mend |
 | --- | --- | --- |
-| [An upload to a full window](bug-m12-backlog-fills-the-flash.md) | Usual readings were refused, and up to 62 of 72 waited, for two days | below |
-| [A source loses power before each decision](bug-unanswered-source-fills-the-flash.md) | Each boot forgot it, and sent all again | The count is in a register |
-| A clock goes to and fro across boots, or [blocks are of another history](bug-foreign-blocks-expire-early.md) | Pending readings expired within their window | with M15 |
-| One of the two blocks with a setting or [a twin's mark](bug-m4-damage-undoes-disowning.md) is lost, and later the other | It was gone | A boot or a visit copies it again |
+| [An upload to a full window](bugs/m12-backlog-fills-the-flash.md) | Usual readings were refused, and up to 62 of 72 waited, for two days | below |
+| [A source loses power before each decision](bugs/unanswered-source-fills-the-flash.md) | Each boot forgot it, and sent all again | The count is in a register |
+| A clock goes to and fro across boots, or [blocks are of another history](bugs/foreign-blocks-expire-early.md) | Pending readings expired within their window | with M15 |
+| One of the two blocks with a setting or [a twin's mark](bugs/m4-damage-undoes-disowning.md) is lost, and later the other | It was gone | A boot or a visit copies it again |
 | Two neighbours lack the same page, or the flash fails once in a refill | The refill ended for good | It asks three, and tries again |
 | No neighbour is of the mote's stripe | It did not refill | A neighbour carries the requests |
-| [One block cannot be read](bug-m3-fates-and-failed-reads.md) | No later reading could be called pending | The rest are searched first |
+| [One block cannot be read](bugs/m3-fates-and-failed-reads.md) | No later reading could be called pending | The rest are searched first |
 | Pages or readings are damaged | The health report counted nothing | It is reported once in a boot |
 | A flight on the hour follows a blackout | A spare second kept an hour `unconfirmed` a window later | The date is rounded up |
 | The flash will not take a seal | Its reading counted as backlog | It does not |

@@ -208,7 +208,7 @@ and has been on every roster that was not closed by then. **Any Q sound motes de
 
 **Twins.** Step 6 takes the mote that the drone meets to be the one that voted. Two devices at one place each say `HERE`. Follow both towards the owner: a `HERE` is never copied, and stays in the owner's set, so if both get there they have met, at a relay or at the owner.
 That mote marks the place `DOUBLED`, in the same part as the `HERE` that it passes on. So **a place does not count if the wave brought two devices to the owner before the seal.** Conversely, only a reboot or a replay doubles a single device, and no change of route does.
-A twin that cannot vote in a wave says no `HERE`. Like one that the wave does not hear, it is [today's open case](bug-m4-twins.md), which no rule can close.
+A twin that cannot vote in a wave says no `HERE`. Like one that the wave does not hear, it is [today's open case](bugs/m4-twins.md), which no rule can close.
 
 **The order of votes.** [The verdict](#the-verdict) needs each mote's votes to come in one true order. An echo shows, hop by hop, that the mote's report came before the call, and the nonce that it was this boot's.
 So the call is later than every vote that the mote cast before it joined, in any boot. Without an echo, or after a vote since, the offer must name this boot's last vote, which its owner knew to be called. By induction that was later than all the rest.
@@ -331,7 +331,7 @@ At 63feb295 all 116 searches ended as they should, and none was cut short.
 
 Two searches show what the real rules allow, and the proof's words on twins are to be read with them:
 - **Twins whose relay reboots may count in that wave.** Their two `HERE`s die with it, and only their votes are said again (`reports-limit-a-twins-here-dies-with-a-relay`). One report that is lost does the same. It is the open case of a twin that the wave does not hear. To say `HERE` again would double every sound mote of that branch (`reports-mutant-here-is-said-again`).
-- **A `life` has seven bits.** So once in 128 reboots a relay takes a report that its last life had passed on, and doubles a sound mote (`reports-limit-two-lives-are-alike`). That costs a vote. It disowned the mote if it happened in two turns running. [It now has 35 bits, and one turn is enough](bug-m4-twins-in-one-mesh.md).
+- **A `life` has seven bits.** So once in 128 reboots a relay takes a report that its last life had passed on, and doubles a sound mote (`reports-limit-two-lives-are-alike`). That costs a vote. It disowned the mote if it happened in two turns running. [It now has 35 bits, and one turn is enough](bugs/m4-twins-in-one-mesh.md).
 
 ## What was measured
 **Sets.** One report from each mote of a rough basin of 3,000, over five trees of least expected tries, with `Marks` itself:

@@ -1,6 +1,6 @@
 # The round of pages, on basins that it had not seen
 
-All runs are of 0099651c, at 3,000 motes on the board. That is before the mend of [a second seal](bug-second-seal-hid-a-pending-reading.md), which can have left single readings unsealed, and before a few small changes to the timetable.
+All runs are of 0099651c, at 3,000 motes on the board. That is before the mend of [a second seal](bugs/second-seal-hid-a-pending-reading.md), which can have left single readings unsealed, and before a few small changes to the timetable.
 [Each weather's figures](#each-weather) are below, and [the results](../docs/results.md) have the release's.
 
 | | target | measured | |

@@ -52,6 +52,6 @@ With 5% of 300 motes crashing every hour for 16 hours, seeds 1 to 3 sent 7,322, 
 The busiest 1% went from 57.3, 57.9 and 61.8 mJ an hour to 58.6, 57.9 and 64.6.
 
 ## What is left
-- We did not find out why two motes stayed unfilled with stripes. A mote with none of its stripe within two hops could not refill, which is [mended in part](bug-m48-refills-from-afar.md).
+- We did not find out why two motes stayed unfilled with stripes. A mote with none of its stripe within two hops could not refill, which is [mended in part](bugs/m48-refills-from-afar.md).
 - If all three peers lack a batch and never gain it, the mote does not ask a fourth.
 - Neighbours that hold different parts of an old, undecided round have different digests, and list their summaries back to that round.

@@ -40,4 +40,4 @@ for a nonce that is greater than any before. A drone with a wrong clock loses on
 let past the cap. Two reviews then drew up to 3,843 frames in an hour, since each boot takes a jammed opening for new. A trace showed that the excess was no frames at all, but listening time, which is charged as frames.
 The cap is back, and that time now waits as a debt until the budget has room.
 
-**What is left.** A replayed opening that was answered broke off a visit in progress, until [M40](bug-m40-openings.md). A mote whose budget is spent answers only ten calls, until some of it comes back.
+**What is left.** A replayed opening that was answered broke off a visit in progress, until [M40](bugs/m40-openings.md). A mote whose budget is spent answers only ten calls, until some of it comes back.

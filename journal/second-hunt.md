@@ -1,7 +1,7 @@
 # A second hunt for breaches of safety
 
 It was made apart from the work on the vault, and began from commit 2d29426. [The first](verification.md) found four breaches. This one found eight, most of them through clocks.
-The mends and the stricter checker have since been [reviewed](replaced-tests.md#clocks-fading-and-the-radio-that-sleeps).
+The mends and the stricter checker have since been [reviewed](replaced-tests/README.md#clocks-fading-and-the-radio-that-sleeps).
 
 ## What is promised
 [The suite's list](../checks/README.md) is the longer one. These are the claims that were held against the code here.

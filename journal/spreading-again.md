@@ -41,4 +41,4 @@ Before the contact, that history is the same as one in which nobody ever comes. 
 A round that counted its motes first would only make the shortest useful contact shorter. So the test of that history stays an expected failure.
 
 **A flash with nothing to spare.** Each change of holders costs those who stay one more copy, and there can be any number of changes. Past the spare room a copy would take the place of a dead mote's readings,
-[which lost more than it saved](bug-m21-holders-are-replaced.md). Growth is not held back, since it ends by itself.
+[which lost more than it saved](bugs/m21-holders-are-replaced.md). Growth is not held back, since it ends by itself.

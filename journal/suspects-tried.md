@@ -6,11 +6,11 @@ Each of these stood in [the list of suspects](../checks/suspects.md), and proved
 All were played on a desk (`tests/support/desk.py`), with six motes unless a test is named.
 
 - **`complete` leaves out what sealed between sorties.** It does, and may: the promise is of what sealed before the flight, which begins with its first sortie. Later hours are `unconfirmed` until the next flight. A roll call is refused while a numbered sortie is missing (`tests/device/test_sorties.py`).
-- **A slow clock that was confirmed** misdates readings until the next good flight, by ten hours in the trial. That a confirmed clock is right is [assumed](../docs/promises.md) for a reading's time, `fly` said `CLOCKS OVERRULED`, and no verdict was wrong. The early expiry was real, and [is mended](bug-wrong-flight-expires-pending.md).
+- **A slow clock that was confirmed** misdates readings until the next good flight, by ten hours in the trial. That a confirmed clock is right is [assumed](../docs/promises.md) for a reading's time, `fly` said `CLOCKS OVERRULED`, and no verdict was wrong. The early expiry was real, and [is mended](bugs/wrong-flight-expires-pending.md).
 - **A closing on the word of `--retire`, made certain within the hour, hides a seal from between.** Of six motes, two retired ones and a third sealed under the old roster in an hour that began after the closing. The third's visit made it certain, and the two were reinstated. That hour was `unconfirmed` then and at two later flights, also if that visit broke off and the reading never came home (`test_a_closing_that_is_made_certain_hides_no_seal_from_before`). The motes that the roster lacked count only from the later time.
 - **Each flight at its deadline leaves a gap.** Four flights 46 hours apart, with a window of 46 and a flash that holds less than two, left none.
 - **A mote that misses the first round, or a first round that fails.** With two motes switched on late, and with all switched on and off at the desk, only the hours up to the first flight were `unconfirmed`, only that flight exited 1, and all were `current` a window after it. That is what [every real survey](../docs/deploy.md#start-the-motes) gets.
-- **`behind` past the deadline** after a wipe and a later freeze, or after 338 hours with no flight and a freeze: all were `current` a window after the next visit. A mote whose clock no flight sets has no deadline yet. Two other cases are [A25](bug-a25-behind-past-the-deadline.md).
+- **`behind` past the deadline** after a wipe and a later freeze, or after 338 hours with no flight and a freeze: all were `current` a window after the next visit. A mote whose clock no flight sets has no deadline yet. Two other cases are [A25](bugs/a25-behind-past-the-deadline.md).
 
 ## The flash and the store
 - **A lost end block, with its neighbour's marks flipped too.** `test_noise.py` loses the oldest and the newest block of 100 logs that have turned over, and turns the marks right round. The links show every loss but that of a newest block which had dropped no other.
@@ -34,7 +34,7 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 
 ## Tools
 - **`plan`'s flash budget fails a sound survey.** Near the limit it can, since it is an estimate. For 10 motes, k = 10 and a window of 135 hours it reckons 236 of 226 KB. A run of 170 hours sealed 1,698 of 1,700 readings, and its meter gave 215 KB for a window. So it errs by a tenth there, on the safe side, and `survey new` still takes such a survey. It was left as it is.
-- **The observer's disk has the only copy of a run's record.** It has, as [simulate.md](../docs/simulate.md#on-many-machines) says, and a record that is lost cannot be judged. No reading is lost with it. A log that lacks its beginning, a sector or its end, or that holds only what an observer on an empty disk would get, makes `merge` exit 2 (`test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run`). The last case was made by editing a log. The loss of only its last few lines [may pass](bug-merge-passed-some-holes.md).
+- **The observer's disk has the only copy of a run's record.** It has, as [simulate.md](../docs/simulate.md#on-many-machines) says, and a record that is lost cannot be judged. No reading is lost with it. A log that lacks its beginning, a sector or its end, or that holds only what an observer on an empty disk would get, makes `merge` exit 2 (`test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run`). The last case was made by editing a log. The loss of only its last few lines [may pass](bugs/merge-passed-some-holes.md).
 - **Real processes seal late at a quick, fixed `--hour-seconds`.** Ninety motes on lossy links sealed nothing at one second an hour, and `run` said that the machine had lagged by up to 3,123 survey seconds and named the option. At the default pace all sealed in time.
   Such a pace stands for motes that take many minutes to answer. The verdict is true of that run, and the pace is the user's own choice.
 - **`plan` finds no number of motes for a ridge of 90 m.** On the cirque, with two such ridges and three seeds, it found 167 each time. Whether a grid has a mote on a crest is chance, as [planning.md](../docs/planning.md#terrain) says, and the refusal names three ways on. The larger glacier was not run again.
@@ -47,5 +47,5 @@ All were played on a desk (`tests/support/desk.py`), with six motes unless a tes
 
 ## Sealing
 - **A leaf that holds only backlog is not told the decision, and so stays deaf.** It is left to overhear it, and has that chance in each round. In the simulator, 24 motes on links that lose 40% were parted for five hours. On six seeds the backlog of 18 to 21 motes had all sealed 0.6 to 1.3 hours after the healing, where promise 7 gives six. No leaf was singled out for worse links.
-- **Three seeds of `frostline torture --aimed --wear`.** On the cc2420, seed 17 keeps every promise. Seed 61 is [S5](../docs/known-issues.md): a partition of 71 hours heals, relays run out of frames, and 17 of 1,351 readings are late, of which some become backlog and never seal. Seed 165 on the ideal radio is [A25](bug-a25-behind-past-the-deadline.md).
+- **Three seeds of `frostline torture --aimed --wear`.** On the cc2420, seed 17 keeps every promise. Seed 61 is [S5](../docs/known-issues.md): a partition of 71 hours heals, relays run out of frames, and 17 of 1,351 readings are late, of which some become backlog and never seal. Seed 165 on the ideal radio is [A25](bugs/a25-behind-past-the-deadline.md).
 - **Seed 33 of the same, on the cc2420,** breaks promise 7. Every mote's only crystal runs ten times too fast for two hours, so readings expire 1.6 hours after their offer, in a window of 12. That is the first case of [M15](../docs/known-issues.md).

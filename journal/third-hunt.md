@@ -53,7 +53,7 @@ Seasons were written by hand, or drawn at random from faults and flights that co
 | One old opening is replayed every 5 s | none of 720 visits succeeds, so a roll call would write the mote off | breach of 5 | [mended](replayed-visits.md#calls-and-openings): all 720 succeed |
 | Clocks that are 5 hours fast are set, and the motes then lose their newest block while down | 10 later readings are dated 5 hours wrong. `frostline check` excuses them | breach of 4's letter | left |
 | Clocks go 3 minutes to and fro, and a middle block is lost while down | 18 pending readings expire early, by up to 34 minutes | breach of 3 | left |
-| A `corrupt` at the instant of a flight; lost blocks take the key of a mote that is down | `frostline check` reports a breach, the first in 4 of about 490 seasons | false alarms | [mended, and reviewed](replaced-tests.md#the-last-edits-and-the-black-box-suite) |
+| A `corrupt` at the instant of a flight; lost blocks take the key of a mote that is down | `frostline check` reports a breach, the first in 4 of about 490 seasons | false alarms | [mended, and reviewed](replaced-tests/README.md#the-last-edits-and-the-black-box-suite) |
 
 ## The repeat after the last fixes
 This was done apart from the work on the fixes. The suite's list of promises was first held against the requirements and the documents. Seven rows were added to what it does not check, and three of its cases were tightened.
@@ -92,5 +92,5 @@ This is the list as of 0.2.0. [The first five were then taken up](last-breaches.
 | Lost blocks undo the setting of a clock | 4, a reading's time | 10 readings are 5 hours wrong |
 | Lost blocks and a clock that goes to and fro | 3 | 18 readings expire early |
 | A flight leaves open a round that stores nothing | 4, "stays `complete`" | not played |
-| The index of rounds fills during a long grounding | 7, [until two flights a window apart](replaced-tests.md#what-dating-costs-after-a-long-grounding) | not played |
+| The index of rounds fills during a long grounding | 7, [until two flights a window apart](replaced-tests/README.md#what-dating-costs-after-a-long-grounding) | not played |
 | `--trust-clock` with a slow clock, after a wipe | none: safety assumes that word | `fly` warns, but an hour is falsely `complete` even after the right flight that it asks for |

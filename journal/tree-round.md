@@ -57,7 +57,7 @@ One device can also be in a round twice, and a round can be replayed, so the mot
 It then takes everything so far as lost, and ends its flash's life, by which the next flight names it. It `is_sure` if it is the root, or if its own assignment names it and follows a round in which this boot voted, or if this is the second such round.
 A mote that is sure is `behind` for good. It casts no vote and starts no round, and only relays and seals its own readings. It keeps that in two blocks, and says so in `sensor status` and at every flight. A roll call writes it off.
 
-When `fly` names twins, switch one of the two off, erase the flash of the other once the drone has what it holds, and call the roll. The drone also names a device that has missed its last visit to that id. [The journal](bug-m4-twins.md) says what cannot be told apart.
+When `fly` names twins, switch one of the two off, erase the flash of the other once the drone has what it holds, and call the roll. The drone also names a device that has missed its last visit to that id. [The journal](bugs/m4-twins.md) says what cannot be told apart.
 
 ## Grafts keep B honest
 When a relay falls silent, its parent adopts its orphans. The relay may be alive all the same, and may already have counted them. Nothing below assumes that it is dead.

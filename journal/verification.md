@@ -1,10 +1,10 @@
 # What was run, on which commit
 
 Edits to tests and checkers were reviewed afterwards, apart from the work that made them
-([replaced-tests.md](replaced-tests.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
+([replaced-tests.md](replaced-tests/README.md), and [below](#changes-made-after-a-test-failed)). Runs that failed are listed too. The newest come first.
 
 ## Release 0.5.0
-Three small changes of `src/` followed e591863b: [two undone mends](bug-t68-last-finds.md), and one of [A49](bug-a49-routine-flight.md). No check below ran on those.
+Three small changes of `src/` followed e591863b: [two undone mends](bugs/t68-last-finds.md), and one of [A49](bugs/a49-routine-flight.md). No check below ran on those.
 
 | check | commit | result |
 | --- | --- | --- |
@@ -28,13 +28,13 @@ The machine's load was often over 100, on 32 cores.
 | check | commit | result |
 | --- | --- | --- |
 | `make model` | 7255b360 | all 116 searches ended as they should |
-| `make devices` | 7255b360 | passed with eight emulated cores. **With two it [never got started](bug-k8-emulated-devices.md)** |
+| `make devices` | 7255b360 | passed with eight emulated cores. **With two it [never got started](bugs/k8-emulated-devices.md)** |
 | the 115 scripts of earlier releases' bugs | 7255b360 | 97 hold. 17 do not, as on 0.4.0. The last had a reading refused in its set-up on an overloaded machine, and held when played again |
-| aimed tortures, 100 seeds of each of four kinds | 7847d5c4 | **16 of 400 failed.** 11 were late for want of a majority (S8). In three of `--wear` a mote stayed `behind` too long ([A33](leads-flights.md#behind-for-too-long-with-a-flash-that-takes-no-writes)), and seed 81 was [a false alarm](bug-check-took-a-roster-for-stored.md). Seed 57 showed [A70](bug-a70-replayed-copies.md), and passes since. Of nine that were also played on 0.4.0, all but that one fail there too |
+| aimed tortures, 100 seeds of each of four kinds | 7847d5c4 | **16 of 400 failed.** 11 were late for want of a majority (S8). In three of `--wear` a mote stayed `behind` too long ([A33](leads-flights.md#behind-for-too-long-with-a-flash-that-takes-no-writes)), and seed 81 was [a false alarm](bugs/check-took-a-roster-for-stored.md). Seed 57 showed [A70](bugs/a70-replayed-copies.md), and passes since. Of nine that were also played on 0.4.0, all but that one fail there too |
 | recorded histories of real daemons, by an independent checker | 7255b360 | 19, with 115,455 readings, 190 flights and 507 faults, had no wrong value, false `complete` or lost seal. 77 of the 140 promises had no case |
 | `make demo` from a fresh clone, a wheel and a git URL; the tutorial as printed | 0a6b0415 | passed |
 | `make fuzz`, which needs about 49 core-hours | several | three fuzzers ran all 200 seeds, and ten ran 3 to 101. They found two faults, both mended |
-| harsh flicker among 3,000 motes, one run of each | before and after the round's mends | **87.0% in time, and then 79.4%.** [Two more seeds fell too](bug-s5-traced-causes.md#a-step-back-in-harsh-flicker). Not traced |
+| harsh flicker among 3,000 motes, one run of each | before and after the round's mends | **87.0% in time, and then 79.4%.** [Two more seeds fell too](bugs/s5-traced-causes.md#a-step-back-in-harsh-flicker). Not traced |
 | the 114 scripts of 0.4.0's bugs, `make blackbox`, `history` and `upgrade`, the other tortures, and 3,000 real processes | | not run whole |
 
 The benchmark below, run in the same way, gave these for b0a62ed1 and 05d79e8c: `fly` 4.6 (4.3 to 4.7) and 4.9 (4.8 to 5.0), `health` 0.7 (0.7 to 0.8) and 1.0 (1.0 to 1.1), `export` 12.1 (10.8 to 12.6) and 13.3 (12.5 to 15.6).
@@ -44,7 +44,7 @@ The benchmark below, run in the same way, gave these for b0a62ed1 and 05d79e8c: 
 | --- | --- | --- |
 | aimed tortures, 24 seeds of each of four kinds | 4a52130b | 95 of 96 passed. **Seed 5 of `--wear` is late** after seven of its 16 motes are wiped, by just as much on 0.4.0 |
 | `make blackbox` | 4a52130b | **two seasons failed.** In `clocks` nothing sealed for five hours, which led to the mend of K27, and the frames of its fast motes passed 1,500 in a true hour. In `silence` 6 of 96 readings were late, which is not traced |
-| `make history` | 36265f40 | two of its three runs broke no promise. **The third** showed A66 and [K1](bug-k1-hung-flights.md) |
+| `make history` | 36265f40 | two of its three runs broke no promise. **The third** showed A66 and [K1](bugs/k1-hung-flights.md) |
 | the upgrade from 0.4.0 in all three ways, and from 0.3.0 with kills | 36265f40 | no breach |
 | recorded histories of real daemons, by an independent checker | five, up to 436b2a9b | 26, with 52,631 readings and 395 flights, had no wrong value, false `complete` or lost seal. Some had co-processors or stripes. It has rules for 59 of the 140 promises, and put its other flags down to known bugs or to its bench, mostly by reading |
 | the 114 scripts of the independent tests of 0.4.0 | 80b9e09b | 112 hold. **One of S21 had 133 of 429 seals late** at a load of about 40. At about 25 it then had none late twice at 4785b860, and 0 and 11 at 4a52130b. One of M15 could not load its mote in time |
@@ -144,7 +144,7 @@ Other seasons were played on the board too, by setting their plan's `radio`. All
 `asleep`, `signals` and both trials of daemons also held at 1e0fbd47, and `daemons-planted` saw its fault there. The suite's rules caught every mutation; the trial on co-processors has none.
 A reading that did not seal was refused, or was not owed a seal: its mote was struck, too many were silent, or the run ended.
 
-**One promise did not hold: the 64 KB of promise 6,** which cannot be seen from outside and was found [by reading the tests](replaced-tests.md#loosened-without-right).
+**One promise did not hold: the 64 KB of promise 6,** which cannot be seen from outside and was found [by reading the tests](replaced-tests/README.md#loosened-without-right).
 At k = 800 the caps sum to 64,139 bytes, if a received train lies in the room that open codewords leave. In calm simulations a train overran it by up to 4,248 bytes, which makes about 68,400.
 That is a sum of caps. The other tables were not measured at those moments, and no reading is at risk.
 `Disseminator._train_room` must also subtract the spare rows of `_last_acked`. That was tried on 150 motes with a cap of 30 rows, where it removed an overrun of 1,635 bytes. It is not in d44269f0, and its cost in energy was not measured.
@@ -161,7 +161,7 @@ Not checked here: more than 156 motes, more than one machine, the cc2420 without
 
 Not run: either torture on the cc2420 with `csl`, or with `--upkeep`, `--clocks` or `--settings`.
 
-The first run of the whole suite with `csl`, at 055af68e, failed 16 tests. One was [wrong](replaced-tests.md#when-csl-met-the-whole-suite), four were of pages and names, and the rest were of `csl`.
+The first run of the whole suite with `csl`, at 055af68e, failed 16 tests. One was [wrong](replaced-tests/README.md#when-csl-met-the-whole-suite), four were of pages and names, and the rest were of `csl`.
 **Two of those were not mended at their cause.** In `csl/test_aimed`, on the board, a relay died while collecting, and the round aborted: three orphans were adopted too late or never, since the way round took four
 helpers or more. It passes since other mends changed the run's timing. The same test passed on both radios with seeds 2 to 8. In the rival `csl-mesh`, one reading of 57 sealed late after a jump. That was not traced, and it too passes now.
 
@@ -189,7 +189,7 @@ The first passes of these checks failed, and the mote changed four times after 9
 | found by | what | mend |
 | --- | --- | --- |
 | aimed seed 278, cc2420 | motes with a spent budget did not answer the drone | 761fa4b, which broke promise 6, and then 02daf2c ([the story](replayed-visits.md#calls-and-openings)) |
-| aimed seed 90, cc2420 | the monitor counted too few holders, since blocks were lost after every mote had voted | the monitor was wrong, and its new rule [was checked](replaced-tests.md#a-loss-between-the-votes-and-the-seal) |
+| aimed seed 90, cc2420 | the monitor counted too few holders, since blocks were lost after every mote had voted | the monitor was wrong, and its new rule [was checked](replaced-tests/README.md#a-loss-between-the-votes-and-the-seal) |
 | the fuzzer of frames | a forwarded detour of 117 bytes | 761fa4b |
 | the fuzzer of flash | a nonsense count of frames kept a mote from answering; readings that share a short id were dropped by the drone; a nonsense leap of ten years expired a reading | 9ac07c5, 055f4db and 8ac6b16 |
 | the fuzzer of visits | a call that was longer than a frame was answered | 8ac6b16 |
@@ -252,7 +252,7 @@ Two limits were only written down. A boot from a flash that has been taking no w
 **The first form of `daemons` failed, and the test was changed.** Its air was a thread beside the sensors' threads, and heard again every frame that it passed on. The machine was overloaded too.
 On a calm bench, one frame in a hundred waited 6 survey seconds in it, and the sensors' work grows with the backlog. At such delays [seals are known to be late](../docs/known-issues.md). The failed run's own delays were not measured.
 The same offers and much the same faults sealed in time in the simulator, in six runs of six. The air is now a process of its own, and the season takes a third of the CPU time.
-Its speed, seed, load, faults and limits are as they were. A mutation now counts as caught if it brings a new failing case, and no longer only if it brings more. Both changes have since been [reviewed](replaced-tests.md).
+Its speed, seed, load, faults and limits are as they were. A mutation now counts as caught if it brings a new failing case, and no longer only if it brings more. Both changes have since been [reviewed](replaced-tests/README.md).
 
 ## Since the rules for time and standing changed
 | check | commit | result |

@@ -1,8 +1,8 @@
 # What evidence may free what
 
 ## The problem
-Three bugs pulled against each other. Fast clocks erased sealed shares of the window ([M33](bug-m33-fast-clocks.md)). A full mote that restarted often never found anything old ([M34](bug-m34-full-mote-restarts.md)).
-And the account of spare room ran dry beside a free flash ([S20](bug-s20-spare-room.md)). Each had its own notion of age: monotonic time, a time of the readings with `ages.txt`, and a capped sum of earnings.
+Three bugs pulled against each other. Fast clocks erased sealed shares of the window ([M33](bugs/m33-fast-clocks.md)). A full mote that restarted often never found anything old ([M34](bugs/m34-full-mote-restarts.md)).
+And the account of spare room ran dry beside a free flash ([S20](bugs/s20-spare-room.md)). Each had its own notion of age: monotonic time, a time of the readings with `ages.txt`, and a capped sum of earnings.
 
 ## The witnesses
 | witness | what it shows | how it can lie |

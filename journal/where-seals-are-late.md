@@ -28,7 +28,7 @@ All of these are simulated runs of commit 98699090, each played once. None broke
 | `--aimed --settings --ground shadowed` | 923001 to 923030 | none | none |
 | `--settings --ground shadowed` | 924001 to 924011 | none | 924001 |
 
-In 922018 over half of the roster is dead or wiped, so [readings wait for a flight](bug-m5-wiped-mote-seals-under-closed-roster.md), on any radio. In 921030, a loaded strip, and 924001, necks on harsh ground, most rounds that could seal end `relay_budget`.
+In 922018 over half of the roster is dead or wiped, so [readings wait for a flight](bugs/m5-wiped-mote-seals-under-closed-roster.md), on any radio. In 921030, a loaded strip, and 924001, necks on harsh ground, most rounds that could seal end `relay_budget`.
 Of the three seeds that were late before, 902027 is in time. 903011 and 904006 are in time on the board, and still late on the cc2420. In the first, 76 of 110 clocks jump every 18 minutes. The second is overloaded.
 
 ## What the documents had admitted
@@ -40,7 +40,7 @@ Of the three seeds that were late before, 902027 is in time. 903011 and 904006 a
 | fast fading on the radio that is always on | not run again | still open, under S5 |
 | necks | 924001 above | still late on the cc2420 |
 | no graft for the root, and much faster churn | not run again | still open, under S5 |
-| small surveys | with 52 of 100 dead at k = 72, nothing sealed. With 36 of 48 left and 40 holders, nothing sealed either | the first is [S8](bug-s8-half-are-silent.md). The second is not owed, since promise 1 forbids a seal |
+| small surveys | with 52 of 100 dead at k = 72, nothing sealed. With 36 of 48 left and 40 holders, nothing sealed either | the first is [S8](bugs/s8-half-are-silent.md). The second is not owed, since promise 1 forbids a seal |
 | stripes | 3,000 motes at k = 1,200, always on, with 30% dead, which is nearly two thirds of a quorum: all 2,883 owed readings sealed within 3 hours | kept, in that one run |
 
 ## The small cases that the tests play

@@ -50,7 +50,7 @@ class Air(_Relay):
     """Each mote has a UDP port to itself. Each frame to its neighbours is noted in the file `log`.
 
     Each port has its own process. One for all falls seconds behind a mesh that boots, which on a fast clock
-    is most of an hour (journal/bug-k1-hung-flights.md).
+    is most of an hour (journal/bugs/k1-hung-flights.md).
     """
 
     def __init__(self, motes, log, seed):

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-FOLDERS = ".", "benchmarks", "checks", "docs", "journal", "model", "rivals"
-PAGES = sorted(page for folder in FOLDERS for page in (ROOT / folder).glob("*.md"))
+FOLDERS = ".", "benchmarks", "checks", "docs", "journal", "journal/*", "model", "rivals"
+PAGES = sorted(page for folder in FOLDERS for page in ROOT.glob(f"{folder}/*.md"))
 
 
 def prose_of(page: Path) -> str:

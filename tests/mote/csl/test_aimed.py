@@ -1,6 +1,6 @@
 """Twins of the fault tests that strike at a fixed time. Each watches a whole mesh for its moment instead.
 
-journal/replaced-tests.md names each one's original, and the guard without which it fails.
+journal/replaced-tests/README.md names each one's original, and the guard without which it fails.
 """
 
 from collections import Counter

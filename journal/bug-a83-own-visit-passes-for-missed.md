@@ -1,12 +1,0 @@
-# A83: an archive takes its own unrecorded visit for a missed flight
-
-**Who found it.** An independent test of [the mend of A69](bug-a69-teams-in-the-air-at-once.md), which brought it. It is open.
-
-**How it showed.** `archive.sqlite` was copied without its log after a killed flight. The copy said `OLD ARCHIVE`, though no flight had followed. With two of six motes dead, roll calls were refused until those were retired.
-
-**The cause.** The times sent in the last minute were only in the log, and a visit that the record lacks is taken for another team's. The same holds for one whose reply 0.4.0 lost in mid-flight.
-
-**What was tried.** To move each time into the file at once began a new log at every visit. A folder that was copied in mid-flight then lost its whole record.
-To excuse such visits again would bring back a false `complete`, which is worse.
-
-**The test.** `tests/known/test_teams_at_once.py`.

@@ -1,0 +1,35 @@
+# K25 and S27: an overloaded mesh sealed far less than it can
+
+**Who found it.** An independent test of the core, on real daemons. Both cases repeat in the simulator, which gave the figures here.
+
+## Pending readings took the pages' room (K25)
+**How it showed.** Nine motes at k = 100, with a window of 12 hours, were offered 1,200 readings an hour. They sealed 180 to 240 an hour, and then six in all from hour 12 to 18.
+
+**The cause.** Pages had taken spare room, and pending readings may take all of the same room. Once the flash was full, each segment that left the window went to a reading before any page came.
+
+**The fix.** Once eight overloaded turns have each been offered twice the usual readings, a mote with many pending readings keeps as much room for pages as they are ahead of the usual load (`Source.crowds_pages`). With less it refuses readings, and as an owner closes only a usual page.
+Over 44 hours each then sealed 100 to 240. The real daemons sealed 115 to 239 an hour.
+
+**Wrong guesses.** If any overload would do, uploads to every mote left 88.7% of later readings sealed, and not 98.8%. If it had to last three hours, 96.9%. To hold pages back without any overload hardly helped the case below.
+
+**What it costs.** Refusals begin some hours sooner under such a load.
+
+**What is left.** At 3,000 an hour, pending readings have taken their whole part before pages are far ahead, and nothing seals for four hours. A sure mend would give pages no spare room at all under overload, and so halve what seals at 400 an hour.
+
+## A neck lifted what it could not serve (S27)
+**How it showed.** One mote joined two files of 26, over links that deliver 60%. It owes 300 seals an hour.
+
+**The cause.** It lifted as many readings as the whole page could have, and had few frames left to pass that page down. What was left over then hurried the next turn, and each turn costs it about 100 frames.
+
+| | sealed an hour, on three seeds |
+| --- | --- |
+| before | 229, 206, 193 |
+| no turn is hurried while relays afford under half a page | 356, 265, 243 |
+| a relay that limits the page lifts a quarter more than its branch's part | 308, 286, 292 |
+| **both** | 353, 358, 298 |
+
+**What it costs.** If all sources lay behind such a relay, it lifted fewer than a page could take. That was [S29](s29-a-busy-source-on-lossy-links.md).
+
+**What is left.** Six new seeds sealed 278 to 374. On real daemons and a busy machine the test had sealed 130 and 224, and with the fix it sealed 134. Side by side it then sealed 283 with the fix and 216 without. In both of the low runs many turns could not seal at all, which was not traced.
+
+**The tests.** `tests/mote/test_overload.py`.
