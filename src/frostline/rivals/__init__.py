@@ -1,1 +1,1 @@
-"""The designs that the defaults are measured against. The wheel leaves them out (README.md, here)."""
+"""The designs that the defaults are measured against. The wheel leaves them out (rivals/README.md)."""
