@@ -502,7 +502,7 @@ def pack_frame(mesh_key: bytes, round_name: bytes, sender: int, sequence: int, m
 def sign_frame(mesh_key: bytes, round_name: bytes, sender: int, body: bytes) -> bytes:
     within = body[0] >= len(_BETWEEN)
     signed = sender.to_bytes(4) + (round_name if within else b"") + body
-    return body + mac(mesh_key, b"within7" if within else b"between9", signed, MAC_BYTES)
+    return body + mac(mesh_key, b"within7" if within else b"frame10", signed, MAC_BYTES)
 
 
 @lru_cache(maxsize=64)  # simulated neighbours share a process, and so the work

@@ -235,7 +235,7 @@ def _is_unsteady(body: bytes) -> bool:
 
 
 def _signed(key: bytes, sender: int, receiver: int, body: bytes) -> bytes:
-    return body + mac(key, b"csl9", (sender << 24 | receiver).to_bytes(6) + body, MAC_BYTES)
+    return body + mac(key, b"csl10", (sender << 24 | receiver).to_bytes(6) + body, MAC_BYTES)
 
 
 def _opened(key: bytes, sender: int, receiver: int, frame: bytes, kind: int) -> bytes:

@@ -123,7 +123,7 @@ def pack_frame(mesh_key: bytes, sender: int, sequence: int, message: Message) ->
 
 @lru_cache(maxsize=256)  # a simulated frame is signed, and soon after checked, in one process
 def sign_frame(mesh_key: bytes, sender: int, body: bytes) -> bytes:
-    return body + mac(mesh_key, b"between9", sender.to_bytes(4) + body, MAC_BYTES)
+    return body + mac(mesh_key, b"frame10", sender.to_bytes(4) + body, MAC_BYTES)
 
 
 @lru_cache(maxsize=64)  # simulated neighbours share a process, and so the work

@@ -105,4 +105,4 @@ def digest_of(key: bytes, message: bytes) -> bytes:
 
 
 def _mac_of(key: bytes, sender: int, signed: bytes) -> bytes:
-    return mac(key, b"hop9", sender.to_bytes(4, "big") + signed, FRAME_MAC_BYTES)
+    return mac(key, b"hop10", sender.to_bytes(4, "big") + signed, FRAME_MAC_BYTES)

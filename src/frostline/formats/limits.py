@@ -2,7 +2,7 @@
 
 from frostline.coding.primitives import mac as mac
 
-FORMAT = 9  # raise it with any change of a layout that an older program would misread (version.py)
+FORMAT = 10  # raise it with any change of a layout that an older program would misread (version.py)
 PAYLOAD_BYTES = 64
 FRAME_BYTES = 116
 FRAME_MAC_BYTES = 4
