@@ -12,10 +12,17 @@ from tests.support.stub_motes import write_toy
 
 @pytest.mark.parametrize("name", main.frostline.list_commands(click.Context(main.frostline)))
 def test_a_command_is_listed_in_full_and_its_help_has_an_example(name: str) -> None:
-    [line] = (line for line in frostline("--help").stdout.splitlines() if line.startswith(f"  {name} "))
+    [line] = (line for line in frostline("--help-all").stdout.splitlines() if line.startswith(f"  {name} "))
     assert not line.endswith("...")
     _, _, example = " ".join(frostline(name, "--help").stdout.lower().split()).partition("example")
     assert f"frostline {name} " in example
+
+
+def test_the_short_help_has_a_survey_teams_commands_and_points_to_the_rest() -> None:
+    shown = frostline("--help").stdout
+    listed = {line.split()[0] for line in shown.splitlines() if line.startswith("  ")}
+    assert {"demo", "survey", "provision", "mote", "sensor", "fly", "export", "--help-all"} <= listed
+    assert not {"sim", "torture", "fault", "host"} & listed
 
 
 def test_sim_and_decode_print_json(tmp_path: Path) -> None:

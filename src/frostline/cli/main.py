@@ -11,20 +11,28 @@ from frostline.errors import UserError
 MISUSE = 2
 
 # By section of the help: each command, and the module that has a function of its name.
-_SECTIONS = {
-    "Play a scenario": {"demo": "run", "sim": "run", "run": "run", "refresh": "run", "plan": "plan"},
-    "Keep a mesh live": {"up": "live", "status": "status"}
-    | dict.fromkeys(["submit", "reading", "fault", "snapshot", "down"], "live"),
+_SURVEY_SECTIONS = {
+    "Try it, and plan a survey": {"demo": "run", "plan": "plan"},
     "Deploy a survey": {"survey": "survey"}
     | dict.fromkeys(["provision", "mote"], "device")
-    | {"site": "site", "sensor": "sensor", "radios": "radios"},
-    "Bring the readings home": {"fly": "drone", "export": "export", "health": "health", "archive": "archive"}
+    | {"site": "site", "sensor": "sensor"},
+    "Bring the readings home": {"fly": "drone", "export": "export", "archive": "archive"},
+    "See how a survey is doing": {"status": "status", "watch": "watch"}
+    | {"health": "health", "report": "status"},
+}
+_LABORATORY_SECTIONS = {
+    "Play a scenario": dict.fromkeys(["sim", "run", "refresh"], "run"),
+    "Rehearse on this machine": dict.fromkeys(
+        ["up", "submit", "reading", "fault", "snapshot", "down"], "live"
+    )
+    | {"radios": "radios"},
+    "See whether the promises held": dict.fromkeys(["check", "torture"], "audit")
     | dict.fromkeys(["decode", "inspect"], "decode"),
-    "Watch a survey": {"watch": "watch"},
-    "See whether the promises held": {"check": "audit", "report": "status", "torture": "audit"},
     "Use many machines": dict.fromkeys(["key", "host", "observe", "merge"], "cluster"),
 }
-_COMMANDS = {name: module for section in _SECTIONS.values() for name, module in section.items()}
+_ALL_SECTIONS = _SURVEY_SECTIONS | _LABORATORY_SECTIONS
+_COMMANDS = {name: module for section in _ALL_SECTIONS.values() for name, module in section.items()}
+_SHOWS_ALL = "frostline.help_all"  # a key of click's `Context.meta`
 _WHOLE_SENTENCE = 200
 
 
@@ -40,7 +48,7 @@ class _LazyGroup(click.Group):
         return super().get_command(ctx, cmd_name)
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
-        for title, names in _SECTIONS.items():
+        for title, names in (_ALL_SECTIONS if ctx.meta.get(_SHOWS_ALL) else _SURVEY_SECTIONS).items():
             with formatter.section(title):
                 formatter.write_dl(
                     [(name, _load(name).get_short_help_str(_WHOLE_SENTENCE)) for name in names]
@@ -52,8 +60,23 @@ def _load(name: str) -> click.Command:
     return command
 
 
+def _show_all_help(ctx: click.Context, _: click.Parameter, is_asked: bool) -> None:
+    if is_asked:
+        ctx.meta[_SHOWS_ALL] = True
+        click.echo(ctx.get_help())
+        ctx.exit()
+
+
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(package_name="frostline")
+@click.option(
+    "--help-all",
+    is_flag=True,
+    expose_value=False,
+    is_eager=True,
+    callback=_show_all_help,
+    help="Also list the commands that simulate, rehearse and test.",
+)
 def frostline() -> None:
     """A coded vault for sensor readings on a mesh of weak radio motes.
 
