@@ -98,15 +98,14 @@ def return_a_refusal(record):
     subject(record)[2].outcome = "refused"
 
 
-@caught_by(saving.one_fate_and_never_early)
-def expire_early(record):
+@caught_by(saving.never_sealed_before_it_was_offered)
+def seal_before_the_offer(record):
     offer = subject(record)[2]
-    offer.sealed_at = NEVER
-    offer.expired_at = offer.at + record.plan.window - 1
+    offer.sealed_at = offer.at - 1
 
 
-@caught_by(saving.time_alone_expires_nothing)
-def expire_with_room_to_spare(record):
+@caught_by(saving.nothing_expires)
+def expire_after_the_window(record):
     offer = subject(record)[2]
     offer.sealed_at = NEVER
     offer.expired_at = offer.at + record.plan.window + 1

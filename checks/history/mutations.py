@@ -46,7 +46,7 @@ def _take_a_seal_back(record):
     record.events.append(_seal(record) | {"state": "pending", "t1": 1e11})
 
 
-def _expire_early(record):
+def _expire(record):
     submit = _accepted(record)
     reading = submit["reply"]["reading"]
     record.events = [event for event in record.events if event.get("reading") != reading]
@@ -203,8 +203,7 @@ MUTATIONS = OF_CLIENTS | {
     "C2 any quorum decodes": _halve_the_probes,
     "C4 never silently dropped": lambda record: _seal(record).update(state="unknown"),
     "C5 ids are unique": lambda record: record.events.append(_accepted(record)),
-    "C6 no early expiry": _expire_early,
-    "C6 time alone expires nothing": _expire_early,
+    "C6 nothing expires": _expire,
     "C7 never a wrong value": _change_a_value,
     "C8 a current quorum makes the window complete": _unconfirm(-2),
     "C8 complete lacks no sealed reading": _drop_from_exports,

@@ -5,7 +5,6 @@ from functools import cache, partial
 
 from checks.record import HOLDS_DOWN, MINUTE, NEVER, SPOILS_FLASH
 
-PENDING_MIN = 64  # that any mote has room for
 FULL_BYTES = 3 * 262_144 // 4
 
 
@@ -93,7 +92,7 @@ def _at_their_sources(record):
         values = flight.decodes["all"].values
         was_full = cache(partial(_was_ever_full, record, until=flight.at))
         for offer in record.offers:
-            is_final = min(offer.sealed_at, offer.expired_at) <= flight.at
+            is_final = offer.sealed_at <= flight.at
             may_be_gone = offer.at < flight.at - record.plan.window and is_final and was_full(offer.mote)
             is_due = offer.reading and offer.at < flight.at and not may_be_gone
             if is_due and offer.mote in flight.states and record.kept_flash(offer, flight.at):
@@ -118,24 +117,11 @@ def an_id_is_used_once(record):
             yield offer.reading and uses[offer.reading] == 1, str(offer)
 
 
-def one_fate_and_never_early(record):
+def never_sealed_before_it_was_offered(record):
     for offer in record.offers:
-        is_early = offer.sealed_at < offer.at or offer.expired_at < offer.at + record.plan.window - MINUTE
-        yield NEVER in (offer.sealed_at, offer.expired_at) and not is_early, str(offer)
+        yield offer.sealed_at >= offer.at, str(offer)
 
 
-def time_alone_expires_nothing(record):
-    """A reading expires only when another is offered a window later, to a source that is short of room."""
-    for offer in (offer for offer in record.offers if offer.outcome == "accepted"):
-        holds = offer.expired_at == NEVER
-        if not holds:
-            own = [
-                one for one in record.offers if one.mote == offer.mote and one.at <= offer.expired_at + MINUTE
-            ]
-            latest = max(one.at for one in own)
-            waiting = sum(
-                one.outcome != "refused" and min(one.sealed_at, one.expired_at) >= latest for one in own
-            )
-            is_short = waiting >= PENDING_MIN or _was_ever_full(record, offer.mote, offer.expired_at)
-            holds = is_short and latest >= offer.at + record.plan.window - MINUTE
-        yield holds, str(offer)
+def nothing_expires(record):
+    for offer in record.offers:
+        yield offer.expired_at == NEVER, str(offer)

@@ -1,6 +1,7 @@
 """Rosters, excuses, clocks, expiry and frames, on records written by hand."""
 
 import math
+from collections import defaultdict
 from dataclasses import replace
 from types import SimpleNamespace
 from typing import Any
@@ -171,53 +172,47 @@ def test_a_corrected_time_may_be_wrong_only_by_the_jumps_after_it() -> None:
 CREEP = [hit("skew", 2 + step / 100, hours=0.03) for step in range(100)]
 
 
-@pytest.mark.parametrize(
-    ("faults", "expired_at", "verdict"),
-    [
-        ([], 11.1, "kept"),
-        ([], 20, "kept"),
-        ([], math.inf, "kept"),
-        ([], 10.9, "BREACHED"),
-        ([hit("skew", 2, hours=-3)], 10.9, "BREACHED"),
-        (CREEP, 8.1, "kept"),
-        (CREEP, 7.9, "BREACHED"),
-        ([hit("skew", 2, hours=3)], 10.8, "kept"),
-        ([hit("skew", 2, hours=3)], 10.7, "BREACHED"),
-        ([hit("skew", 0.5, hours=3)], 8.1, "BREACHED"),
-    ],
-)
-def test_when_a_reading_of_hour_1_may_expire(faults: list[FaultRow], expired_at: float, verdict: str) -> None:
-    ledger = with_an_expiry(expired_at, min(expired_at, 20))
+@pytest.mark.parametrize("faults", [[], CREEP, [hit("skew", 2, hours=3)]])
+@pytest.mark.parametrize(("expired_at", "verdict"), [(math.inf, "kept"), (8, "BREACHED"), (20, "BREACHED")])
+def test_no_clock_or_full_flash_excuses_an_expiry(faults, expired_at: float, verdict: str) -> None:
+    ledger = [LedgerRow(at, 0, b"", "accepted", str(at), math.inf, math.inf) for at in (1, 8, 20)]
+    ledger[0] = ledger[0]._replace(expired_at=expired_at)
     assert judge(quiet(*faults, ledger=ledger, radio=FULL), NoLoss).verdict == verdict
 
 
-def with_an_expiry(expired_at: float, offered_at: float) -> list[LedgerRow]:
-    """Mote 0 takes 50 readings at hour 1, and one more later. Only the first has a fate."""
-    times = [1] * 50 + [offered_at]
-    rows = [
-        LedgerRow(at, 0, b"", "accepted", str(number), math.inf, math.inf) for number, at in enumerate(times)
-    ]
-    return [rows[0]._replace(expired_at=expired_at), *rows[1:]]
+def flight_that_brings(at: float, returned: set[str], met: range = range(MOTES)) -> Any:
+    """The evidence of a flight, as far as promise 3 reads it. Mote 0 gives only the readings `returned`."""
+    return SimpleNamespace(
+        name=f"the flight at {at}",
+        flight=FlightRow(0, at, False, dict.fromkeys(met, True)),
+        drone_at=at,
+        window_start=at - WINDOW,
+        everyone=SimpleNamespace(returned=returned),
+        own_sealed=dict.fromkeys(returned, False),
+        symbols=defaultdict(dict),
+    )
 
 
 @pytest.mark.parametrize(
-    ("radio", "offered_at", "verdict"),
+    ("first", "offered_at", "radio", "verdict"),
     [
-        (FULL, 12, "kept"),
-        ([], 12, "BREACHED"),
-        (FULL, 5, "BREACHED"),
-        (FULL, 13, "BREACHED"),
+        (flight_that_brings(5, {"old"}), 8, FULL, "kept"),
+        (flight_that_brings(5, {"old"}), 8, [], "BREACHED"),  # there was room
+        (flight_that_brings(5, {"old"}), 3, FULL, "BREACHED"),  # no reading needed the room afterwards
+        (flight_that_brings(5, {"old"}, range(1, MOTES)), 8, FULL, "BREACHED"),  # the source was not told
+        (flight_that_brings(0.5, set()), 8, FULL, "BREACHED"),  # it was never fetched
     ],
 )
-def test_it_may_only_give_way_to_another(radio: list[RadioRow], offered_at: float, verdict: str) -> None:
-    assert judge(quiet(ledger=with_an_expiry(12, offered_at), radio=radio), NoLoss).verdict == verdict
-
-
-@pytest.mark.parametrize(("flash_bytes", "verdict"), [(FLASH_BYTES, "kept"), (4 * FLASH_BYTES, "BREACHED")])
-def test_or_for_a_flash_that_is_full_by_its_own_size(flash_bytes: int, verdict: str) -> None:
-    run = quiet(ledger=with_an_expiry(12, 12), radio=[RadioRow(5, 0, 0, 0, 0, 0, 0, FLASH_BYTES, 0)])
-    run = replace(run, survey=replace(run.survey, flash_bytes=flash_bytes))
-    assert judge(run, NoLoss).verdict == verdict
+def test_a_pending_reading_gives_way_only_once_it_is_fetched(first, offered_at, radio, verdict) -> None:
+    offers = {"old": 1, "new": offered_at}
+    ledger = [LedgerRow(at, 0, b"", "accepted", name, math.inf, math.inf) for name, at in offers.items()]
+    checker = NoLoss(History(quiet(ledger=ledger, radio=radio)), 1)
+    if offered_at < first.drone_at:
+        first = flight_that_brings(first.drone_at, set(offers))
+    checker.examine(first)
+    checker.examine(flight_that_brings(20, {"new"}))
+    checker.conclude()
+    assert checker.finding.verdict == verdict
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,6 @@ from itertools import islice
 import pytest
 
 from frostline.audit.history import History
-from frostline.audit.promises.p3_no_loss import NoLoss
 from frostline.audit.promises.p7_liveness import Liveness
 from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.record.events import RadioRow
@@ -124,37 +123,17 @@ def test_a_backlog_has_six_hours_or_twice_its_wait(
 
 
 @pytest.mark.parametrize(
-    ("window_hours", "expired_at", "broken"),
-    [
-        (7, 7.99, ["3"]),  # too early for those that were taken after hour 1
-        (7, 8.0, ["3", "7"]),  # not before the backlog was due
-        (6, math.inf, []),  # the window ends first
-        (7, math.inf, ["7"]),
-    ],
+    ("window_hours", "expired_at", "verdict"),
+    [(6, math.inf, "kept"), (7, math.inf, "BREACHED"), (7, 7.5, "BREACHED")],
 )
-def test_a_backlog_is_owed_no_seal_once_it_has_expired(
-    window_hours: int, expired_at: float, broken: list[str]
+def test_a_backlog_is_owed_a_seal_unless_its_window_ends_first(
+    window_hours: int, expired_at: float, verdict: str
 ) -> None:
-    assert broken_by_an_unsealed_backlog(window_hours, lambda at: expired_at) == broken
-
-
-@pytest.mark.parametrize(("steps", "broken"), [(0, ["3"]), (5, [])])
-def test_only_a_clock_that_crept_lets_a_backlog_off_by_an_early_expiry(steps: int, broken: list[str]) -> None:
-    creep = [
-        FaultRow("skew", 3 + step / 10, math.inf, 0, 0, list(range(10)), hours=0.22) for step in range(steps)
-    ]
-    assert broken_by_an_unsealed_backlog(7, lambda at: at + 5.95, *creep) == broken
-
-
-def broken_by_an_unsealed_backlog(
-    window_hours: int, expire: Callable[[float], float], *faults: FaultRow
-) -> list[str]:
     """The readings of hours 0 to 2 wait for a partition to heal, are due at hour 8, and never seal."""
-    run = record(lambda at: math.inf if at < 2 else at + 1, fault("partition", 20, until=2), *faults)
-    ledger = [row._replace(expired_at=expire(row.at)) if row.at < 2 else row for row in run.ledger]
+    run = record(lambda at: math.inf if at < 2 else at + 1, fault("partition", 20, until=2))
+    ledger = [row._replace(expired_at=expired_at) if row.at < 2 else row for row in run.ledger]
     run = replace(run, ledger=ledger, survey=replace(SURVEY, window_hours=window_hours))
-    is_early = any("expired before" in str(breach) for breach in judge(run, NoLoss).breaches)
-    return ["3"] * is_early + ["7"] * bool(judge(run, Liveness).breaches)
+    assert judge(run, Liveness).verdict == verdict
 
 
 def test_a_reading_lost_long_ago_does_not_lengthen_a_backlogs_wait() -> None:

@@ -3,7 +3,6 @@
 from collections import Counter
 
 _LONG_PAUSE_S = 50  # real, or of the survey's time if the offer has no uptime_s (docs/formats.md)
-_PENDING_MIN = 64  # that any mote has room for
 
 
 def submissions(history):
@@ -30,32 +29,17 @@ def _has_a_cause(history, submit):
 
 
 def fates(history):
-    window = history.survey.window
     for one in history.readings.values():
         final = None
         for fate in one.fates:
-            state, age, span = fate["state"], fate["h1"] - one.h0, (one.mote, one.t0, fate["t1"])
+            state, span = fate["state"], (one.mote, one.t0, fate["t1"])
             text = f"{one.id}, taken at hour {one.h0}, is {state} at hour {fate['h1']}"
             is_lost = any(loss.get("bits") != 1 for loss in history.at("loss", *span))  # one bit is mended
-            has_jumped = history.at("jump", *span)
             if not is_lost:
                 yield "C4 never silently dropped", state != "unknown", text
                 yield "C1 a fate is final", final in (None, state), f"{text}, after {final}"
-            if state == "expired" and not final and not has_jumped:
-                yield "C6 no early expiry", age >= window, text
-            if not final:
-                is_short = state == "expired" and _most_waiting(history, one, fate) >= _PENDING_MIN
-                yield "C6 time alone expires nothing", state != "expired" or is_short, text
-            final = final or (state if state in ("sealed", "expired") else None)
-
-
-def _most_waiting(history, one, fate):
-    """Its mote's readings of up to then, but for those known to have sealed before it could expire."""
-    due = one.h0 + history.survey.window
-    own = (other for other in history.readings.values() if other.mote == one.mote and other.t0 <= fate["t1"])
-    return sum(
-        not any(told["state"] == "sealed" and told["h1"] < due for told in other.fates) for other in own
-    )
+            yield "C6 nothing expires", state != "expired", text
+            final = final or (state if state == "sealed" else None)
 
 
 def pending_readings_reach_the_drone(history):

@@ -13,7 +13,6 @@ from frostline.formats.survey import BLOCK_BYTES
 from frostline.sim.board_crystal import drift_max
 from frostline.sim.crystal import DRIFT_MAX
 
-_UNNOTICED_HOURS_MAX = 0.25  # of one step: a mote that reboots counts a short absence as time passed
 _TO_AND_FRO_HOURS = 4 / 60  # jumps that never gain more than this between them make no time pass
 _COPIES = 2  # of the drone's setting, on a mote's flash
 
@@ -54,12 +53,6 @@ class Clocks:
         first = totals[bisect_right(times, after - self._lag_hours)]
         last = totals[bisect_right(times, by + self._lag_hours)]
         return Jumps(last.back - first.back, last.forward - first.forward)
-
-    def crept(self, mote: int, after: float, by: float) -> float:
-        """Hours forward that the mote may take for time passed. A long step it can notice."""
-        skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
-        steps = (skew.hours for skew in skews if skew.hours > 0 and skew.at > after - self._lag_hours)
-        return min(sum(min(step, _UNNOTICED_HOURS_MAX) for step in steps), self.gained(mote, after, by))
 
     def gained(self, mote: int, after: float, by: float) -> float:
         """Hours that its clock has jumped forward, but none if it only went a little to and fro."""

@@ -1,6 +1,7 @@
-"""Promise 3: an accepted reading is pending, sealed or reported as expired, while its flash lasts.
+"""Promise 3: an accepted reading is pending or sealed, for as long as its source's flash lasts.
 
-Time alone expires nothing, and a source gives the drone all that it keeps, of any age.
+Nothing expires. A source erases a reading only for room, and only if it is sealed or a drone has fetched it.
+It gives the drone all that it keeps, of any age.
 While nothing seals, 99% of the readings that a dead source had three hours to spread come home.
 """
 
@@ -13,7 +14,6 @@ import numpy as np
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.promises.base import Checker
 from frostline.audit.record import DEATHS, OUTAGES, LedgerRow
-from frostline.audit.values import TIME_GOOD_TO_HOURS
 
 _FULL_SHARE = 3 / 4  # a flash of which less was ever written has never been short of room
 _SPREADING_HOURS = 3
@@ -21,7 +21,7 @@ _PERCENT_HOME = 99
 
 
 class NoLoss(Checker):
-    """Follows each accepted reading to its seal, its expiry or the drone."""
+    """Follows each accepted reading to its seal or to the drone."""
 
     promise = "3"
     title = "Never silently dropped"
@@ -38,17 +38,32 @@ class NoLoss(Checker):
             and not unreadable[row.mote]
             and not self.history.may_have_lost(row.mote, row.at, evidence.drone_at + lag_hours)
         ]
-        pending = [row for row in at_hand if min(row.sealed_at, row.expired_at) > at]
+        pending = [row for row in at_hand if row.sealed_at > at]
         self.finding.count("pending_at_flights", len(pending))
         self.finding.count("pending_and_spread", sum(bool(evidence.symbols[row.reading]) for row in pending))
-        dropped = [_name(row) for row in pending if row.reading not in evidence.everyone.returned]
+        unreturned = [row for row in pending if row.reading not in evidence.everyone.returned]
+        dropped = [_name(row) for row in unreturned if not self._may_have_given_way(row, evidence.drone_at)]
         self.finding.breach(f"{evidence.name}: pending, and its source answered, yet not returned", dropped)
+        self._note_fetched(evidence)
         absent = [row for row in at_hand if row.reading not in evidence.own_sealed]
         erased = [_name(row) for row in absent if self._has_room_for_all(row.mote, evidence.drone_at)]
         self.finding.breach(f"{evidence.name}: its source had room to keep it, yet did not give it", erased)
         untold = [row for row in at_hand if evidence.own_sealed.get(row.reading) and self._is_untold(row, at)]
         self.finding.breach(f"{evidence.name}: sealed, and its sensor was never told", [*map(_name, untold)])
         self._check_spreading(evidence)
+
+    def _note_fetched(self, evidence: FlightEvidence) -> None:
+        """Record which readings this flight brought home, and could tell their sources of."""
+        for row in self.record.ledger:
+            if row.mote in evidence.flight.current and row.reading in evidence.everyone.returned:
+                self._fetched_at.setdefault(row.reading, evidence.flight.at)
+
+    def _may_have_given_way(self, row: LedgerRow, by: float) -> bool:
+        """Whether a drone had fetched the pending reading, and its source then needed room for another."""
+        fetched_at = self._fetched_at.get(row.reading, math.inf)
+        lag_hours = self.record.lag_hours
+        since = max(fetched_at, self._full_from[row.mote]) - lag_hours
+        return any(since <= one.at <= by + lag_hours for one in self._offers[row.mote])
 
     def _check_spreading(self, evidence: FlightEvidence) -> None:
         """Each dead source's readings are sought in that quorum of its company which holds least of them."""
@@ -123,35 +138,16 @@ class NoLoss(Checker):
         finding.breach(
             "an id is missing or used twice", [repr(one) for one in uses if uses[one] > 1 or not one]
         )
-        early = [f"{_name(row)}, at hour {row.expired_at:.3f}" for row in accepted if self._is_early(row)]
-        finding.breach(f"expired before {self.record.survey.window_hours} hours", early)
-        unsettled = [row for row in accepted if min(row.sealed_at, row.expired_at) == math.inf]
-        needless = [_name(row) for row in accepted if row.expired_at < math.inf and not self._gave_way(row)]
-        finding.breach("expired, though no new reading needed its room", needless)
+        expired = [_name(row) for row in accepted if row.expired_at < math.inf]
+        finding.breach("expired", expired)
         sealed = sum(row.sealed_at < math.inf for row in accepted)
-        expired = len(accepted) - sealed - len(unsettled)
-        finding.figures.update(offered=len(ledger), accepted=len(accepted), sealed=sealed, expired=expired)
+        finding.figures.update(offered=len(ledger), accepted=len(accepted), sealed=sealed)
+        finding.figures["expired"] = len(expired)
         if accepted:
             finding.margin = (
-                f"{len(accepted):,} of {len(ledger):,} accepted: {sealed:,} sealed, {expired:,} expired;"
+                f"{len(accepted):,} of {len(ledger):,} accepted: {sealed:,} sealed;"
                 f" {finding.figures.get('pending_at_flights', 0):,} pending ones sought at flights"
             )
-
-    def _is_early(self, row: LedgerRow) -> bool:
-        """Only the creep of its source's own clock may bring an expiry on, and no one long jump."""
-        if row.expired_at == math.inf:
-            return False
-        crept = self.history.clocks.crept(row.mote, row.at, row.expired_at)
-        slack = TIME_GOOD_TO_HOURS + self.record.lag_hours
-        return row.expired_at + crept + slack < row.at + self.record.survey.window_hours
-
-    def _gave_way(self, row: LedgerRow) -> bool:
-        """Whether its source was offered another once it could expire, and was then short of room."""
-        offers, told = self._offers[row.mote], row.expired_at + self.record.lag_hours
-        latest = max(one.at for one in offers if one.at <= told or one is row)
-        if latest == row.at or self._is_early(row._replace(expired_at=min(latest, row.expired_at))):
-            return False
-        return self._full_from[row.mote] <= told
 
     def _has_room_for_all(self, mote: int, at: float) -> bool:
         return at < self._full_from[mote]
@@ -162,6 +158,11 @@ class NoLoss(Checker):
         return (
             row.sealed_at == math.inf and at + self.record.lag_hours < self.record.hours and not has_gone_down
         )
+
+    @cached_property
+    def _fetched_at(self) -> dict[str, float]:
+        """By reading: the hour of the first flight that fetched it and met its source."""
+        return {}
 
     @cached_property
     def _offers(self) -> dict[int, list[LedgerRow]]:

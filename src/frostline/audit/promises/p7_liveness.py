@@ -179,7 +179,7 @@ class Liveness(Checker):
         for since, until in self.history.without_a_majority:
             if since < due and row.at < until:
                 due, has_waited = until + max(_BACKLOG_HOURS, 2 * (until - since)), True
-        is_owed = due < min(row.at + self.record.survey.window_hours, row.expired_at)
+        is_owed = due < row.at + self.record.survey.window_hours
         is_owed &= row.outcome == "accepted" and self._is_in(SLOW_TIER._replace(hours=due - row.at), row)
         return has_waited and (row.sealed_at <= due or not is_owed)
 
@@ -216,10 +216,9 @@ class Liveness(Checker):
             wait_hours = healed - min(row.at for row, _ in waiting)
             deadline = healed + max(_BACKLOG_HOURS, 2 * wait_hours)
             for row, until in waiting:
-                # Whether an expiry came too early is for promise 3 to say.
-                expiry = min(row.at + self.record.survey.window_hours, row.expired_at)
+                window_end = row.at + self.record.survey.window_hours
                 if (
-                    deadline <= min(until, self.record.hours, expiry)
+                    deadline <= min(until, self.record.hours, window_end)
                     and history.stays(history.up, row.mote, row.at, healed)
                     and not history.may_have_lost(row.mote, row.at, deadline)
                 ):
