@@ -15,7 +15,8 @@ from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.outlook import outlook_of
 from frostline.watch.profiles import LISTED_MAX, MoteReadings, latest_of, series_of
 from frostline.watch.risks import risks_of
-from frostline.watch.site_view import SiteState, SiteView
+from frostline.watch.site_panels import SiteState, panels_of
+from frostline.watch.site_view import SiteView
 from frostline.watch.view import View
 from frostline.watch.watcher import Watcher
 
@@ -95,7 +96,7 @@ def _site_state(
     site: SiteView | str | None, templates: jinja2.Environment, chosen: Mapping[str, str], mote: int | None
 ) -> SiteState:
     if isinstance(site, SiteView):
-        return site.state(templates, chosen, mote)
+        return panels_of(site).state(templates, chosen, mote)
     return {"site": f'<p class="alert">{escape(site)}</p>' if site else "", "station": ""}, None
 
 

@@ -19,10 +19,10 @@ from frostline.report.states import Waiting
 from frostline.watch.archive_view import ArchiveView
 from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.watch.profiles import ShownReading, latest_of, shown_readings
+from frostline.watch.site_view import SiteView
 
 if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
     from frostline.watch.mesh_view import MeshView
-    from frostline.watch.site_view import SiteView
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 EARLY = "before the first flight"
@@ -74,7 +74,7 @@ class View:
         archive: ArchiveView | None,
         metadata: SurveyMetadata,
         thresholds: Thresholds,
-        site: "SiteView | str | None" = None,
+        site: SiteView | str | None = None,
     ) -> None:
         self.version = secrets.token_hex(8)
         self.mesh = mesh
