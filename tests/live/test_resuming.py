@@ -16,13 +16,13 @@ from pathlib import Path
 
 import pytest
 
+from frostline.assessment.gaps import gaps_of_flights
 from frostline.audit.record import read_record
 from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.record.events import FaultBegan
 from frostline.record.log import require_no_hole
 from frostline.record.run_folder import RunFolder
-from frostline.report.gaps import gaps_of_flights
 from frostline.testbed.live import LiveMesh, NotAccepted
 from frostline.testbed.live.control import socket_address
 from frostline.testbed.live.folder import Checkpoint, read_checkpoint, save_checkpoint

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from frostline.assessment.follower import RunFollower
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
-from frostline.watch.follower import RunFollower
 from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh
 from tests.support.small_mesh import contents, play_mesh

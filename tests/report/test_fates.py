@@ -5,10 +5,10 @@ from dataclasses import replace
 
 import pytest
 
+from frostline.assessment.fates import count_fates, headline
+from frostline.assessment.states import Fate
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow
-from frostline.report.fates import count_fates, headline
-from frostline.report.states import Fate
 from tests.report.test_pending import MOTES, OLD, STRIP, fault
 
 SEALED = OLD._replace(sealed_at=6)

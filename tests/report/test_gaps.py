@@ -4,11 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from frostline.assessment.gaps import gaps_of_flights
 from frostline.audit.record import read_record
 from frostline.drone.archive import open_archive
 from frostline.mote.events import RoundDecided, RoundStarted
 from frostline.record.mote_events import read_mote_events
-from frostline.report.gaps import gaps_of_flights
 from frostline.sim.replayed_motes import fly_all_again
 from tests.support.small_mesh import play_mesh
 

@@ -6,6 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from frostline.assessment.pending import why_pending
+from frostline.assessment.reasons import last_reasons
+from frostline.assessment.states import Cause
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks
 from frostline.audit.record import FaultRow, LedgerRow
@@ -18,10 +21,7 @@ from frostline.mote.events import (
     RoundEnded,
     RoundLeft,
 )
-from frostline.report.pending import why_pending
-from frostline.report.reasons import last_reasons
 from frostline.report.run_report import RunReport
-from frostline.report.states import Cause
 from tests.audit.records import roll_call, strip
 from tests.report.runs import simulate
 

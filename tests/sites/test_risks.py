@@ -10,8 +10,8 @@ from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
 from werkzeug.serving import make_server
 
+from frostline.assessment import watcher
 from frostline.formats.health import Link
-from frostline.watch import watcher
 from tests.report.browser import PHONE_PX, chromium
 from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.bench import wait_until

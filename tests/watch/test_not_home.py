@@ -5,11 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from frostline.assessment.ledger import Readings, states_at
 from frostline.csv_files import rows_of
 from frostline.formats.health import Battery
 from frostline.formats.survey import HOUR_S
-from frostline.report.readings import Readings
-from frostline.report.run_map import states_at
 from frostline.report.states import STATES
 from tests.support.bench import wait_until
 from tests.support.commands import frostline

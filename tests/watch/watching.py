@@ -12,6 +12,8 @@ from typing import Any
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from frostline.assessment.motes import Thresholds
+from frostline.assessment.watcher import Watcher, sources_at
 from frostline.drone.archive import Health, HealthRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
@@ -23,9 +25,7 @@ from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
-from frostline.watch.motes import Thresholds
 from frostline.watch.server import application
-from frostline.watch.watcher import Watcher, sources_at
 from tests.support.commands import PROGRAM
 
 PROBE = ProbeLayout([0, 0.5, 2])

@@ -35,8 +35,8 @@ from frostline.testbed.live.client import UnknownReading
 if TYPE_CHECKING:
     from collections.abc import Sequence
 
+    from frostline.assessment.risks import Risk
     from frostline.drone.next_flight import NextFlight
-    from frostline.watch.risks import Risk
 
 DOWN = 1
 NOT_SEALED = 1
@@ -165,8 +165,8 @@ def up(
 
 
 def show_mesh_status(run: Path, archive: Path | None, as_json: bool) -> None:
+    from frostline.assessment.risks import risks_of
     from frostline.cli.real_survey import view_of
-    from frostline.watch.risks import risks_of
 
     mesh = LiveMesh(run)
     found = mesh.status()

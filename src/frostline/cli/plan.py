@@ -155,13 +155,13 @@ def plan(
       frostline plan scenarios/cirque.geojson -k 40 --range-m 140 --motes 170
       frostline plan boreholes.csv --every 10min --visited monthly --range-m 300
     """
+    from frostline.assessment.standing_cost import SLEEP_UA
     from frostline.audit.workers import cores
     from frostline.plan.flights import Drone, Flights
     from frostline.plan.outputs import summary, write_outputs
     from frostline.plan.proposal import Options, read_proposal
     from frostline.plan.remedies import find_remedies
     from frostline.plan.survey_plan import SurveyPlan
-    from frostline.report.standing_cost import SLEEP_UA
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
     words = Words.take(given)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from frostline.cli.options import print_result
 
 if TYPE_CHECKING:
-    from frostline.watch.view import View
+    from frostline.assessment.view import View
 
 IN_TROUBLE = 1
 BATTERY_DAYS = 180  # that a battery must last, unless `watch` is told otherwise
@@ -45,8 +45,8 @@ def report_on(source: Path, as_json: bool) -> None:
 
 
 def view_of(source: Path, archive: Path | None) -> "View":
+    from frostline.assessment.motes import Thresholds
+    from frostline.assessment.watcher import Watcher, sources_at
     from frostline.exports.metadata import SurveyMetadata
-    from frostline.watch.motes import Thresholds
-    from frostline.watch.watcher import Watcher, sources_at
 
     return Watcher(sources_at(source, archive), SurveyMetadata(), Thresholds(BATTERY_DAYS, None)).view()

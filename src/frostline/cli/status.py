@@ -45,11 +45,11 @@ def report(run: Path, quick: bool, as_json: bool, jobs: int | None) -> None:
     if is_real(run):
         report_on(run, as_json)
         return
+    from frostline.assessment.fates import headline
+    from frostline.assessment.risks import risks_of
     from frostline.audit.workers import cores
     from frostline.record.run_folder import is_live
-    from frostline.report.fates import headline
     from frostline.report.run_report import RunReport
-    from frostline.watch.risks import risks_of
 
     with status_line() as say:
         page = RunReport(run, jobs or cores(), quick, say)

@@ -6,14 +6,14 @@ from pathlib import Path
 
 import click
 
+from frostline.assessment.motes import Thresholds
+from frostline.assessment.watcher import Watcher, sources_at
 from frostline.cli.options import Number, depths_option, site_option, start_option
 from frostline.cli.real_survey import BATTERY_DAYS
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError, how_to_install
 from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.probe import probe_at
-from frostline.watch.motes import Thresholds
-from frostline.watch.watcher import Watcher, sources_at
 
 
 @click.command()

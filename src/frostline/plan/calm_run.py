@@ -7,6 +7,8 @@ from pathlib import Path
 from statistics import median
 from typing import NamedTuple
 
+from frostline.assessment.standing_cost import SLEEP_UA
+from frostline.assessment.wording import counted
 from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import read_record
 from frostline.errors import UserError
@@ -22,8 +24,6 @@ from frostline.plan.sizing import survivors_of
 from frostline.plan.visits import own_bytes_an_hour
 from frostline.record.figures import figures_of
 from frostline.report.energy import Energy
-from frostline.report.page import counted
-from frostline.report.standing_cost import SLEEP_UA
 from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.simulator import Simulator
 

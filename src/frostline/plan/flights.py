@@ -11,6 +11,7 @@ import shapely
 from numpy.typing import NDArray
 from scipy.spatial import KDTree
 
+from frostline.assessment.wording import counted
 from frostline.audit.record import Points
 from frostline.errors import UserError
 from frostline.formats.cc2420 import DRONE_CALL_S
@@ -24,7 +25,6 @@ from frostline.plan.hovering import TooFar, in_sorties, places_over
 from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
 from frostline.plan.visits import longest_visit_s, visits_s
-from frostline.report.page import counted
 from frostline.routes.clearance import is_ground_known
 from frostline.routes.missions import HEIGHT_M, SPEED_M_S, Mission, Stop
 from frostline.routes.paths import length_of, longest_passes_m, met_along, stretch, sweep

@@ -5,12 +5,12 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse.csgraph import maximum_flow
 
+from frostline.assessment.wording import counted
 from frostline.audit.necks import vertex_network
 from frostline.audit.record import Mask
 from frostline.audit.subsets import distances_m
 from frostline.plan.load_model import estimate_load
 from frostline.plan.site import Site
-from frostline.report.page import counted
 
 _NECKS_MAX = 5
 _LOAD_MIN = 2  # times the mean. On open ground the highest is about 1.6

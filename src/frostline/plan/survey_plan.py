@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from frostline.assessment.standing_cost import SLEEP_UA
+from frostline.assessment.wording import counted
 from frostline.audit.record import Mask
 from frostline.audit.workers import share_out
 from frostline.drone.next_flight import HoldingTime
@@ -22,8 +24,6 @@ from frostline.plan.landslides import (
 )
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
-from frostline.report.page import counted
-from frostline.report.standing_cost import SLEEP_UA
 from frostline.sim.scenario.resolved import ResolvedScenario
 
 CALM_RUN, _LANDSLIDE_RUN = "as-given", "landslide"  # their folders

@@ -7,22 +7,16 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from frostline.audit.record import DEATHS, Mask, Record
+from frostline.assessment.meters import Amounts, Meters, known_mean
 from frostline.csv_files import parse_as, read_table
 from frostline.formats.cc2420 import LISTEN_MW, ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
-from frostline.inputs.layouts import layout_of_run
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import KindRow
-from frostline.record.processor import method_of, processors_of
 from frostline.report.basin_map import Layer, Ramp, Style
 from frostline.report.charts import BLUE, GREY, ORANGE, SHARE, Axis, Chart, Curve, Limit, hours_axis
 from frostline.report.page import span, unit_for
-from frostline.report.standing_cost import SLEEP_UA, StandingCost
-
-Amounts = NDArray[np.float64]
 
 _PURPOSES = {
     "Carrying readings and shares": ("Fragment",),
@@ -76,38 +70,8 @@ class Duty(NamedTuple):
     peak_s: float
 
 
-class Energy:
-    """`hourly_mj` and `peak_frames` are indexed by hour, then mote, and are nan where a mote was never up."""
-
-    def __init__(self, record: Record, sleep_ua: float = SLEEP_UA) -> None:
-        self._record = record
-        self.standing = StandingCost.of(record, sleep_ua)
-        shape = max((row.hour + 1 for row in record.radio), default=0), record.survey.motes
-        cells = [row.hour for row in record.radio], [row.mote for row in record.radio]
-        self.hourly_mj = np.full(shape, math.nan)
-        self.peak_frames = np.full(shape, math.nan)
-        self.hourly_mj[cells] = [row.energy_mj for row in record.radio]
-        self.peak_frames[cells] = [row.peak_frames for row in record.radio]
-        self._on_s, self._peak_on_s = np.full((2, *shape), math.nan)
-        if record.sleeps:
-            self._on_s[cells] = [on.tx_s + on.rx_s for on in record.on_times]
-            self._peak_on_s[cells] = [on.peak_on_s for on in record.on_times]
-        self.mean_mj = _mean(self.hourly_mj, axis=0)
-        # Motes that sleep spend much of their first hour's energy on finding each other, and only once.
-        self.counts_start_up_once = record.sleeps and len(self.hourly_mj) > 1
-        total_mj = self.hourly_mj.copy()
-        self.processor_method = ""  # empty if the processor is left out
-        if processors := processors_of(record.path, record.radio):
-            total_mj[cells] += processors.energies_mj
-            self.processor_method = method_of(processors.counted_motes)
-        rate_mj = _mean(total_mj[1:] if self.counts_start_up_once else total_mj, axis=0)
-        batteries_j = layout_of_run(record.path).batteries_j
-        self._batteries_mj = 1_000 * np.array(batteries_j)
-        self.life_hours: Amounts = self._batteries_mj / (rate_mj + self.standing.mj_per_hour)
-        for fault in record.faults:
-            if fault.kind in DEATHS:
-                self.life_hours[fault.motes] = fault.at if fault.kind == "drained" else math.nan
-        self._is_projected: Mask = ~np.isnan(self.life_hours)
+class Energy(Meters):
+    """A run's meters as the figures, charts and map layers of a report or a plan."""
 
     def lives(self) -> Lives | None:
         """Of the motes that were not destroyed."""
@@ -131,7 +95,7 @@ class Energy:
     def duty(self) -> Duty | None:
         if not self._record.on_times:
             return None
-        by_mote_s = _mean(self._on_s, axis=0)
+        by_mote_s = known_mean(self._on_s, axis=0)
         longest_s = -np.sort(-by_mote_s[~np.isnan(by_mote_s)])
         busiest_s = longest_s[: math.ceil(len(longest_s) / 100)].mean()
         mean_s, peak_s = np.nanmean(self._on_s), np.nanmax(self._peak_on_s)
@@ -167,7 +131,7 @@ class Energy:
         most_mj, most_frames = (np.fmax.reduce(table, axis=1) for table in (self.hourly_mj, self.peak_frames))
         energy = [
             Curve("that hour's busiest mote", ORANGE, middles, most_mj),
-            Curve("the mean", BLUE, middles, _mean(self.hourly_mj, axis=1)),
+            Curve("the mean", BLUE, middles, known_mean(self.hourly_mj, axis=1)),
         ]
         charts = [
             Chart("Radio energy in each hour", hours, Axis.holding("mJ", np.nanmax(most_mj)), energy),
@@ -185,7 +149,7 @@ class Energy:
             axis = Axis.holding("seconds", max(np.nanmax(most_s), ON_S_PER_HOUR * is_limited))
             curves = [
                 Curve("any one mote, in 60 minutes", ORANGE, middles, most_s),
-                Curve("the mean", BLUE, middles, _mean(self._on_s, axis=1)),
+                Curve("the mean", BLUE, middles, known_mean(self._on_s, axis=1)),
             ]
             limit = Limit("budget", ON_S_PER_HOUR) if is_limited else None
             charts.append(Chart("Time with the radio on", hours, axis, curves, y_limit=limit))
@@ -223,9 +187,3 @@ class Energy:
 def energy_ramp(amounts_mj: Sequence[Amounts] | Amounts) -> Ramp:
     """A few outliers must not wash out the rest."""
     return Ramp("mJ", 0, math.ceil(np.nanquantile(amounts_mj, 0.995)))
-
-
-def _mean(table: Amounts, axis: int) -> Amounts:
-    counts = (~np.isnan(table)).sum(axis=axis)
-    means: Amounts = np.nansum(table, axis=axis) / np.where(counts, counts, math.nan)
-    return means

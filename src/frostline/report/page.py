@@ -5,6 +5,7 @@ from pathlib import Path
 
 import jinja2
 
+from frostline.assessment.wording import counted
 from frostline.atomic_write import atomic_writes, require_replaceable
 from frostline.errors import writing
 
@@ -25,10 +26,6 @@ def span(hours: float) -> str:
 
 def number(value: float, decimals: int = 0) -> str:
     return f"{value:,.{decimals}f}" if math.isfinite(value) else "–"
-
-
-def counted(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
 def template_environment(*packages: str) -> jinja2.Environment:

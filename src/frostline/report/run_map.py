@@ -8,10 +8,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from frostline.assessment.ledger import Readings, dead_at, states_at
+from frostline.assessment.wording import counted
 from frostline.audit.history import History
 from frostline.audit.necks import Neck
-from frostline.audit.promises.p7_liveness import FAST_TIER
-from frostline.audit.record import DEATHS, Mask, Record
+from frostline.audit.record import Record
 from frostline.drone.archive import open_archive
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
@@ -26,8 +27,6 @@ from frostline.report.charts import (
     hours_axis,
 )
 from frostline.report.energy import Energy, energy_ramp
-from frostline.report.page import counted
-from frostline.report.readings import Readings
 from frostline.report.states import DEAD, STATES, VISITS
 from frostline.sim.scenario.placement import range_for
 
@@ -139,39 +138,9 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
     )
 
 
-def _dead(history: History, hour: float) -> Mask:
-    fatal = (one for one in history.record.faults if one.kind in DEATHS and one.at <= hour)
-    return history.record.mask([mote for fault in fatal for mote in fault.motes])
-
-
-def states_at(history: History, readings: Readings, hour: float) -> NDArray[np.intp]:
-    """The last of `STATES` that fits each mote."""
-    interval = history.interval_at(hour)
-    wiped_at = np.full(history.record.survey.motes, -np.inf)
-    for fault in history.record.faults:
-        if fault.kind == "wipe" and fault.at <= hour:
-            wiped_at[fault.motes] = np.maximum(wiped_at[fault.motes], fault.at)
-    lost = (readings.sealed_at == np.inf) & (readings.at < wiped_at[readings.mote])
-    pending = readings.pending(hour) & ~lost
-    fits = np.array(
-        [
-            np.ones_like(history.up[interval]),
-            readings.by_mote(readings.sealed_at <= hour) > 0,
-            (readings.first_missed_at <= hour) | (readings.by_mote(lost) > 0),
-            readings.by_mote(pending) > 0,
-            readings.by_mote(pending & (readings.at < hour - FAST_TIER.hours)) > 0,
-            ~history.joined[interval],
-            ~history.up[interval],
-            _dead(history, hour),
-        ]
-    )
-    states: NDArray[np.intp] = len(fits) - 1 - fits[::-1].argmax(axis=0)
-    return states
-
-
 def _pulls(history: History, hour: float) -> NDArray[np.intp]:
     """An index of `_PULLS` for each mote."""
-    pulls = _dead(history, hour) * _PULLS.index(DEAD)
+    pulls = dead_at(history, hour) * _PULLS.index(DEAD)
     flown = [flight for flight in history.record.flights if flight.at <= hour]
     for mote, is_current in flown[-1].current.items() if flown else ():
         pulls[mote] = 1 if is_current else 2

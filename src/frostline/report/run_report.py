@@ -6,6 +6,11 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from frostline.assessment.fates import count_fates, headline
+from frostline.assessment.gaps import chain_of, gaps_of
+from frostline.assessment.ledger import Readings
+from frostline.assessment.pending import why_pending
+from frostline.assessment.reasons import last_reasons
 from frostline.audit.check import check_history
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
@@ -20,15 +25,11 @@ from frostline.record.figures import figures_of
 from frostline.record.mote_events import read_mote_events
 from frostline.record.run_folder import is_live
 from frostline.report.energy import Energy
-from frostline.report.fates import count_fates, headline
 from frostline.report.flights import FlightSummary, motes_pulled, summarise_flight
-from frostline.report.gaps import chain_of, gaps_of
 from frostline.report.page import write_page
-from frostline.report.pending import why_pending
 from frostline.report.plain_promises import in_plain_words
-from frostline.report.readings import Readings
-from frostline.report.reasons import last_reasons
 from frostline.report.run_map import events_of, run_map, timeline
+from frostline.report.seal_charts import seal_charts
 
 _NECKS_NAMED_MAX = 5
 _RANK_CHARTS_MAX = 6
@@ -115,7 +116,7 @@ class RunReport:
             headline=headline(self.fates),
             plain_words=in_plain_words(record.survey),
             outcomes=Counter(row.outcome for row in record.ledger),
-            seal_charts=readings.seal_charts(),
+            seal_charts=seal_charts(record, readings),
             rank_charts=[one.chart for one in self.flights.values() if one.chart][-_RANK_CHARTS_MAX:],
         )
         return path

@@ -1,5 +1,4 @@
 """`frostline watch`: a live page and Prometheus metrics of a run or a drone's archive (docs/data.md).
 
-`watcher.py` notices what has changed on disk, and makes a `View` of it. The page and the metrics are both
-drawn from that view, so they agree.
+Both are drawn from one `View` of the package `assessment`, and work nothing out for themselves.
 """

@@ -5,12 +5,12 @@ from html import escape
 from operator import attrgetter, sub, truediv
 from typing import Any
 
+from frostline.assessment.profiles import MoteReadings, Series, ShownReading, series_of
+from frostline.assessment.view import EARLY, NOT_FETCHED, Hour, View
+from frostline.assessment.wording import counted
 from frostline.formats.dates import minute_of
 from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED, TEAL
-from frostline.report.page import counted
 from frostline.watch.means import means_of, shared_means
-from frostline.watch.profiles import MoteReadings, Series, ShownReading, series_of
-from frostline.watch.view import EARLY, NOT_FETCHED, Hour, View
 
 Figure = dict[str, Any]
 

@@ -2,12 +2,12 @@
 
 from collections.abc import Callable, Mapping, Sequence
 
+from frostline.assessment.motes import Defect, MoteFigures
+from frostline.assessment.view import View
 from frostline.report.basin_map import Style
 from frostline.report.charts import GREY, ORANGE, PALE, PURPLE, RED
 from frostline.report.states import STATES, VISITS
 from frostline.watch.figures import FROZEN_TO_THAWED, GROUND, INK, Figure, as_text, figure_of
-from frostline.watch.motes import Defect, MoteFigures
-from frostline.watch.view import View
 
 _SYMBOLS = {
     "dot": "circle",

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.watch.profiles import Series
+from frostline.assessment.profiles import Series
 
 _SHARE_KEPT = 0.7  # of the shared time. A sensor whose gaps would leave the others less has no mean
 

@@ -8,17 +8,18 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from frostline.assessment.archive_view import CAUSES, ArchiveView
+from frostline.assessment.motes import Defect
+from frostline.assessment.risks import risks_of
+from frostline.assessment.rounds import RoundOutcome
+from frostline.assessment.states import Cause, Whereabouts
+from frostline.assessment.view import NOT_FETCHED, View
 from frostline.drone.verdicts import Verdict
 from frostline.formats.survey import HOUR_S
-from frostline.report.states import STATES, VISITS, Cause, Whereabouts
-from frostline.watch.archive_view import CAUSES, ArchiveView
-from frostline.watch.motes import Defect
-from frostline.watch.risks import risks_of
-from frostline.watch.rounds import RoundOutcome
-from frostline.watch.view import NOT_FETCHED, View
+from frostline.report.states import STATES, VISITS
 
 if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
-    from frostline.watch.mesh_view import MeshView
+    from frostline.assessment.mesh_view import MeshView
 
 _FATES = "sealed", "pending", "expired", "refused", "unknown"  # of a reading that was offered
 _MOTE_LABELS = "mote", "name"

@@ -8,17 +8,17 @@ from typing import Any
 
 import jinja2
 
+from frostline.assessment.outlook import outlook_of
+from frostline.assessment.profiles import LISTED_MAX, MoteReadings, latest_of, series_of
+from frostline.assessment.risks import risks_of
+from frostline.assessment.site_view import SiteView
+from frostline.assessment.states import tally
+from frostline.assessment.view import View
+from frostline.assessment.watcher import Watcher
 from frostline.exports.boreholes import name_flags
-from frostline.report.states import tally
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
-from frostline.watch.outlook import outlook_of
-from frostline.watch.profiles import LISTED_MAX, MoteReadings, latest_of, series_of
-from frostline.watch.risks import risks_of
 from frostline.watch.site_panels import SiteState, panels_of
-from frostline.watch.site_view import SiteView
-from frostline.watch.view import View
-from frostline.watch.watcher import Watcher
 
 # Of panels.html.
 _PANELS = "header", "map", "mote", "readings", "compare", "hours", "replace", "tiles", "rounds", "pending"

@@ -11,6 +11,8 @@ import msgspec
 from flask import Flask, Response, abort, request
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
+from frostline.assessment.view import View
+from frostline.assessment.watcher import Watcher
 from frostline.csv_files import as_text
 from frostline.drone.coverage import name_spans
 from frostline.errors import UserError
@@ -18,8 +20,6 @@ from frostline.formats.dates import minute_of
 from frostline.report.page import template_environment
 from frostline.watch.metrics import metrics_text
 from frostline.watch.page_state import page_state
-from frostline.watch.view import View
-from frostline.watch.watcher import Watcher
 
 LOOPBACK = "127.0.0.1"
 

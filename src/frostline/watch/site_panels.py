@@ -8,13 +8,13 @@ import jinja2
 import numpy as np
 from numpy.typing import NDArray
 
+from frostline.assessment.profiles import Series
+from frostline.assessment.site_view import SiteView
 from frostline.sites import tables
 from frostline.sites.gaps import CAUSES
 from frostline.sites.history import History
 from frostline.sites.stations import Station, name_channel
 from frostline.watch import figures
-from frostline.watch.profiles import Series
-from frostline.watch.site_view import SiteView
 
 _LISTED_MAX = 50  # stations, in the table. The warnings are of all
 _TIMES_MAX = 1_500  # of a chart, which has fewer pixels

@@ -5,10 +5,11 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from frostline.assessment.risks import risks_of
+from frostline.assessment.view import View
+from frostline.assessment.wording import counted
 from frostline.formats.survey import HOUR_S
-from frostline.report.page import counted, write_page
-from frostline.watch.risks import risks_of
-from frostline.watch.view import View
+from frostline.report.page import write_page
 
 _NAMED_MAX = 8
 

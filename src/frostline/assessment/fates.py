@@ -6,10 +6,10 @@ from collections.abc import Container, Sequence
 from functools import cache
 from typing import get_args
 
+from frostline.assessment.states import Fate, FateCount, Whereabouts, tally
+from frostline.assessment.wording import counted
 from frostline.audit.history import History
 from frostline.audit.record import DATA_LOSSES, DEATHS, LedgerRow
-from frostline.report.page import counted
-from frostline.report.states import Fate, FateCount, Whereabouts, tally
 
 
 def count_fates(

@@ -3,12 +3,12 @@
 from math import inf
 from typing import NamedTuple
 
+from frostline.assessment.archive_view import LATE
+from frostline.assessment.motes import Defect
+from frostline.assessment.site_view import SiteView
+from frostline.assessment.states import Fate, FateCount
+from frostline.assessment.view import View
 from frostline.formats.probe import own_time_s
-from frostline.report.states import Fate, FateCount
-from frostline.watch.archive_view import LATE
-from frostline.watch.motes import Defect
-from frostline.watch.site_view import SiteView
-from frostline.watch.view import View
 
 
 class Outlook(NamedTuple):

@@ -11,13 +11,13 @@ from collections.abc import Container, Mapping, Sequence
 
 import numpy as np
 
+from frostline.assessment.reasons import StatedReason
+from frostline.assessment.states import Cause, Waiting
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, lasting_split
 from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER
 from frostline.audit.record import DEATHS, LedgerRow
 from frostline.mote.seal_bound import fewest_holders
-from frostline.report.reasons import StatedReason
-from frostline.report.states import Cause, Waiting
 
 
 def why_pending(

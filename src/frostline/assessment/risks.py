@@ -3,10 +3,10 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from frostline.assessment.outlook import Outlook, outlook_of
+from frostline.assessment.view import View
+from frostline.assessment.wording import counted
 from frostline.drone.coverage import name_spans
-from frostline.report.page import counted
-from frostline.watch.outlook import Outlook, outlook_of
-from frostline.watch.view import View
 
 _NAMED_MAX = 3
 

@@ -9,24 +9,23 @@ from typing import Literal
 
 import numpy as np
 
+from frostline.assessment.fates import fates_of
+from frostline.assessment.follower import RunFollower
+from frostline.assessment.gaps import gaps_of_flights
+from frostline.assessment.ledger import Readings, states_at
+from frostline.assessment.meters import Meters
+from frostline.assessment.pending import stoppage_of, why_pending
+from frostline.assessment.reasons import last_reasons
+from frostline.assessment.rounds import rounds_of
+from frostline.assessment.states import Cause, Fate, MoteState, tally
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks, lasting_split
 from frostline.audit.promises.p7_liveness import SLOW_TIER
 from frostline.audit.record import DEATHS, FaultRow
 from frostline.formats.survey import HOUR_S
 from frostline.record.run_folder import home_of, is_live
-from frostline.report.energy import Energy
-from frostline.report.fates import fates_of
-from frostline.report.gaps import gaps_of_flights
-from frostline.report.pending import stoppage_of, why_pending
-from frostline.report.readings import Readings
-from frostline.report.reasons import last_reasons
-from frostline.report.run_map import states_at
-from frostline.report.states import STATES, Cause, Fate, tally
 from frostline.testbed.live.control import is_attended
 from frostline.testbed.live.folder import read_checkpoint
-from frostline.watch.follower import RunFollower
-from frostline.watch.rounds import rounds_of
 
 Phase = Literal["running", "stopped", "finished", "unfinished"]  # the first two are a live mesh's
 
@@ -59,12 +58,12 @@ class MeshView:
         self.history = history = History(record)
         self.readings = Readings(record)
         self.fates = Counter(entry.state for entry in follower.state.ledger)
-        self.states = [STATES[index].label for index in states_at(history, self.readings, record.hours)]
+        self.states = [list(MoteState)[index] for index in states_at(history, self.readings, record.hours)]
         self.motes_up = 0 if phase == "stopped" else int(history.up[-1].sum())
         self.rounds = rounds_of(follower.mote_events, history)
         self.split = lasting_split(history)
         self.stoppage = Cause.SPLIT if self.split else stoppage_of(history)
-        self.life_hours = Energy(record).life_hours
+        self.life_hours = Meters(record).life_hours
         self.retired = set(np.flatnonzero(history.rosters.retired(record.hours)).tolist())
         if follower.state.rosters:  # a live mesh retires motes between flights too
             self.retired |= follower.state.rosters.retired

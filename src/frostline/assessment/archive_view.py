@@ -4,6 +4,10 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 
+from frostline.assessment.batteries import flat_at
+from frostline.assessment.off_route import motes_as_shown, unused_ids
+from frostline.assessment.profiles import is_ahead, may_be_latest
+from frostline.assessment.states import Cause, Waiting
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow, Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.messengers import MEASURING_S
@@ -14,10 +18,6 @@ from frostline.formats.probe import own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.seal_bound import fewest_holders, most_silent
-from frostline.report.states import Cause, Waiting
-from frostline.watch.batteries import flat_at
-from frostline.watch.off_route import motes_as_shown, unused_ids
-from frostline.watch.profiles import is_ahead, may_be_latest
 
 # An archive cannot tell who is dead, so its causes are fewer than a run's, and less sure.
 _SILENT = "Its source did not answer", "It may be dead. These were pending when it was last heard."

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
+from frostline.assessment.states import Fate, Whereabouts
 from frostline.drone.archive import Readings
 from frostline.drone.decode import Recovered
 from frostline.errors import Malformed
@@ -22,7 +23,6 @@ from frostline.formats.probe import Profile, own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S
 from frostline.record.ledger import LedgerEntry
-from frostline.report.states import Fate, Whereabouts
 
 _EVEN_STEPS = 1.32  # the longest of a run of steps to its shortest: jitter, but not four slots to three
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from math import ceil
 from pathlib import Path
 
+from frostline.assessment.profiles import ShownReading
 from frostline.drone.archive import Readings, open_archive
 from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.formats.limits import HOUR_S
@@ -13,7 +14,6 @@ from frostline.sites.gaps import Gap
 from frostline.sites.history import History, Holdings, history_of, unread_in
 from frostline.sites.series import has_a_slot
 from frostline.sites.stations import Site, Station
-from frostline.watch.profiles import ShownReading
 
 _SEALS_WITHIN_S = 3 * HOUR_S  # promise 7
 

@@ -4,6 +4,11 @@ import threading
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
+from frostline.assessment.archive_view import ArchiveView
+from frostline.assessment.motes import Thresholds
+from frostline.assessment.profiles import MoteReadings, mote_readings
+from frostline.assessment.site_view import SiteView
+from frostline.assessment.view import View
 from frostline.device.clock import SurveyClock
 from frostline.drone.archive import Readings, open_archive
 from frostline.drone.whereabouts import archive_at
@@ -15,15 +20,10 @@ from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.sites.site_file import find_site, read_site
-from frostline.watch.archive_view import ArchiveView
-from frostline.watch.motes import Thresholds
-from frostline.watch.profiles import MoteReadings, mote_readings
-from frostline.watch.site_view import SiteView
-from frostline.watch.view import View
 
 if TYPE_CHECKING:  # they need the testbed, which is loaded only for a run's folder
-    from frostline.watch.follower import RunFollower
-    from frostline.watch.mesh_view import Phase
+    from frostline.assessment.follower import RunFollower
+    from frostline.assessment.mesh_view import Phase
 
 _CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
 
@@ -113,7 +113,7 @@ class Watcher:
         if path and ((stamp := _stamp(path)) != self._stamps.get("survey") or is_restored):
             self._survey = read_survey(path)
             if run:
-                from frostline.watch.follower import RunFollower
+                from frostline.assessment.follower import RunFollower
 
                 self._follower = RunFollower(run, self._survey)
             self._stamps = {"survey": stamp}
@@ -163,14 +163,14 @@ class Watcher:
             is_real = self._survey and self._survey.start_unix_s is not None
             now_s = SurveyClock.of(self._survey).now_s() if self._survey and is_real else 0
             return max(round(now_s / HOUR_S, _CLOCK_DECIMALS), 0), "unfinished"
-        from frostline.watch.mesh_view import clock_of
+        from frostline.assessment.mesh_view import clock_of
 
         return clock_of(run)
 
     def _new_view(self, hour: float, phase: "Phase") -> View:
         mesh = None
         if self._follower:
-            from frostline.watch.mesh_view import MeshView
+            from frostline.assessment.mesh_view import MeshView
 
             self._follower.catch_up()
             flown_s = [flight.at_s for flight in self._archive.flights] if self._archive else []

@@ -9,20 +9,20 @@ from math import ceil, inf
 from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
+from frostline.assessment.archive_view import ArchiveView
+from frostline.assessment.motes import Defect, MoteFigures, Thresholds, mote_figures
+from frostline.assessment.profiles import ShownReading, latest_of, shown_readings
+from frostline.assessment.site_view import SiteView
+from frostline.assessment.states import Waiting
 from frostline.drone.coverage import CoverChain, name_spans
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.verdicts import Verdict
 from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN, Point
-from frostline.report.states import Waiting
-from frostline.watch.archive_view import ArchiveView
-from frostline.watch.motes import Defect, MoteFigures, Thresholds, mote_figures
-from frostline.watch.profiles import ShownReading, latest_of, shown_readings
-from frostline.watch.site_view import SiteView
 
 if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
-    from frostline.watch.mesh_view import MeshView
+    from frostline.assessment.mesh_view import MeshView
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 EARLY = "before the first flight"

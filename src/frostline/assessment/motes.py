@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from enum import Enum
 from typing import TYPE_CHECKING, NamedTuple
 
+from frostline.assessment.archive_view import ArchiveView
 from frostline.formats.survey import HOUR_S
-from frostline.watch.archive_view import ArchiveView
 
 if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
-    from frostline.watch.mesh_view import MeshView
+    from frostline.assessment.mesh_view import MeshView
 
 
 class Thresholds(NamedTuple):
