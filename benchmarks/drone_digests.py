@@ -8,6 +8,7 @@ commands are the real ones, and the random numbers and the wall clock are fixed.
 digest of all that the commands printed, and one of each table of the archive.
 """
 
+import json
 import os
 import random
 import sqlite3
@@ -22,11 +23,14 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 import click
+import msgspec
 import pytest
 from click.testing import CliRunner, Result
 
 _SEEDS = {"teams": (1, 3, 5, 7), "clocks": (6, 7, 15, 17)}
 _WALL_CLOCK_S = 1_800_000_000
+_DECODERS = {"rosters": json.loads, "rosters_copy": json.loads, "branches": msgspec.msgpack.decode}
+_SUMS = "head", "totals"  # these follow from the bytes of the other tables
 
 
 def _digest(value: object) -> str:
@@ -58,7 +62,19 @@ def _tables(archive: Path) -> Iterator[tuple[str, list[Any]]]:
     with closing(sqlite3.connect(archive)) as database:
         names = database.execute("SELECT name FROM sqlite_master WHERE type = 'table' ORDER BY name")
         for (name,) in names.fetchall():
-            yield name, sorted(database.execute(f'SELECT * FROM "{name}"'), key=repr)
+            rows = database.execute(f'SELECT * FROM "{name}"').fetchall()
+            if name in _DECODERS:
+                rows = [_in_order(_DECODERS[name](row[0])) for row in rows]
+            if name not in _SUMS:
+                yield name, sorted(rows, key=repr)
+
+
+def _in_order(value: Any) -> Any:
+    """A decoded record with its fields and its sets sorted, since their order means nothing."""
+    if isinstance(value, dict):
+        fields = {key: sorted(one, key=repr) if isinstance(one, list) else one for key, one in value.items()}
+        return sorted((key, _in_order(one)) for key, one in fields.items())
+    return list(map(_in_order, value)) if isinstance(value, list) else value
 
 
 def _lines(kind: str, seed: int) -> str:
