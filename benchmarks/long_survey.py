@@ -33,7 +33,8 @@ from frostline.drone import archive as archives
 from frostline.drone.archive import Health, HealthRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.stored import to_json
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.probe import ProbeLayout
@@ -85,19 +86,19 @@ class Season:
                     archive.note_mote(mote, "current", Health(report.heard_s, 0, 700, 90_000, 10, 0, 0))
             archive.end_flight(cover, [], 0, False)
 
-    def rosters(self) -> Rosters:
-        rosters = Rosters.at_deployment(MOTES)
+    def rosters(self) -> SurveyState:
+        rosters = SurveyState.at_deployment(MOTES)
         for flight in range(self.flights):
-            rosters.in_the_air_s[int(cover_of(flight).at_s)] = int(report_of(MOTES, flight).heard_s)
-        rosters.set_s = {mote: int(report_of(mote, self.flights - 1).heard_s) for mote in range(1, MOTES)}
-        rosters.lives = {mote: 1 + self._rng.getrandbits(31) for mote in rosters.set_s}
-        if hasattr(rosters, "numbered_s"):
-            rosters.numbered_s, rosters.window_s = 0, WINDOW_S
+            rosters.clocks.in_the_air_s[int(cover_of(flight).at_s)] = int(report_of(MOTES, flight).heard_s)
+        rosters.clocks.set_s = {
+            mote: int(report_of(mote, self.flights - 1).heard_s) for mote in range(1, MOTES)
+        }
+        rosters.devices.lives = {mote: 1 + self._rng.getrandbits(31) for mote in rosters.clocks.set_s}
+        rosters.facts.numbered_s, rosters.facts.window_s = 0, WINDOW_S
         return rosters
 
     def fill(self, path: Path, flights: int) -> None:
         """So many, one mote at a time, as a merge writes them."""
-        import msgspec
 
         from frostline.drone.archive.building import Contents, fill, new_archive
 
@@ -116,7 +117,7 @@ class Season:
                 (one, *batch_of(one * PER_FLIGHT + 50 * n)[:2]) for one in range(flights) for n in range(4)
             ],
             "batches": [(name, 1, 0, name[0]) for name in names],
-            "rosters": [(msgspec.json.encode(self.rosters()).decode(),)],
+            "rosters": [(to_json(self.rosters()).decode(),)],
         }
         with new_archive(path) as archive:
             fill(archive, Contents(tables, list(range(MOTES)), rows_of))

@@ -24,7 +24,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, FlightSetup
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import probe_for
 from frostline.errors import Malformed
 from frostline.formats import page_log, visit
@@ -190,7 +190,7 @@ def _kind_of(request: visit.Request) -> str:
 def fly(basin: Basin, loss: float, is_real: bool) -> VirtualRadio:
     """With `is_real`, motes give their health, and the drone checks its record against each."""
     survey, link, began_s = basin.survey, VirtualRadio(basin, loss, is_real), time.process_time()
-    setup = FlightSetup(survey, (), Rosters.at_deployment(survey.deployed), lambda _: None)
+    setup = FlightSetup(survey, (), SurveyState.at_deployment(survey.deployed), lambda _: None)
     clock = ClockCheck(True, survey.motes, {})
     setup = setup._replace(clock=clock, expect=link.expect, roster_witnesses=inf, may_be_a_backup=is_real)
     verify = partial(link.verify, partial(probe_for, survey, basin.now_s))

@@ -10,7 +10,7 @@ from unittest.mock import patch
 from benchmarks.board.trace import Call, Sent, Trace
 from frostline.coding.shares import Coding
 from frostline.drone.dump import take_all
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, FlightId
@@ -137,7 +137,7 @@ def requests_of_a_visit(trace: Trace, sent: Sent) -> list[bytes]:
     if replay.sent != sent:
         raise RuntimeError(f"mote {trace.mote} sent other frames alone than it did in the mesh")
     survey, now_s = trace.survey, step.clock_s
-    rosters = Rosters.at_deployment(survey.deployed)
+    rosters = SurveyState.at_deployment(survey.deployed)
     context = VisitContext(survey, rosters, lambda: now_s, window_start_s(survey, now_s), 1)
     work = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context)
     if not run_dialogue(visit_mote(context, trace.mote, work), replay.ask):

@@ -15,7 +15,7 @@ from frostline.device.radio import radio_opener
 from frostline.device.settings_file import MoteSettings
 from frostline.drone.corrections import correction_of
 from frostline.drone.decode import Recovered
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.reading import stamp_s_of
 from frostline.formats.survey import Survey
@@ -94,7 +94,9 @@ class Board:
             yield from client.synchronise()
             return client.freshness
 
-        context = VisitContext(_OneKey(CONFIG), Rosters.at_deployment(CONFIG.deployed), lambda: true_s, 0, 1)
+        context = VisitContext(
+            _OneKey(CONFIG), SurveyState.at_deployment(CONFIG.deployed), lambda: true_s, 0, 1
+        )
         dialogue = visit_mote(context, CONFIG.mote, business)
         told = run_dialogue(dialogue, lambda frame: list(self.mote.handle_request(frame, time.time())))
         return correction_of(told, round(true_s), round(true_s), False)

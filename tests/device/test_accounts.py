@@ -10,8 +10,9 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.collector import Collector
-from frostline.drone.rosters import Rosters
 from frostline.drone.sources import Account, accounts_of
+from frostline.drone.state import SurveyState
+from frostline.drone.state.devices import Devices
 from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
@@ -74,7 +75,7 @@ def test_refusals_are_named_beside_hours_that_are_complete(desk: Desk, monkeypat
         desk.kill(2)
         desk.start(2)
     if then == "tells only its counter":  # as in an archive of an earlier release
-        monkeypatch.setattr(Rosters, "note_refusals", lambda *_: False)
+        monkeypatch.setattr(Devices, "note_refusals", lambda *_: False)
     desk.until(5.5)
     desk.fly("--trust-clock")
     desk.until(6.5)
@@ -92,15 +93,15 @@ def test_refusals_are_named_beside_hours_that_are_complete(desk: Desk, monkeypat
 
 
 def test_spells_that_a_mote_merges_or_forgets_are_counted_once() -> None:
-    rosters = Rosters.at_deployment(1)
+    rosters = SurveyState.at_deployment(1)
     for told, known in [
         ([(10, 20, 5)], [(10, 20, 5)]),
         ([(10, 30, 7), (90, 90, 1)], [(10, 30, 7), (90, 90, 1)]),
         ([(10, 90, 8), (200, 200, 1)], [(10, 30, 7), (90, 90, 1), (200, 200, 1)]),
         ([(300, 310, 2)], [(10, 30, 7), (90, 90, 1), (200, 200, 1), (300, 310, 2)]),
     ]:
-        assert rosters.note_refusals(0, told) and rosters.refusals[0] == known
-        assert not rosters.note_refusals(0, told)
+        assert rosters.devices.note_refusals(0, told) and rosters.devices.refusals[0] == known
+        assert not rosters.devices.note_refusals(0, told)
 
 
 def test_a_source_that_dies_with_readings_pending_is_not_whole_since_its_last_visit(desk: Desk) -> None:

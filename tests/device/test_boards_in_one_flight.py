@@ -131,7 +131,7 @@ def test_a_copy_costs_its_original_neither_its_place_nor_the_new_key(tmp_path, m
     assert [one["eui64"] for one in facts["other_boards"]] == [SECOND] and field.bindings[1].may_leave
     assert (
         facts["roster"]["motes"] == 6
-        and field.record().given_epochs[0] == field.record().newest_key_epoch > 0
+        and field.record().keys.given_epochs[0] == field.record().keys.newest_key_epoch > 0
     )
     assert not facts["twins"] and not facts["replaced"], "either would advise erasing a sound flash"
 
@@ -176,4 +176,4 @@ def test_but_one_that_has_run_as_the_mote_again_does(tmp_path, monkeypatch):
     restored_s = field.now_s
     assert not field.bindings[1].is_dismissed
     field.fly_over([0], [1])
-    assert field.record().doubted_until_s(0) > restored_s
+    assert field.record().members.doubted_until_s(0) > restored_s

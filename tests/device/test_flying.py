@@ -90,7 +90,7 @@ def test_the_daemons_agree_with_the_drones_clock_and_each_tells_its_life(sealed,
     facts = told_in_json(*flight(sealed[0], tmp_path, "--retire", 5, "--wait", PATIENCE_S))
     assert (facts["clock"]["agreeing"], facts["clock"]["not_set"]) == (5, [])
     with open_archive(tmp_path / "archive.sqlite") as archive:
-        assert len(set(archive.rosters().lives.values())) == 5
+        assert len(set(archive.rosters().devices.lives.values())) == 5
 
 
 def hover(bench: Bench, out: Path) -> subprocess.Popen[str]:

@@ -54,8 +54,8 @@ def follow(script: str, tmp_path: Path) -> None:
         assert unwatched * HOUR_S <= archive.flights()[0].at_s + 2 * HOUR_S
     verdicts = [row["verdict"] for row in rows_of(exports / "hours.csv")]
     assert verdicts[:unwatched] == ["unconfirmed"] * unwatched and set(verdicts[unwatched:]) == {"complete"}
-    assert {mote for mote in range(7) if mote in rosters.standing} == LEFT
-    assert (rosters.retired, rosters.key_epochs.index(rosters.key_epoch)) == ({4, 5}, 1)
+    assert {mote for mote in range(7) if mote in rosters.members.standing} == LEFT
+    assert (rosters.members.retired, rosters.keys.key_epochs.index(rosters.keys.key_epoch)) == ({4, 5}, 1)
     changed = {mote for mote in range(7) if "KeyChanged" in (tmp_path / f"motes/{mote}.log").read_text()}
     assert changed == LEFT
     reports = rows_of(exports / "health.csv")

@@ -291,7 +291,7 @@ def test_a_retired_mote_that_replies_only_to_a_probe_is_recorded_as_speaking(air
     air.reach, air.passes = lambda _: [LIVING[0], *others], lambda to: to != LIVING[0] or not next(requests)
     assert "retired but speaking: motes 24" in air.fly("--trust-clock")
     with open_archive(air.desk.survey.with_name("drone") / "archive.sqlite") as archive:
-        assert archive.rosters().speaking == {LIVING[0]}
+        assert archive.rosters().members.speaking == {LIVING[0]}
 
 
 @pytest.mark.parametrize("sorties", [1, 2])

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import open_archive
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.streams import Sections
 from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.errors import UserError
@@ -23,6 +23,7 @@ from tests.support.desk import Desk
 from tests.support.met_at_once import meet_at_once
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily
+from tests.support.states import with_fields
 
 WINDOW_HOURS = 3
 
@@ -62,7 +63,7 @@ def lose(desk: Desk) -> None:
     desk.forget_archives()
 
 
-def record_of(desk: Desk) -> Rosters:
+def record_of(desk: Desk) -> SurveyState:
     with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
         return archive.rosters()
 
@@ -408,7 +409,7 @@ def test_motes_that_were_not_told_of_ids_do_not_show_them_to_be_on_no_roster(tmp
     restore(desk)
     if cause == "an earlier release":
         with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
-            archive.keep_rosters(replace(archive.rosters(), tells_ids_s=LAST_S))
+            archive.keep_rosters(with_fields(archive.rosters(), tells_ids_s=LAST_S))
     for _ in range(2):
         assert "OLD ARCHIVE: it lacks a flight" in desk.fly("--trust-clock", route=[0, 1, 2, 4, 5, 6]).stdout
         desk.export()
@@ -632,7 +633,7 @@ def test_a_recovery_whose_key_was_declined_excuses_no_strange_roster(seven: Desk
     restore(seven)
     with suppress(UserError):  # which refuses the roll call
         seven.fly("--trust-clock", *orders, route=[4, 5, 6])
-    assert record_of(seven).is_old and seven.export()[1].get(seven.sealed[reading]) != "complete"
+    assert record_of(seven).staleness.is_old and seven.export()[1].get(seven.sealed[reading]) != "complete"
     seven.apart = set()
     seven.fly("--trust-clock", "--recover", "0-6")
     assert_goes_on(seven, 7)
@@ -686,7 +687,7 @@ def test_a_forged_roster_does_not_make_the_drones_later_ones_pass_for_forged(sev
         seven.fly("--trust-clock", *orders)
     seven.frozen = set()
     seven.seal(1)  # the others hear of that roster from their neighbours
-    assert seven.hosts[4].mote.roster.version == record_of(seven).standing.version > 32_768
+    assert seven.hosts[4].mote.roster.version == record_of(seven).members.standing.version > 32_768
     seven.apart = {4, 5, 6}
     restore(seven)
     for hours in 0, 0, WINDOW_HOURS + 1:
@@ -946,7 +947,7 @@ def test_motes_that_a_sortie_meets_alone_are_given_the_key(seven: Desk, place: i
         for number, route in enumerate(routes, 1):
             said = seven.fly("--roll-call", *word, "--sortie", f"{number}/3", route=route).stdout
         assert ("CHECK MOTES: motes 0, 1 missed a change of key" in said) == (not word)
-    assert keys_of(seven, 0) == keys_of(seven, 2) and record_of(seven).standing.size == 7
+    assert keys_of(seven, 0) == keys_of(seven, 2) and record_of(seven).members.standing.size == 7
 
 
 def test_a_mote_that_a_later_sortie_gives_the_key_is_not_owed_it(seven: Desk) -> None:
@@ -1171,7 +1172,7 @@ def test_no_mote_joins_a_roster_before_the_others_are_told_of_its_id(desk: Desk,
     if has_sorties:
         desk.fly("--trust-clock", "--roll-call", "--sortie", "1/2", route=[0, 1, 6, 2])
     said = desk.fly("--trust-clock", "--roll-call", *["--sortie", "2/2"] * has_sorties).stdout
-    assert "join at the next roll call" in said and 6 not in record_of(desk).standing
+    assert "join at the next roll call" in said and 6 not in record_of(desk).members.standing
     assert desk.facts("--trust-clock", "--roll-call")["roster"]["motes"] == 7
     assert {host.mote.state.ids for host in desk.hosts.values()} == {7}
 
@@ -1431,10 +1432,12 @@ def test_a_retired_mote_that_answers_keeps_its_roster_open(tmp_path: Path, monke
         desk.seal(0)
         desk.fly("--trust-clock", route=range(1, 6))
         desk.export()
-    assert desk.facts("--trust-clock", route=[3, 4, 5])["motes"]["current"] == 2 and record_of(desk).open
+    assert (
+        desk.facts("--trust-clock", route=[3, 4, 5])["motes"]["current"] == 2 and record_of(desk).members.open
+    )
     desk.kill(1, 2)
     desk.fly("--trust-clock", "--retire", "1,2", route=[3, 4, 5])
-    assert not record_of(desk).open
+    assert not record_of(desk).members.open
 
 
 def test_a_retired_mote_of_another_format_keeps_its_roster_open(tmp_path: Path, monkeypatch) -> None:
@@ -1444,13 +1447,13 @@ def test_a_retired_mote_of_another_format_keeps_its_roster_open(tmp_path: Path, 
     desk.apart = {0, 1, 2}
     desk.fly("--trust-clock", "--roll-call", "--retire", "1,2", route=range(3, 6))
     desk.fly("--trust-clock", route=[3, 4, 5])
-    assert not record_of(desk).open
+    assert not record_of(desk).members.open
     for mote in 1, 2:
         view = desk.hosts[mote].mote._visit_server._view
         monkeypatch.setattr(view, "report", lambda told=view.report: told()._replace(format=2))
     desk.frozen = {0}
     assert "motes 1, 2 refused this drone" in desk.fly("--trust-clock").stdout
-    assert record_of(desk).open
+    assert record_of(desk).members.open
 
 
 def test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement(tmp_path, monkeypatch):
@@ -1460,7 +1463,7 @@ def test_a_roster_that_an_earlier_release_closed_opens_again_at_a_reinstatement(
     desk.apart = desk.frozen = {0, 1, 2}
     desk.fly("--trust-clock", "--roll-call", "--retire", "0-2")
     with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+        archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     desk.fly("--trust-clock", "--reinstate", "0-2")
     for _ in range(2):
         desk.wait(2 * HOUR_S)
@@ -1487,7 +1490,7 @@ def test_so_it_does_with_members_that_never_got_the_next(tmp_path, monkeypatch, 
         desk.fly("--trust-clock", "--roll-call", "--retire", 2)
         desk.fly("--trust-clock")
     with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+        archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     desk.fly("--trust-clock", "--reinstate", 2, route=[0, 1, 5])
     desk.frozen = set()
     desk.wait(HOUR_S)
@@ -1507,7 +1510,7 @@ def test_and_it_bears_only_on_a_mote_that_is_added_after_the_upgrade(tmp_path, m
         patch.setattr(desk.hosts[2].mote._visit_server._view, "take_roster_part", lambda _: None)
         desk.fly("--trust-clock", "--roll-call", "--retire", "3,4")
     with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+        archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     desk.wait(HOUR_S)
     desk.frozen = {2, 3, 4}
     desk.fly("--trust-clock")
@@ -1533,7 +1536,7 @@ def test_but_visits_since_the_upgrade_show_that_members_have_left_it(desk: Desk,
     desk.start(6)
     desk.fly("--trust-clock", "--retire", 2, "--roll-call")
     with open_archive(desk.folder / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+        archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     for orders in (), (), ("--reinstate", 2):
         desk.wait(2 * HOUR_S)
         desk.fly("--trust-clock", *orders)
@@ -1546,7 +1549,7 @@ def test_dead_motes_keep_it_open_only_if_it_is_not_known_and_that_is_said(seven:
         seven.kill(*dead)
         seven.fly("--trust-clock", "--retire", 6, "--roll-call")
     with open_archive(seven.folder / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+        archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     seven.fly("--trust-clock")
     seven.provision("--add", 3)
     seven.start(7, 8, 9)
@@ -1568,7 +1571,7 @@ def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, m
     path = tmp_path / "drone" / "archive.sqlite"
     if case == "upgraded":
         with open_archive(path, create=True) as archive:
-            archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+            archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     desk.frozen = set()
     hour = desk.sealed[reading := desk.seal(0)]
     for _ in range(3):
@@ -1577,7 +1580,7 @@ def test_flights_that_a_reinstatement_voids_put_the_next_off_no_more(tmp_path, m
     assert facts["next_flight"]["due_at"] > hour + 1 + WINDOW_HOURS
     if case == "was sure":  # as a flight with no cover may leave it
         with open_archive(path, create=True) as archive:
-            archive.keep_rosters(replace(archive.rosters(), claimed_s=desk.now_s, emptied_s=desk.now_s))
+            archive.keep_rosters(with_fields(archive.rosters(), claimed_s=desk.now_s, emptied_s=desk.now_s))
     orders = ["--reinstate", "0-2"] * (case != "only named")
     orders += ["--recover", "0-5"] * (case in ("recovered", "only named"))
     facts = desk.facts("--trust-clock", *orders, route=[3, 4, 5])
@@ -1593,7 +1596,7 @@ def test_motes_that_were_not_presumed_silent_open_no_roster_by_coming_back(nine:
     nine.fly("--trust-clock", "--retire", 8, "--roll-call")
     if after == "an upgrade":
         with open_archive(nine.folder / "drone" / "archive.sqlite", create=True) as archive:
-            archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+            archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     else:
         nine.fly("--trust-clock", "--recover", "0-6,9")
     for _ in range(3):
@@ -1602,7 +1605,7 @@ def test_motes_that_were_not_presumed_silent_open_no_roster_by_coming_back(nine:
         nine.fly("--trust-clock")
     nine.frozen = {3, 4}
     nine.fly("--trust-clock", "--retire", "3,4", "--roll-call")
-    assert record_of(nine).presumed_closed and nine.export()[1][hour] == "complete"
+    assert record_of(nine).members.presumed_closed and nine.export()[1][hour] == "complete"
     nine.frozen = set()
     if is_heard_first:
         assert "retired but speaking" in nine.fly("--trust-clock").stdout
@@ -1621,7 +1624,9 @@ def test_a_rollback_to_an_earlier_releases_briefing_shows_no_missed_flight(desk:
     (desk.folder / "motes" / "1" / "flash").write_bytes(image)
     desk.start(1)
     with open_archive(desk.folder / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), in_the_air_s={}, tells_ids_s=LAST_S))  # as in 0.2.0
+        archive.keep_rosters(
+            with_fields(archive.rosters(), in_the_air_s={}, tells_ids_s=LAST_S)
+        )  # as in 0.2.0
     said = desk.fly("--trust-clock").stdout
     assert "OLD ARCHIVE: it lacks a flight" not in said
 
@@ -1686,11 +1691,11 @@ def test_a_closing_that_is_made_certain_hides_no_seal_from_before(tmp_path, monk
     desk.frozen = set()
     desk.until(5.01)
     reading = desk.seal(1)
-    assert desk.now_s < 5.9 * HOUR_S and record_of(desk).presumed_closed
+    assert desk.now_s < 5.9 * HOUR_S and record_of(desk).members.presumed_closed
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Sections, "read_index", read_index)
         desk.fly("--trust-clock", route=[3, 4, 5, 0])
-    assert not record_of(desk).presumed_closed
+    assert not record_of(desk).members.presumed_closed
     desk.fly("--trust-clock", "--reinstate", "1,2", route=[3, 4, 5])
     assert (reading in desk.export()[0]) != breaks_off
     for _ in range(2):
@@ -1711,7 +1716,7 @@ def test_an_added_mote_that_is_retired_at_an_upgrade_was_on_no_earlier_roster(tm
         desk.fly("--trust-clock", *orders)
     desk.fly("--trust-clock", "--retire", 6, route=[0, 1])
     with open_archive(tmp_path / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+        archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     desk.fly("--trust-clock", "--reinstate", "2-4,6")
     desk.wait(HOUR_S)
     desk.frozen = set()
@@ -1732,7 +1737,7 @@ def test_nor_was_a_mote_that_an_earlier_release_had_written_off(nine: Desk) -> N
         patch.setattr(nine.hosts[2].mote._view, "take_roster_part", lambda _: None)
         nine.fly("--trust-clock", "--retire", "3-7", "--roll-call")
     with open_archive(nine.folder / "drone" / "archive.sqlite", create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), presumed_closed=[], digests={}))
+        archive.keep_rosters(with_fields(archive.rosters(), presumed_closed=[], digests={}))
     nine.frozen = set(range(2, 8))
     for orders in ("--reinstate", "3-8", "--roll-call"), ():
         nine.fly("--trust-clock", *orders)
@@ -1755,7 +1760,7 @@ def test_a_lost_reinstatement_of_one_mote_hides_no_seal(tmp_path: Path, monkeypa
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(desk.hosts[2].mote._view, "take_roster_part", lambda _: None)
         desk.fly("--trust-clock", "--retire", 4, "--roll-call")
-    assert record_of(desk).presumed_closed
+    assert record_of(desk).members.presumed_closed
     desk.frozen = {2, 3, 4}
     back_up(desk)
     miss_a_flight(desk, "--trust-clock", "--reinstate", 4)

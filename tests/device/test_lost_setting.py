@@ -8,7 +8,7 @@ from frostline import analysis
 from frostline.csv_files import rows_of
 from frostline.device.clock import SurveyClock
 from frostline.drone.archive import open_archive
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
@@ -331,10 +331,10 @@ def test_a_correction_that_another_motes_jump_withdraws_leaves_no_time_wrong(tmp
 
 
 def test_a_first_flight_that_proves_fast_excuses_no_later_hour() -> None:
-    rosters = Rosters.at_deployment(6)
-    rosters.unwatched_s = 100 * HOUR_S
+    rosters = SurveyState.at_deployment(6)
+    rosters.deadline.unwatched_s = 100 * HOUR_S
     rosters.bring_back_to(10 * HOUR_S)
-    assert rosters.unwatched_s == 10 * HOUR_S
+    assert rosters.deadline.unwatched_s == 10 * HOUR_S
 
 
 def test_a_flight_after_the_surveys_ten_years_collects_and_dates_nothing(tmp_path, monkeypatch) -> None:

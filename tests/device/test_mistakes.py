@@ -14,8 +14,8 @@ import pytest
 from frostline.device.ledger import LEDGER_FILE
 from frostline.drone.archive import open_archive
 from frostline.drone.page_cover import undated_s
-from frostline.drone.rosters import Rosters
 from frostline.drone.runs import MoteLog
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import VisitClient
 from frostline.errors import UserError
 from frostline.formats.page_log import pack_item
@@ -58,10 +58,10 @@ def lost_s(desk: Desk, mote: int) -> float:
     log = MoteLog.of(
         b"".join(pack_item(one.record, one.marks) for one in entries), LAST_S, desk.now_s - 48 * HOUR_S
     )
-    return undated_s(log.runs[-1].since_s, rosters_of(desk).slow_clocks)
+    return undated_s(log.runs[-1].since_s, rosters_of(desk).clocks.slow_clocks)
 
 
-def rosters_of(desk: Desk) -> Rosters:
+def rosters_of(desk: Desk) -> SurveyState:
     with open_archive(desk.folder / "drone" / "archive.sqlite") as archive:
         return archive.rosters()
 
@@ -374,7 +374,7 @@ def test_a_disk_that_is_full_at_any_one_step_costs_no_first_image(tmp_path, monk
 def test_every_mote_of_a_repeated_option_is_taken(desk: Desk) -> None:
     desk.kill(4, 5)
     desk.fly("--trust-clock", "--retire", 4, "--retire", 5)
-    assert rosters_of(desk).retired == {4, 5}
+    assert rosters_of(desk).members.retired == {4, 5}
 
 
 def test_a_list_with_no_mote_is_refused(desk: Desk) -> None:
@@ -427,7 +427,10 @@ def test_a_clock_that_the_motes_dispute_collects_all_and_changes_nothing(desk: D
         heard_s = [row.heard_s for row in archive.health()] + [
             row.health.heard_s for row in archive.motes()[:5]
         ]
-        assert max(heard_s) < archive.flights()[0].at_s + MINUTE_S and archive.rosters().standing.version == 1
+        assert (
+            max(heard_s) < archive.flights()[0].at_s + MINUTE_S
+            and archive.rosters().members.standing.version == 1
+        )
     desk.frozen = set()
     assert desk.fly().exit_code == 0 and desk.verdicts() == {"complete"}
 
@@ -441,10 +444,10 @@ def test_a_roster_is_closed_only_at_a_time_that_is_trusted(desk: Desk) -> None:
     desk.fly("--roll-call", "--trust-clock", route=ALL)  # and tells nobody
     desk.until(4)
     desk.fly(lead_hours=-1)
-    assert rosters_of(desk).open and not rosters_of(desk).off_until_s
+    assert rosters_of(desk).members.open and not rosters_of(desk).members.off_until_s
     desk.fly("--trust-clock", lead_hours=MONTH_HOURS)
     desk.fly("--trust-clock")
-    assert 4 * HOUR_S < rosters_of(desk).off_until_s[5] <= desk.now_s + 1
+    assert 4 * HOUR_S < rosters_of(desk).members.off_until_s[5] <= desk.now_s + 1
 
 
 def test_no_clock_is_set_until_most_motes_have_agreed(new: Desk) -> None:
@@ -642,7 +645,7 @@ def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead
     assert (
         keys_of(desk, *ALL) == before and "OLD ARCHIVE: no mote counts" in desk.fly_with_the_backup().stdout
     )
-    assert desk.fly().exit_code == 0 and rosters_of(desk).standing.version == 0
+    assert desk.fly().exit_code == 0 and rosters_of(desk).members.standing.version == 0
 
 
 @pytest.mark.parametrize("word", [(), ("--recover", "0-5")])
@@ -670,7 +673,7 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     facts = desk.facts("--retire", 5, "--new-key", "--recover", "0-4")
     rosters = [host.mote.roster for host in desk.hosts.values()]
     assert facts["key"]["in_use"] and facts["roster"]["motes"] == 5
-    assert all(roster.parts() == parts_of(rosters_of(desk).standing) for roster in rosters)
+    assert all(roster.parts() == parts_of(rosters_of(desk).members.standing) for roster in rosters)
     assert "OLD ARCHIVE" not in desk.fly().stdout
 
 

@@ -14,7 +14,7 @@ from frostline.device.sensor import NotAccepted
 from frostline.device.settings_file import read_settings
 from frostline.drone.collector import Collector
 from frostline.drone.flight import Flight
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import VisitFailed
 from frostline.errors import UserError
 from frostline.formats.visit import EMPTIED
@@ -126,11 +126,11 @@ def test_a_copy_is_met_even_after_its_original(tmp_path, monkeypatch, was_stoppe
 
 
 def test_refusals_that_began_before_those_of_the_other_board_are_kept() -> None:
-    rosters = Rosters.at_deployment(6)
-    rosters.note_refusals(0, [(500, 900, 5)])
-    assert rosters.note_refusals(0, [(100, 600, 2)])
-    assert [spell[:2] for spell in rosters.refusals[0]] == [(100, 900)]
-    assert not rosters.note_refusals(0, [(100, 600, 2), (500, 900, 5)])
+    rosters = SurveyState.at_deployment(6)
+    rosters.devices.note_refusals(0, [(500, 900, 5)])
+    assert rosters.devices.note_refusals(0, [(100, 600, 2)])
+    assert [spell[:2] for spell in rosters.devices.refusals[0]] == [(100, 900)]
+    assert not rosters.devices.note_refusals(0, [(100, 600, 2), (500, 900, 5)])
 
 
 def started(folder: Path, eui64: str, moved_to: str | None = None) -> Binding:
@@ -190,7 +190,10 @@ def test_a_word_that_stays_in_a_units_file_does_not_undo_a_dismissal(folders) ->
 
 
 def test_an_id_that_returns_to_a_board_that_it_left_vouches_for_nothing_before() -> None:
-    rosters = Rosters.at_deployment(6)
+    rosters = SurveyState.at_deployment(6)
     for now_s, eui64, doubted_s in (10, FIRST, 0), (20, SECOND, 0), (30, FIRST, 30):
         assert rosters.note_board(0, pack_eui64(eui64), False, now_s)
-        assert (rosters.boards_of(0).own, rosters.doubted_until_s(0)) == (pack_eui64(eui64), doubted_s)
+        assert (rosters.devices.boards_of(0).own, rosters.members.doubted_until_s(0)) == (
+            pack_eui64(eui64),
+            doubted_s,
+        )

@@ -50,7 +50,7 @@ def test_sorties_make_one_quorum_and_one_roll_call(desk: Desk) -> None:
     desk.seal(1)  # while the battery is changed
     assert desk.facts("--sortie", "2/3", route=[3, 5])["met"] == 5
     with open_archive(desk.folder / "drone/archive.sqlite") as archive:
-        assert archive.rosters().standing.version == 0
+        assert archive.rosters().members.standing.version == 0
         assert "silent" not in {row.state for row in archive.motes()}
     last = desk.facts("--sortie", "3/3", route=[0, *THIRDS[2]])
     assert (last["flight"], last["complete"]) == (0, True)

@@ -2,7 +2,6 @@
 
 import shutil
 import tarfile
-from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -12,6 +11,7 @@ from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.coverage import date_of
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_after_reports
+from tests.support.states import with_fields
 
 
 @pytest.fixture
@@ -231,7 +231,7 @@ def test_a_wrong_clock_at_the_first_flight_after_an_upgrade_does_not_put_the_num
     assert not field.facts(lead_hours=9_000)["is_dated"]
     with open_for_flight(field.path) as archive:  # as that flight notes it in an upgraded survey
         ((began_s,),) = archive.tables.run("SELECT began_s FROM flights WHERE flight = 2")
-        archive.keep_rosters(replace(archive.rosters(), numbered_s=date_of(began_s)))
+        archive.keep_rosters(with_fields(archive.rosters(), numbered_s=date_of(began_s)))
     field.log(1, 5)
     field.hosts[5].mote.source.next_number += 1
     field.fly("--trust-clock")

@@ -50,7 +50,7 @@ def test_a_fast_roll_call_keeps_no_date(tmp_path, monkeypatch):
     teams = Teams(tmp_path, monkeypatch)
     fly(teams, "a", "--roll-call", lead_hours=720)
     fly(teams, "a")
-    assert teams.told("a")["rosters"].called_s < teams.desk.now_s
+    assert teams.told("a")["rosters"].members.called_s < teams.desk.now_s
 
 
 @pytest.mark.parametrize("is_asked_again", [False, True])

@@ -9,8 +9,8 @@ from frostline.drone.archive import Health, HealthRow, blocks, open_archive
 from frostline.drone.archive.tables import COLUMNS
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.drone.rosters import Rosters
 from frostline.drone.sources import accounts_of
+from frostline.drone.state import SurveyState
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.reading import describe_reading, sign_reading
@@ -40,8 +40,8 @@ def add_flight(path: Path, hour, readings=None, since=0):
         readings = [reading(mote, at) for at in range(hour - 12, hour) for mote in range(6)]
     path.parent.mkdir(exist_ok=True)
     with open_archive(path, create=True, scratch=True) as archive:
-        rosters = archive.rosters() or Rosters.at_deployment(6)
-        rosters.window_s, rosters.numbered_s = SURVEY.window_s, 0
+        rosters = archive.rosters() or SurveyState.at_deployment(6)
+        rosters.facts.window_s, rosters.facts.numbered_s = SURVEY.window_s, 0
         with archive.saving():
             flight = archive.begin_flight(SURVEY, [(mote, 0.0) for mote in range(6)], at_s)
             archive.add_readings(readings)

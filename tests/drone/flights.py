@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from frostline.drone.archive import MoteRow, open_archive
 from frostline.drone.decode import Recovered
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import Malformed
 from frostline.formats.page_log import PAGES, SUMS
 from frostline.formats.survey import HOUR_S, Survey
@@ -68,14 +68,16 @@ def made_up(
     for mote, held in holdings.items():
         stock = view_of(mote, held, horizon_hour)
         servings[mote] = VisitServer(SURVEY.key_of(mote), stock, random.Random(mote))
-    return served_by(servings, SURVEY, Rosters.at_deployment(SURVEY.deployed), hour * HOUR_S)
+    return served_by(servings, SURVEY, SurveyState.at_deployment(SURVEY.deployed), hour * HOUR_S)
 
 
 def view_of(mote: int, held: Iterable[synthetic.Held], horizon_hour: float = 0) -> AnswerView:
     return AnswerView(0, synthetic.page_items(mote, held, horizon_hour * HOUR_S), synthetic.END)
 
 
-def served_by(servers: Mapping[int, VisitServer], survey: Survey, rosters: Rosters, now_s: float) -> Basin:
+def served_by(
+    servers: Mapping[int, VisitServer], survey: Survey, rosters: SurveyState, now_s: float
+) -> Basin:
     def serve(mote: int, frame: bytes) -> bytes | None:
         try:
             return b"".join(servers[mote].serve(frame)) if mote in servers else None

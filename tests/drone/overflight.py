@@ -15,7 +15,7 @@ from frostline.audit.torture.draw import draw
 from frostline.drone.archive import Archive, open_for_flight
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, FlightSetup
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.drone_link import DroneLink
@@ -60,11 +60,11 @@ class Overflight:
     ) -> Flight:
         survey = self._simulator.survey
         with open_for_flight(folder / "archive.sqlite") as archive:
-            rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
+            rosters = archive.rosters() or SurveyState.at_deployment(survey.deployed)
             flight = Flight(FlightSetup(survey, (), rosters, lambda _: None), self, archive)
             flight.retire(retire)
             if new_key:
-                flight.rosters.change_key()
+                flight.rosters.keys.change_key()
             encounters = Encounters(self.call, self.now_s, 1e9, lambda: not self._in_reach())
             list(flight.fly_past(encounters))
             if roll_call and comes_back:  # and meets a quarter of them again

@@ -41,7 +41,7 @@ def eventful(path):
     add_flight(path, 712, [])
     with open_for_flight(path) as archive:
         rosters = archive.rosters()
-        rosters.note_correction(5, Correction(512, 12, 7_200, 48 * HOUR_S))
+        rosters.clocks.note_correction(5, Correction(512, 12, 7_200, 48 * HOUR_S))
         archive.keep_rosters(rosters)
         with archive.saving():
             archive.begin_flight(SURVEY, (), 47 * HOUR_S, is_provisional=True)

@@ -69,7 +69,7 @@ def test_damage_to_it_is_not_given_fresh_checksums(kept):
     with open_for_flight(path):
         pass
     after = told(path)
-    assert after["readings"] == readings[:-1] and after["damage"] and after["rosters"].retired == {7}
+    assert after["readings"] == readings[:-1] and after["damage"] and after["rosters"].members.retired == {7}
     assert path.with_name(f"{ARCHIVE}.damaged-1").exists()
 
 
@@ -77,5 +77,5 @@ def test_damage_to_it_is_not_given_fresh_checksums(kept):
 def test_its_teams_merge_with_the_roll_call_of_the_one_that_saved_less_often(kept, others):
     paths = [shutil.copyfile(kept / name / ARCHIVE, kept / "first" / name) for name in ("first", *others)]
     merged = told(in_every_order(paths, read_survey(kept / "survey.toml")))
-    assert merged["rosters"].standing.version == 1 and not merged["rosters"].is_old
+    assert merged["rosters"].members.standing.version == 1 and not merged["rosters"].staleness.is_old
     assert values_in(merged) == set().union(*(values_in(told(path)) for path in paths))

@@ -24,7 +24,7 @@ def test_a_roll_call_since_the_backup_is_kept_or_allowed_for(tmp_path, monkeypat
     os.truncate(path, page_of(path, before) * PAGE_BYTES)
     for other in into[1:]:
         rosters = teams.merge(into[0], other).orders.rosters
-        assert rosters.retired == {7} if has_its_record else rosters.may_lack_retirements
+        assert rosters.members.retired == {7} if has_its_record else rosters.keys.may_lack_retirements
     teams.fly(into[0], over=teams.desk.apart)
     teams.assert_true(into[0])
 
@@ -39,7 +39,7 @@ def test_a_backup_of_every_flight_gives_back_the_verdicts(tmp_path, monkeypatch,
     teams.merge("a", "b")
     assert teams.lasting("a") == teams.lasting("b") != set()
     teams.fly("a")
-    assert teams.lasting("a") >= teams.lasting("b") and teams.told("a")["rosters"].upholders is None
+    assert teams.lasting("a") >= teams.lasting("b") and teams.told("a")["rosters"].staleness.upholders is None
 
 
 def cut_after_a_roll_call(teams):
@@ -58,6 +58,6 @@ def test_no_second_backup_ends_that_doubt(tmp_path, monkeypatch, backups):
         teams.copy("a", team)
     cut_after_a_roll_call(teams)
     for team in backups:
-        assert teams.merge("a", team).orders.rosters.upholders is not None
+        assert teams.merge("a", team).orders.rosters.staleness.upholders is not None
     teams.fly("a", over=teams.desk.apart)
     teams.assert_true("a")

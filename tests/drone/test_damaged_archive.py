@@ -22,7 +22,7 @@ from frostline import analysis
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.archive.merge import merge_archives
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery
@@ -32,6 +32,7 @@ from tests.drone.flights import EARLIER, SURVEY, WIDTH, Basin, fly, made_up
 from tests.drone.synthetic import draw_batch
 from tests.support.commands import frostline
 from tests.support.small_mesh import contents
+from tests.support.states import with_fields
 from tests.watch.watching import PROBE, Watched, record_flight, report
 
 PAGE_BYTES = 4096
@@ -87,7 +88,7 @@ def test_an_hour_that_the_motes_no_longer_hold_stays_unconfirmed(path: Path) -> 
 
 
 def test_the_record_of_rosters_outlasts_the_loss_of_a_page(path: Path) -> None:
-    rosters = replace(Rosters.at_deployment(SURVEY.deployed), retired={2_718})
+    rosters = with_fields(SurveyState.at_deployment(SURVEY.deployed), retired={2_718})
     with open_for_flight(path) as archive:
         archive.keep_rosters(rosters)
     flip(path, b"[2718]")
@@ -370,7 +371,7 @@ def test_any_damage_gives_the_right_data_or_is_named(tmp_path: Path, monkeypatch
         readings = [(hour - n / 8 - 0.1, n % 6, PROBE.pack([-n, hour, 0.5])) for n in range(23)]
         record_flight(path, survey, hour, reports, since=since, readings=readings)
     with open_for_flight(path) as archive:
-        archive.keep_rosters(Rosters.at_deployment(6))
+        archive.keep_rosters(SurveyState.at_deployment(6))
     readers: list[Callable[[Path], Told]] = [exported, loaded, watched]
     whole, raw, rng = [read(path) for read in readers], path.read_bytes(), random.Random(seed)
     for _ in range(100):

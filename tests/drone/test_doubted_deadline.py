@@ -27,7 +27,11 @@ def test_it_falls_back_with_the_verdicts_and_goes_on_once_all_are_met(tmp_path, 
     field.log(6, FAR[-1])
     field.fly("--trust-clock", route=NEAR)
     assert due_at() > 19
-    with killed_when(lambda archive: archive.rosters().upholders is not None) if is_killed else nullcontext():
+    with (
+        killed_when(lambda archive: archive.rosters().staleness.upholders is not None)
+        if is_killed
+        else nullcontext()
+    ):
         field.fly("--trust-clock", route=[WITNESS])
     field.hold()
     left_s = min(field.sealed_s[one] for one in field.sealed_s.keys() - field.home)

@@ -26,5 +26,5 @@ def test_no_old_record_of_rosters_passes_for_the_last(tmp_path, monkeypatch, sta
     for one in ["links", *tables * (how == "blank")]:
         blank(path, pages[one])
     rosters = teams.told("a")["rosters"]
-    assert rosters is None or rosters.retired == {5}
+    assert rosters is None or rosters.members.retired == {5}
     assert rosters or len(stale) == 2 or (stale and other)

@@ -57,12 +57,12 @@ def test_files_bear_the_flights_start_and_a_slow_flight_sets_no_clock_wrong(basi
 
 def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
     assert all(basin.fly(MOST).values())
-    assert basin.drone.rosters.standing == Roster.of(1, MOST, MOTES)
+    assert basin.drone.rosters.members.standing == Roster.of(1, MOST, MOTES)
     assert basin.versions() == 50 * [1] + 14 * [0]
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s = HOUR_S
     assert basin.fly([60, *MOST])[60] is False
-    assert basin.drone.rosters.is_on_every_roster(60)
+    assert basin.drone.rosters.members.is_on_every_roster(60)
     basin.clock_s = HOUR_S + SURVEY.window_s - 1
     assert basin.fly([0, 60], roll_call=False) == {0: True, 60: False}
     basin.clock_s += 1
@@ -72,14 +72,14 @@ def test_a_roll_call_writes_off_the_silent_who_rejoin_at_the_next(basin):
 def test_a_flight_that_is_no_roll_call_or_falls_short_writes_nobody_off(basin):
     basin.fly(MOST, roll_call=False)
     basin.fly(range(45))
-    assert basin.drone.rosters.standing == Roster.everyone(MOTES) and not any(basin.versions())
+    assert basin.drone.rosters.members.standing == Roster.everyone(MOTES) and not any(basin.versions())
 
 
 def test_a_member_that_was_merely_not_briefed_is_not_behind(basin):
     assert len(basin.fly(MOST, briefs=[3, 60])) == len(MOST)
     assert [mote for mote, version in enumerate(basin.versions()) if version] == [3]
-    assert basin.drone.rosters.open
-    assert all(basin.fly(MOST, roll_call=False).values()) and not basin.drone.rosters.open
+    assert basin.drone.rosters.members.open
+    assert all(basin.fly(MOST, roll_call=False).values()) and not basin.drone.rosters.members.open
 
 
 def test_a_replayed_answer_is_no_answer(basin):
@@ -88,4 +88,4 @@ def test_a_replayed_answer_is_no_answer(basin):
     basin.fly(EVERYONE)
     basin.meddle = lambda mote, burst: said.pop(0) if mote == 5 else burst
     assert 5 not in basin.fly(EVERYONE)
-    assert 5 not in basin.drone.rosters.standing
+    assert 5 not in basin.drone.rosters.members.standing

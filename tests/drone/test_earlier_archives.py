@@ -51,7 +51,7 @@ def test_it_exports_what_its_own_release_did_before_and_after_the_takeover(path,
     files, before = files_in(path.parent), told(path)
     assert "earlier release" in frostline("archive", "check", path).stdout and files_in(path.parent) == files
     assert frostline("archive", "check", path, "--mend").exit_code == 0 and not awaits_upgrade(path)
-    assert told(path) == before and before["rosters"].retired == {5} and stored(path)["blocks"]
+    assert told(path) == before and before["rosters"].members.retired == {5} and stored(path)["blocks"]
     frostline("export", path, "--out", tmp_path / "exports")
     assert_has(tmp_path / "exports", tmp_path / then, "readings.csv", "health.csv", "links.csv")
     verdicts = [row["verdict"] for row in rows_of(tmp_path / then / "hours.csv")]
@@ -118,7 +118,7 @@ def test_damage_to_one_of_0_3_0_is_not_given_fresh_checksums(tmp_path, harm):
     with open_for_flight(path):
         pass
     after = told(path)
-    assert after["readings"] == readings[1:] and after["damage"] and after["rosters"].retired == {5}
+    assert after["readings"] == readings[1:] and after["damage"] and after["rosters"].members.retired == {5}
     assert after["judged"][int(readings[0].at_s // 3600)].is_gap
     assert path.with_name("backup.sqlite.damaged-1").exists()
 

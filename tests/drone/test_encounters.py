@@ -10,7 +10,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.call import EXCUSED_MAX, is_call, is_excused, pack_call
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import in_pieces
@@ -106,7 +106,7 @@ class Link:
             mote: VisitServer(SURVEY.key_of(mote), view_of(mote, [same], 2), rng) for mote in QUORUM
         }
         self._evicted = view_of(0, [], evicted_hour) if evicted_hour else None
-        self._basin = served_by(self._servers, SURVEY, Rosters.at_deployment(SURVEY.deployed), 0)
+        self._basin = served_by(self._servers, SURVEY, SurveyState.at_deployment(SURVEY.deployed), 0)
         self._leaves_reach = leaves_reach
         self._is_in_reach = True
         self._now_s = 60.0 * HOUR_S

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
@@ -154,12 +154,12 @@ def test_a_roll_call_writes_off_the_dead_and_sealing_resumes(tmp_path: Path) -> 
     assert not any(entry.sealed_at_s for entry in simulator.ledger)
     fly(real(simulator), tmp_path, range(120), roll_call=True)
     called = Roster.of(1, simulator.mesh.cores, 120)
-    assert simulator.drone.rosters.standing == called
+    assert simulator.drone.rosters.members.standing == called
     assert all(core.roster.parts() == parts_of(called) for core in simulator.mesh.cores.values())
     simulator.run_until(6.0)
     assert_true_to_ledger(fly(real(simulator), tmp_path, range(120)), simulator)
     forgetful = real(simulator)
-    forgetful = forgetful._replace(setup=forgetful.setup._replace(rosters=Rosters.at_deployment(120)))
+    forgetful = forgetful._replace(setup=forgetful.setup._replace(rosters=SurveyState.at_deployment(120)))
     assert fly(forgetful, tmp_path / "other", range(120)).verdicts == {"unconfirmed"}
     with pytest.raises(UserError, match="newer roster"):
         fly(forgetful, tmp_path, range(120), roll_call=True)
@@ -169,9 +169,9 @@ def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tm
     """Each kill comes one frame later, in a roll call that writes off one more mote."""
     dead = [{"at": 1.5 + number / 4, "kind": "destroy", "motes": [number]} for number in range(12)]
     simulator = play(tmp_path, 1.0, fault=dead)
-    kept = Rosters.at_deployment(MOTES)
+    kept = SurveyState.at_deployment(MOTES)
 
-    def keep(rosters: Rosters) -> None:
+    def keep(rosters: SurveyState) -> None:
         nonlocal kept
         kept = deepcopy(rosters)
 
@@ -185,13 +185,13 @@ def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tm
 
         def serve(mote: int, frame: bytes, basin=basin, frames=frames, version=version, cut=cut):
             burst = basin.serve(mote, frame)
-            if kept.standing.version > version and next(frames) == cut:
+            if kept.members.standing.version > version and next(frames) == cut:
                 raise KeyboardInterrupt
             return burst
 
         with pytest.raises(KeyboardInterrupt):
             fly(basin._replace(serve=serve), tmp_path, EVERYONE, loss=0, roll_call=True)
-        assert kept.standing.version == version + 1
+        assert kept.members.standing.version == version + 1
     flown = fly(with_kept_rosters(), tmp_path, EVERYONE, roll_call=True)
     assert_true_to_ledger(flown, simulator)
     assert [mote.state for mote in flown.motes] == 12 * ["silent"] + 52 * ["current"] and not kept.open

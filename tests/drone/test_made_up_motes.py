@@ -244,7 +244,7 @@ def test_a_flight_that_covers_nothing_still_tells_the_next_what_is_missing(
         flight = Flight(setup, DroneLink(serve, now_s, 0.1, random.Random(1)), archive)
         list(flight.fly(list(QUORUM)))
         if end == "old archive":
-            flight.rosters.outdated_by.add(0)
+            flight.rosters.staleness.outdated_by.add(0)
         if end == "undated":
             flight._is_dated = False
         if end != "killed":

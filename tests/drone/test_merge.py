@@ -17,6 +17,7 @@ from frostline.formats.survey_file import read_survey
 from tests.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.states import with_fields
 
 FILE = "archive.sqlite"
 WINDOW_HOURS = 3
@@ -107,7 +108,7 @@ def test_but_no_lost_cover_that_a_later_flight_may_have_voided(path):
 def test_what_made_one_team_doubt_the_motes_voids_the_others_flights_too(path):
     other = add_flight(copy_of(path, "other"), 36)
     with open_for_flight(add_flight(path, 48, since=48)) as archive:
-        archive.keep_rosters(replace(archive.rosters(), doubted_s=dict.fromkeys(range(6), 48 * HOUR_S)))
+        archive.keep_rosters(with_fields(archive.rosters(), doubted_s=dict.fromkeys(range(6), 48 * HOUR_S)))
     assert all(one.is_gap for one in told(in_every_order([path, other]))["judged"][24:48])
 
 
@@ -115,7 +116,7 @@ def test_an_older_backups_record_is_known_to_have_missed_a_flight(path):
     backup = copy_of(path, "backup")
     spoil(add_flight(path, 36), b'"standing"')
     rosters = told(in_every_order([path, backup]))["rosters"]
-    assert rosters.upholders == set() and rosters.may_lack_retirements
+    assert rosters.staleness.upholders == set() and rosters.keys.may_lack_retirements
 
 
 def test_a_merge_that_fails_or_is_refused_changes_nothing(path):

@@ -43,7 +43,7 @@ def test_no_bad_page_of_the_other_teams_hides_that_it_heard_them(parted):
         blank(parted.path("damaged"), page)
         parted.merge("merged", "damaged")
         parted.assert_true("merged")
-        assert {5, 6} <= parted.told("merged")["rosters"].speaking, page
+        assert {5, 6} <= parted.told("merged")["rosters"].members.speaking, page
 
 
 @pytest.mark.parametrize(
@@ -54,7 +54,7 @@ def test_nor_once_it_has_flown_on(parted, tables):
     parted.fly("b", over=[3])
     parted.merge("a", "b")
     parted.assert_true("a")
-    assert {5, 6} <= parted.told("a")["rosters"].speaking
+    assert {5, 6} <= parted.told("a")["rosters"].members.speaking
 
 
 def test_the_loss_of_the_record_brings_back_no_verdict_that_a_merge_withdrew(parted):

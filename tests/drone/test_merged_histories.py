@@ -29,8 +29,14 @@ def merge_and_check(teams, into, others, rng):
             assert any(merged["flights"][one.flight].at_s <= report.heard_s <= one.heard_s for one in its)
         assert len(merged["flights"]) >= len(said["flights"])
         if record := said["rosters"]:
-            assert merged["rosters"].retired.union(merged["rosters"].reinstated) >= record.retired
-            assert merged["rosters"].standing.version >= record.standing.version or merged["rosters"].is_old
+            assert (
+                merged["rosters"].members.retired.union(merged["rosters"].members.reinstated)
+                >= record.members.retired
+            )
+            assert (
+                merged["rosters"].members.standing.version >= record.members.standing.version
+                or merged["rosters"].staleness.is_old
+            )
     assert len(set(reports_in(merged))) == len(merged["health"])
     first, *rest = rng.sample(["was", *others], len(inputs))
     teams.copy(first, "again")

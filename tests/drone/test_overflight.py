@@ -46,7 +46,7 @@ def test_a_roll_call_takes_time_and_the_next_flight_finds_its_roster_in_the_arch
     def note_record(frame: bytes) -> None:
         if kind_of_request(frame) is RosterPart:
             with open_archive(tmp_path / "archive.sqlite") as archive:
-                durable.append(archive.rosters().standing.version)
+                durable.append(archive.rosters().members.standing.version)
 
     flight = Overflight(simulator, 3_000, note_record).fly(tmp_path, roll_call=True)
     assert judge(simulator, flight, tmp_path)["with_a_seal_beneath"]
@@ -54,7 +54,7 @@ def test_a_roll_call_takes_time_and_the_next_flight_finds_its_roster_in_the_arch
     flight = Overflight(simulator, 600).fly(tmp_path)
     judge(simulator, flight, tmp_path)
     assert Counter(visit.state for visit in flight.visits.values()) == {"current": MOTES - 3}
-    assert flight.rosters.standing.size == MOTES - 3 and not flight.rosters.open
+    assert flight.rosters.members.standing.size == MOTES - 3 and not flight.rosters.members.open
 
 
 def test_news_that_reached_nobody_is_told_by_the_next_flight_and_another_archive_is_found_out(
@@ -92,7 +92,7 @@ def test_a_flight_that_is_killed_at_any_request_breaks_no_promise(tmp_path: Path
             Overflight(simulator, 600, kill).fly(tmp_path, roll_call=True)
         with open_archive(tmp_path / "archive.sqlite") as archive:
             assert_true_to_ledger(simulator, archive)
-            known = archive.rosters().standing.version if archive.rosters() else 0
+            known = archive.rosters().members.standing.version if archive.rosters() else 0
         cores = [simulator.mesh.cores[mote] for mote in range(4, MOTES)]
         assert max(core.roster.version for core in cores) <= known
     assert judge(simulator, Overflight(simulator, 600).fly(tmp_path), tmp_path)["with_a_quorum"]

@@ -142,13 +142,13 @@ def test_nor_does_a_dismissed_board_pass_for_emptied_after_one(tmp_path, monkeyp
         misread(patch, desk.hosts[0], how, 512, 512)
         teams.fly("a")
     assert binding.is_dismissed and not binding.may_leave
-    assert teams.told("a")["rosters"].boards_of(0).is_awaited
+    assert teams.told("a")["rosters"].devices.boards_of(0).is_awaited
     if lasts:
         misread(monkeypatch, desk.hosts[0], how, 512, 512)
     monkeypatch.setattr("frostline.drone.visit_client._SORTIE", b"next")
     teams.fly("a")
     assert (taken == home(teams, "a")) != lasts and binding.may_leave
-    assert not teams.told("a")["rosters"].boards_of(0).is_awaited
+    assert not teams.told("a")["rosters"].devices.boards_of(0).is_awaited
 
 
 @pytest.mark.parametrize("seed", range(8))

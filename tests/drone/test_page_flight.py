@@ -266,7 +266,7 @@ def test_motes_that_rejoined_the_roster_before_the_frontier_carry_the_verdicts_o
     fly_at(run, 3, tmp_path, range(4, 15), roll_call=True)
     for hour in 6, 15:
         fly_at(run, hour, tmp_path, roll_call=True)
-    assert run.drone.rosters.off_until_s[0] == 6 * HOUR_S
+    assert run.drone.rosters.members.off_until_s[0] == 6 * HOUR_S
     fly_at(run, 16.5, tmp_path, range(6))
     assert as_of(tmp_path) == dict.fromkeys(range(17), 16.5)
 
@@ -276,7 +276,7 @@ def test_the_visits_and_the_frontier_of_a_clock_that_proved_slow_date_nothing(tm
     fly_at(run, 6.5, tmp_path)
     fly_at(run, 11.5, tmp_path)
     assert min(as_of(tmp_path)) == 7
-    run.drone.rosters.slow_clocks = SlowClocks(spells=(Spell(6 * HOUR_S, 15 * HOUR_S, 9 * HOUR_S),))
+    run.drone.rosters.clocks.slow_clocks = SlowClocks(spells=(Spell(6 * HOUR_S, 15 * HOUR_S, 9 * HOUR_S),))
     fly_at(run, 20.5, tmp_path)
     assert as_of(tmp_path) == dict.fromkeys(range(15, 21), 20.5)
 

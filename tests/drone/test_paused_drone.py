@@ -8,7 +8,7 @@ import pytest
 
 from frostline.drone.archive import open_for_flight
 from frostline.drone.flight import Flight, FlightSetup
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import OpenRequest
 from tests.drone.flights import kind_of_request
@@ -37,7 +37,7 @@ class Pausing:
         return reply
 
     def fly(self, folder: Path) -> None:
-        setup = FlightSetup(SHORT_WINDOW, (), Rosters.at_deployment(SURVEY.deployed), lambda _: None)
+        setup = FlightSetup(SHORT_WINDOW, (), SurveyState.at_deployment(SURVEY.deployed), lambda _: None)
         with open_for_flight(folder / "archive.sqlite") as archive:
             (visit, *_) = Flight(setup, self, archive).fly([0])
         assert visit.state == "current"

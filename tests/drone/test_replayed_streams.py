@@ -3,7 +3,7 @@
 from random import Random
 
 from benchmarks.pages import Page
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.page_log import COPIES, PAGES, READINGS, copy_record, pack_item, share_record
 from frostline.formats.survey import HOUR_S
 from frostline.mote.visit import VisitServer
@@ -22,5 +22,5 @@ def test_a_flight_over_a_finished_run_decodes_what_only_copies_hold(tmp_path) ->
     copies = (copy_record(mote, share_record(page.name, page.share(mote), 0)) for mote in range(3))
     view = AnswerView(0, b"".join(pack_item(one, 0) for one in copies) + synthetic.END, synthetic.END)
     servers = {4: VisitServer(SURVEY.key_of(4), view, Random(4))}
-    basin = served_by(servers, SURVEY, Rosters.at_deployment(SURVEY.deployed), 2 * HOUR_S)
+    basin = served_by(servers, SURVEY, SurveyState.at_deployment(SURVEY.deployed), 2 * HOUR_S)
     assert len(fly(basin, tmp_path, [4]).readings) == 2

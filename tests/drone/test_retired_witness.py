@@ -15,6 +15,6 @@ def test_a_visit_that_a_retired_mote_makes_up_hides_no_rollback(tmp_path, lies):
     if lies:
         state = run.mesh.cores[STOLEN].state
         state.pages.note_visit(0, state.now_s)
-    run.drone.rosters.retired.add(STOLEN)
+    run.drone.rosters.members.retired.add(STOLEN)
     flown = fly(real(run), tmp_path, reversed(range(15)))
     assert sealed(run) - ids(flown) and flown.outcome.verdicts[1] == "unconfirmed"

@@ -21,7 +21,7 @@ def test_a_recovery_knows_the_roster_that_it_replaced(tmp_path, monkeypatch, int
     else:
         teams.fly("b")
     rosters = teams.merge(*into).orders.rosters
-    assert rosters.is_old == has_a_rival_roster
+    assert rosters.staleness.is_old == has_a_rival_roster
     teams.assert_true(into[0])
     if not has_a_rival_roster:
         assert "OLD ARCHIVE" not in teams.fly(into[0], "--roll-call").stdout
@@ -41,7 +41,7 @@ def fly_with_the_old_file(teams, *orders):
     teams.fly("a", *orders, over=range(4))
     file.write_bytes(old)
     teams.fly("b", over=range(3, 6))
-    assert teams.told("b")["rosters"].is_old
+    assert teams.told("b")["rosters"].staleness.is_old
     file.write_bytes(new)
 
 
@@ -53,7 +53,7 @@ def test_the_flight_that_told_of_an_added_mote_explains_it(tmp_path, monkeypatch
         teams.fly("a", "--recover", "0-5")
     fly_with_the_old_file(teams)
     assert (lasting := teams.lasting("a"))
-    assert not teams.merge(*into).orders.rosters.is_old
+    assert not teams.merge(*into).orders.rosters.staleness.is_old
     assert teams.lasting(into[0]) >= lasting
     assert "OLD ARCHIVE" not in teams.fly(into[0], "--roll-call").stdout
     assert teams.lasting(into[0]) >= lasting
@@ -64,5 +64,5 @@ def test_but_no_other_does_that_knows_of_it(tmp_path, monkeypatch):
     teams = Teams(tmp_path, monkeypatch, motes=6)
     fly_with_the_old_file(teams)
     teams.fly("c", over=[4, 5])
-    assert teams.merge("c", "b").orders.rosters.is_old
-    assert not teams.merge("c", "a").orders.rosters.is_old
+    assert teams.merge("c", "b").orders.rosters.staleness.is_old
+    assert not teams.merge("c", "a").orders.rosters.staleness.is_old

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.answer import BatchState
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, WINDOW_S
@@ -34,7 +34,7 @@ def fly_over(
         ]
         servers[mote] = VisitServer(SMALL.key_of(mote), view_of(mote, held, hour), rng)
     at_s = hour * HOUR_S + WINDOW_S if hour else 3 * HOUR_S
-    return fly(served_by(servers, SMALL, Rosters.at_deployment(6), at_s), folder, range(6))
+    return fly(served_by(servers, SMALL, SurveyState.at_deployment(6), at_s), folder, range(6))
 
 
 @pytest.mark.parametrize("horizon_hour", [0, 1])

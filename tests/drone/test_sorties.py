@@ -9,7 +9,7 @@ import pytest
 from frostline.drone.archive import open_for_flight
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, FlightSetup, PausedFlight
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from tests.drone import overflight
 
 _SORTIES = 3
@@ -25,7 +25,7 @@ class InSorties(overflight.Overflight):
             first, stop = (len(whole) * one // _SORTIES for one in (number, number + 1))
             self._route, self._start_s = whole[max(first - 5, 0) : stop], self.now_s()
             with open_for_flight(folder / "archive.sqlite") as archive:
-                rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
+                rosters = archive.rosters() or SurveyState.at_deployment(survey.deployed)
                 flight = Flight(FlightSetup(survey, (), rosters, lambda _: None), self, archive, paused)
                 encounters = Encounters(self.call, self.now_s, 1e9, lambda: not self._in_reach())
                 is_last = stop == len(whole)

@@ -1,7 +1,5 @@
 """A visit that falls within one of the record's own sorties may yet have been another team's."""
 
-from dataclasses import replace
-
 import pytest
 
 from frostline.drone.archive import open_archive
@@ -10,6 +8,7 @@ from frostline.formats.visit import TimeSync
 from tests.drone.teams import Teams
 from tests.support import desk
 from tests.support.statements import Killed, after_each_commit, killed_after_reports, killed_at_commit
+from tests.support.states import with_fields
 
 
 @pytest.fixture
@@ -47,10 +46,10 @@ def test_and_only_a_merge_with_that_team_ends_a_thirds_doubt(teams, is_met_again
     assert "lacks a flight" in teams.fly("c", over=[9]).stdout
     if is_met_again:
         teams.fly("a", over=[9])
-    assert teams.merge("a", "c").orders.rosters.upholders is not None
+    assert teams.merge("a", "c").orders.rosters.staleness.upholders is not None
     teams.fly("a", over=[9, 0, 1, 2, 3])
     teams.assert_true("a")
-    assert teams.merge("a", "b").orders.rosters.upholders is None
+    assert teams.merge("a", "b").orders.rosters.staleness.upholders is None
 
 
 @pytest.mark.parametrize("end", [VisitFailed, Killed])
@@ -65,7 +64,7 @@ def test_but_its_own_time_is_no_strangers_for_lack_of_a_reply(tmp_path, monkeypa
     with monkeypatch.context() as patch, killed_at_commit(0):
         patch.setattr(VisitClient, "_ask", ask)
         teams.fly("a")
-    assert teams.desk.hosts[3].mote.clock.visited_s > teams.told("a")["rosters"].set_s[3]
+    assert teams.desk.hosts[3].mote.clock.visited_s > teams.told("a")["rosters"].clocks.set_s[3]
     assert "OLD ARCHIVE" not in teams.fly("a").stdout
 
 
@@ -98,11 +97,11 @@ def test_nor_for_coming_before_the_sorties_last_visit(tmp_path, monkeypatch, end
         teams.fly("b", over=[0])
         teams.desk.forget_archives()
         teams.desk.fly("--trust-clock", out="a", route=range(8))
-        assert teams.told("a")["rosters"].upheld_s
-    assert teams.told("a")["rosters"].upholders is None
+        assert teams.told("a")["rosters"].staleness.upheld_s
+    assert teams.told("a")["rosters"].staleness.upholders is None
     teams.log(1)
     teams.fly("a", over=[3])
-    assert teams.told("a")["rosters"].upholders is not None
+    assert teams.told("a")["rosters"].staleness.upholders is not None
 
 
 def test_nor_for_coming_just_after_its_sortie_was_killed(tmp_path, monkeypatch):
@@ -118,7 +117,7 @@ def test_nor_for_coming_just_after_its_sortie_was_killed(tmp_path, monkeypatch):
 
 def as_of_0_4_0(path, **others):
     with open_archive(path, create=True) as archive:
-        archive.keep_rosters(replace(archive.rosters(), sent_to={}, last_sent={}, **others))
+        archive.keep_rosters(with_fields(archive.rosters(), sent_to={}, last_sent={}, **others))
 
 
 @pytest.mark.parametrize("route", [[6, 7], [3, 6, 7]])
@@ -192,17 +191,19 @@ def test_a_copy_from_mid_sortie_lacks_the_rest_until_it_is_merged(tmp_path, monk
         teams.desk.fly("--trust-clock", out="a", route=range(8))
     teams.log(1)
     assert "lacks a flight" in teams.fly("b", over=[3]).stdout
-    assert teams.merge("a", "b").orders.rosters.upholders is None
+    assert teams.merge("a", "b").orders.rosters.staleness.upholders is None
 
 
 def forget_a_visit(teams, flown_on_s):
     """As 0.4.0 did, if it was killed or lost the reply. Returns what the next flight says."""
-    before_s = teams.told("a")["rosters"].set_s[3]
+    before_s = teams.told("a")["rosters"].clocks.set_s[3]
     teams.log(4)
     teams.fly("a")
     rosters = teams.told("a")["rosters"]
-    rosters.in_the_air_s[max(rosters.in_the_air_s)] += flown_on_s
-    as_of_0_4_0(teams.path("a"), set_s=rosters.set_s | {3: before_s}, in_the_air_s=rosters.in_the_air_s)
+    rosters.clocks.in_the_air_s[max(rosters.clocks.in_the_air_s)] += flown_on_s
+    as_of_0_4_0(
+        teams.path("a"), set_s=rosters.clocks.set_s | {3: before_s}, in_the_air_s=rosters.clocks.in_the_air_s
+    )
     teams.log(4)
     return teams.fly("a").stdout
 
@@ -216,7 +217,7 @@ def test_a_killed_flight_with_0_4_0_is_no_missed_one(tmp_path, monkeypatch):
 def test_a_visit_that_0_4_0_did_not_record_costs_no_verdict_once_all_are_met(tmp_path, monkeypatch):
     forget_a_visit(teams := Teams(tmp_path, monkeypatch), flown_on_s=600)
     rosters = teams.told("a")["rosters"]
-    assert rosters.upheld_s and rosters.upholders is None
+    assert rosters.staleness.upheld_s and rosters.staleness.upholders is None
     assert teams.lasting("a") >= set(range(1, 6))
 
 

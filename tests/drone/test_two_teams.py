@@ -65,7 +65,7 @@ def test_two_endings_of_one_flight_keep_the_roll_call_of_either(teams):
         teams.fly("b", "--sortie", sortie, over=FAR)
     teams.fly("a", "--sortie", "2/3", over=NEAR)
     teams.fly("a", "--sortie", "3/3", "--roll-call", over=NEAR)
-    assert teams.merge("a", "b").orders.rosters.standing.version == 1
+    assert teams.merge("a", "b").orders.rosters.members.standing.version == 1
     assert_the_far_side_confirms_nothing(teams)
 
 
@@ -141,9 +141,9 @@ def test_a_key_that_a_team_has_met_is_explained_only_by_its_makers_archive(teams
         teams.copy("a", team)
     teams.fly(maker, "--new-key", over=[0, 1])
     teams.fly("b")
-    assert teams.merge("a", "b").orders.rosters.may_lack_retirements == (maker == "c")
+    assert teams.merge("a", "b").orders.rosters.keys.may_lack_retirements == (maker == "c")
     teams.fly("a", "--roll-call")
-    assert bool(teams.told("a")["rosters"].key_epoch) == (maker == "a")
+    assert bool(teams.told("a")["rosters"].keys.key_epoch) == (maker == "a")
 
 
 def test_a_third_teams_roster_is_not_explained_by_another_of_its_version(teams):
@@ -153,7 +153,7 @@ def test_a_third_teams_roster_is_not_explained_by_another_of_its_version(teams):
     teams.fly("a", "--roll-call", over=range(5))
     teams.fly("c", "--roll-call", "--retire", "0-4", over=range(5, 8))
     teams.fly("b", over=range(5, 8))
-    assert teams.merge("a", "b").orders.rosters.is_old
+    assert teams.merge("a", "b").orders.rosters.staleness.is_old
 
 
 def test_an_archive_that_lost_its_record_keeps_no_cover_that_a_roll_call_overtook(teams):
@@ -173,7 +173,7 @@ def test_a_retirement_outlasts_a_merge_though_the_record_had_been_lost(teams):
     teams.desk.kill(7)
     teams.fly("a", "--retire", 7)
     record = teams.merge("a", "backup").orders.rosters
-    assert record.retired == {7} and not record.is_lost
+    assert record.members.retired == {7} and not record.staleness.is_lost
 
 
 @pytest.mark.parametrize("is_retired_again", [False, True])
@@ -183,7 +183,7 @@ def test_a_mote_that_one_team_reinstated_is_not_presumed_silent(teams, is_retire
     teams.fly("b", "--reinstate", 7, over=NEAR)
     teams.fly("a", *("--retire", 7) * is_retired_again, over=FAR)
     record = teams.merge("a", "b").orders.rosters
-    assert record.retired == record.speaking == ({7} if is_retired_again else set())
+    assert record.members.retired == record.members.speaking == ({7} if is_retired_again else set())
 
 
 @pytest.mark.parametrize(("into", "other"), ["ab", "ba"])
@@ -194,12 +194,12 @@ def test_a_reinstatement_takes_back_no_retirement_that_it_never_knew_of(teams, i
         teams.fly("b", order, 7, over=NEAR)
     teams.fly("a", "--retire", 7, over=FAR)
     for _ in range(2):
-        assert teams.merge(into, other).orders.rosters.retired == {7}
+        assert teams.merge(into, other).orders.rosters.members.retired == {7}
     teams.copy(into, "before")
     teams.fly("before", over=NEAR)
     teams.fly(into, "--reinstate", 7)
     orders = teams.merge("before", into).orders
-    assert not orders.rosters.retired and orders.taken_back == [7]
+    assert not orders.rosters.members.retired and orders.taken_back == [7]
 
 
 @pytest.mark.parametrize(("into", "other"), ["ab", "ba"])
@@ -213,7 +213,7 @@ def test_nor_is_one_that_the_others_undated_flight_has_heard(teams, into, other,
     with killed_after_reports([0, 7]) if is_killed else nullcontext():
         assert not teams.desk.facts(out="b", lead_hours=lead_hours, route=[7, 0, 1])["is_dated"]
     for _ in range(2):
-        assert teams.merge(into, other).orders.rosters.speaking == {7}
+        assert teams.merge(into, other).orders.rosters.members.speaking == {7}
 
 
 @pytest.mark.parametrize("after_s", [-1_800, -30, 0, 30, 150])
@@ -227,7 +227,7 @@ def test_or_that_it_has_heard_with_a_slow_clock_that_was_confirmed(teams, after_
     teams.desk.forget_archives()
     lead_hours = (shown_s - teams.desk.now_s) / 3_600
     teams.desk.fly("--trust-clock", out="b", lead_hours=lead_hours, route=[7, 0, 1])
-    assert 7 in teams.merge("a", "b").orders.rosters.speaking
+    assert 7 in teams.merge("a", "b").orders.rosters.members.speaking
 
 
 def test_or_in_a_visit_that_broke_off(teams, monkeypatch):
@@ -236,7 +236,7 @@ def test_or_in_a_visit_that_broke_off(teams, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(Collector, "pull_own", Mock(side_effect=VisitFailed))
         teams.fly("b", over=[7])
-    assert teams.merge("a", "b").orders.rosters.speaking == {7}
+    assert teams.merge("a", "b").orders.rosters.members.speaking == {7}
 
 
 def test_a_mended_layout_stays_whoever_flew_last(teams):
@@ -331,7 +331,7 @@ def test_a_lost_archive_that_turns_up_after_a_recovery_only_adds_its_readings(te
     teams.log(6)
     teams.fly("new", *orders)
     lasting = teams.lasting("new")
-    assert not teams.merge("new", "a").orders.rosters.is_old
+    assert not teams.merge("new", "a").orders.rosters.staleness.is_old
     assert lasting and teams.lasting("new") >= lasting and "OLD ARCHIVE" not in teams.fly("new").stdout
 
 

@@ -134,7 +134,7 @@ def test_an_export_into_an_earlier_one_writes_only_the_files_that_change(path):
     assert written() == {"boreholes/mote-3.csv"}
     with open_for_flight(path) as archive:
         rosters = archive.rosters()
-        rosters.note_correction(5, Correction(512, 3, 120, 100_000))
+        rosters.clocks.note_correction(5, Correction(512, 3, 120, 100_000))
         archive.keep_rosters(rosters)
     assert "readings.csv" in written()
     assert "health.csv" in written("--start", "2026-01-02")
@@ -173,9 +173,9 @@ def test_whatever_flights_bring_an_export_into_an_earlier_one_is_as_a_fresh_one(
             rosters = archive.rosters()
             if event == "corrected":
                 step_s = rng.choice([-50_000, 100])
-                rosters.note_correction(mote, Correction(512 + 2 * then, 8, step_s, hour * 3600))
+                rosters.clocks.note_correction(mote, Correction(512 + 2 * then, 8, step_s, hour * 3600))
             elif event == "doubted":
-                rosters.doubts[mote] = [Doubt(then * 3600, (then + 3) * 3600)]
+                rosters.clocks.doubts[mote] = [Doubt(then * 3600, (then + 3) * 3600)]
             archive.keep_rosters(rosters)
             with archive.saving():
                 if event == "killed":

@@ -15,7 +15,7 @@ from frostline.device.flash import open_flash
 from frostline.drone import visit_client
 from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import UserError
 from frostline.formats import csl, frames, hops, records, visit, waves
 from frostline.formats.packing import pack_integers
@@ -35,7 +35,7 @@ SAID = f"has format {NEWER}, and this program knows only up to {FORMAT}; upgrade
 
 
 def said_after_a_flight_over(server: VisitServer, folder: Path) -> str:
-    flown = fly(served_by({0: server}, SURVEY, Rosters.at_deployment(SURVEY.deployed), 5), folder, [0])
+    flown = fly(served_by({0: server}, SURVEY, SurveyState.at_deployment(SURVEY.deployed), 5), folder, [0])
     with open_archive(folder / "archive.sqlite") as archive:
         return "\n".join(map(str, warnings_of(facts_of(flown.flight, flown.outcome, archive, SURVEY, 5))))
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from frostline.device.flash_contents import owner_of
 from frostline.drone.decode import decode
 from frostline.drone.dump import take_all
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats import visit
 from frostline.formats.answer import NONCE_BYTES, FlightId, pack_answer
@@ -206,7 +206,7 @@ def _wait(mote: Mote, clock_s: float, seconds: float) -> float:
 
 def _assert_no_wrong_value(mote: Mote, clock_s: float, rng: random.Random) -> None:
     real, now_s = season(), _FLOWN_HOUR * HOUR_S
-    context = VisitContext(real.survey, Rosters.at_deployment(real.survey.deployed), lambda: now_s, 0, 1)
+    context = VisitContext(real.survey, SurveyState.at_deployment(real.survey.deployed), lambda: now_s, 0, 1)
     take = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context)
     dialogue = visit_mote(context, mote.config.mote, take)
     answer = run_dialogue(dialogue, lambda frame: list(mote.handle_request(frame, clock_s)))

@@ -13,7 +13,6 @@ from tempfile import TemporaryDirectory
 from typing import get_args
 
 from frostline.drone.decode import decode
-from frostline.drone.rosters import Rosters
 from frostline.formats import visit
 from frostline.formats.answer import parse_answer
 from frostline.formats.exchange import Exchange
@@ -28,6 +27,7 @@ from tests.drone.flights import fly, served_by
 from tests.fuzz import hostile
 from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
+from tests.support.states import state_of
 
 _CASES_PER_SIEGE = 250
 _KEY_EPOCHS = [(0, 1), (1, 1), (1, 2)]  # in use and next: the drone hands out the one, the other, or both
@@ -103,7 +103,7 @@ def _mislead_the_drone(
     liar = servings[files[rng.randrange(3)].mote]
     liar.__class__, liar.lies = _Captured, lies
     roster = Roster.of(max(file.roster_version for file in files), servings, survey.deployed)
-    rosters = Rosters(roster, key_epoch=key_epochs[0], next_key_epoch=key_epochs[1])
+    rosters = state_of(roster, key_epoch=key_epochs[0], next_key_epoch=key_epochs[1])
     with TemporaryDirectory() as folder:
         flown = fly(served_by(servings, survey, rosters, now_s), Path(folder), servings)
     found = {(reading.mote, reading.payload) for reading in flown.readings}

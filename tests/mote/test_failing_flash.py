@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RoundName
 from frostline.formats.reading import tick_of
 from frostline.formats.roster import Roster
@@ -18,6 +17,7 @@ from frostline.sim.simulator import Simulator
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import PARENT, has_voted, joined, report_of, sealing, serve, tell
 from tests.support.small_mesh import MOTES, FailingFlash, fail, small_mesh
+from tests.support.states import state_of
 from tests.support.stored import pages_on, store_page
 from tests.support.stub_motes import traffic
 
@@ -67,7 +67,7 @@ def test_the_others_seal_as_if_it_were_dead_and_it_seals_once_it_works(
 
 def test_no_error_leaves_a_mote_whose_link_layer_asks_for_the_roster() -> None:
     host = MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing"))
-    host.visit(0, Rosters(Roster.of(1, range(MOTES - 1), MOTES)))
+    host.visit(0, state_of(Roster.of(1, range(MOTES - 1), MOTES)))
     host.flash.read = fail
     assert host.mote.roster.lists(MOTES - 1)
 

@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
 from frostline.formats.frames import (
     Copy,
@@ -31,17 +31,18 @@ from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import CHILD, PARENT, joined, sealing, serve, tell, told, wave
 from tests.support.small_mesh import MOTES, SURVEY
 from tests.support.stages import branch_of
+from tests.support.states import state_of
 from tests.support.stored import FOR_ALL_PAGES, overwrite, store_page, write_blocks
 
 TRUE = Roster.of(1, range(MOTES - 1), MOTES)
 KEYS = [SURVEY.mesh_key_of(epoch) for epoch in range(3)]
 
 
-def record(in_use: int, newest: int, **more: set[int]) -> Rosters:
-    return Rosters(TRUE, key_epoch=in_use, next_key_epoch=newest, **more)
+def record(in_use: int, newest: int, **more: set[int]) -> SurveyState:
+    return state_of(TRUE, key_epoch=in_use, next_key_epoch=newest, **more)
 
 
-def meet(host: MoteHost, rosters: Rosters, frames: list[bytes] | None = None, most: int = 1_000) -> None:
+def meet(host: MoteHost, rosters: SurveyState, frames: list[bytes] | None = None, most: int = 1_000) -> None:
     """A visit. What goes either way is added to `frames`, and the drone falls after `most` requests."""
     asked = 0
 
@@ -163,7 +164,7 @@ def test_parts_that_came_under_the_old_key_are_no_part_of_a_later_roster() -> No
     host = MoteHost(config=survey.config_of(0))
     first, *rest = parts_of(Roster.of(1, range(1, motes), motes))
     hear(host, 0, *parts_of(Roster.of(1, [5], motes))[1:])
-    meet(host, Rosters(Roster.everyone(motes), key_epoch=1, next_key_epoch=1))
+    meet(host, state_of(Roster.everyone(motes), key_epoch=1, next_key_epoch=1))
     hear(host, 1, first, *rest)
     assert host.mote.roster.parts() == [first, *rest]
 
@@ -201,7 +202,7 @@ def test_a_mote_that_came_late_to_the_key_offers_no_neighbour_what_it_had_stored
     hear(host, 1, FOR_ALL_PAGES)
     assert [answer.pages for answer in said(host, 1, NoCopy)] == [0] * is_late
     assert any(copy.data for copy in said(host, 1, Copy)) != is_late
-    assert len(host.visit(rosters=Rosters(TRUE)).shares) == 1
+    assert len(host.visit(rosters=state_of(TRUE)).shares) == 1
     store_page(host.mote, RoundName(0, 8))
     hear(host, 1, FOR_ALL_PAGES)
     assert any(RoundName(0, 8).pack() in copy.data for copy in said(host, 1, Copy))
@@ -236,13 +237,13 @@ def test_no_roster_is_longer_than_the_surveys_ids_allow() -> None:
 
 
 def test_an_added_mote_is_behind_for_all_before_it_even_on_a_first_image() -> None:
-    rosters = Rosters.at_deployment(MOTES)
+    rosters = SurveyState.at_deployment(MOTES)
     host = MoteHost(MemoryFlash(deployed()), 5 * HOUR_S, SURVEY.config_of(MOTES))
     rosters.call_roll(SURVEY, range(MOTES + 1), host.clock_s)
-    assert rosters.standing.in_service == MOTES + 1
+    assert rosters.members.standing.in_service == MOTES + 1
     assert host.visit(rosters=rosters).horizon_s >= 5 * HOUR_S
     for mote in range(MOTES):
-        rosters.note_version(SURVEY, mote, 1, 6 * HOUR_S)
+        rosters.members.note_version(SURVEY, mote, 1, 6 * HOUR_S)
     assert host.visit(6 * HOUR_S, rosters).horizon_s >= 6 * HOUR_S
 
 

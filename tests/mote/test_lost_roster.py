@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.rosters import OpenRoster, Rosters
+from frostline.drone.state.members import OpenRoster
 from frostline.formats.marks import HERE, HOLDS
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S
@@ -23,6 +23,7 @@ from tests.support.scripted_round import (
     serve,
 )
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh, storing_nothing
+from tests.support.states import state_of
 from tests.support.stored import address_of, overwrite
 
 FIVE = {"motes": 5, "k": 6, "neighbours": 4, "loss": 0, "quorum": 3, "holders": 2, "window_hours": 4}
@@ -108,7 +109,7 @@ def test_no_neighbours_roster_and_no_reboot_ends_the_doubt_and_the_drone_does() 
         host.hear(PARENT, part)
     host = host.reboot()
     assert host.mote.roster.version == 1 and is_in_doubt(host)
-    host.visit(rosters=Rosters(ROSTER))
+    host.visit(rosters=state_of(ROSTER))
     assert not is_in_doubt(host) and not is_in_doubt(host.reboot())
 
 
@@ -126,7 +127,7 @@ def test_the_drone_ends_the_doubt_of_a_mote_that_it_cannot_admit_only_for_the_ne
     host = MoteHost(MemoryFlash())
     host.mote._view.take_time_sync(TimeSync(0, 0, newest=ROSTER.version + 1))
     assert is_in_doubt(host)
-    host.visit(rosters=Rosters(ROSTER, open=[OpenRoster(Roster.of(0, [MOTES - 1], MOTES), set(), [1])]))
+    host.visit(rosters=state_of(ROSTER, open=[OpenRoster(Roster.of(0, [MOTES - 1], MOTES), set(), [1])]))
     assert not is_in_doubt(host.reboot())
 
 
@@ -140,7 +141,7 @@ def test_damage_brings_doubt_only_if_it_may_have_taken_the_roster(
     host: MoteHost, takes_the_roster: bool
 ) -> None:
     host.offer()
-    host.visit(0, Rosters(ROSTER))
+    host.visit(0, state_of(ROSTER))
     store = host.mote.state.store
     stream = store.roster if takes_the_roster else store.readings.stream
     overwrite(host.flash, address_of(stream, next(stream.entries()).position) + 3, b"noise")

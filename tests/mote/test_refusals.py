@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
 from frostline.errors import Malformed
 from frostline.formats import visit
@@ -26,7 +26,7 @@ def told(host: MoteHost) -> list[tuple[int, int, int]]:
         assert bool(client.freshness.marks & visit.HAS_REFUSED) == bool(spells)
         return spells
 
-    context = VisitContext(SURVEY, Rosters.at_deployment(MOTES), lambda: host.clock_s, 0, 1)
+    context = VisitContext(SURVEY, SurveyState.at_deployment(MOTES), lambda: host.clock_s, 0, 1)
     return run_dialogue(visit_mote(context, host.config.mote, ask), host.ask)
 
 

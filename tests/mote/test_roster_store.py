@@ -1,6 +1,5 @@
 """A roster of many parts, which is never whole in RAM."""
 
-from frostline.drone.rosters import Rosters
 from frostline.formats.frames import RosterPart, RosterRequest
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey
@@ -8,6 +7,7 @@ from frostline.mote.events import RoundStarted
 from frostline.mote.roster import parts_of
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
+from tests.support.states import state_of
 
 MOTES = 30_000
 CONFIG = Survey("wide", MOTES, 800, "", bytes(32)).config_of(0)
@@ -40,7 +40,7 @@ def test_parts_that_only_add_up_on_flash_do_not_stand_after_a_boot() -> None:
 def test_the_drones_roster_overrides_a_neighbours_part() -> None:
     host = MoteHost(config=CONFIG)
     host.hear(1, parts_of(SECOND)[0]._replace(version=1))
-    host.visit(0, Rosters(FIRST))
+    host.visit(0, state_of(FIRST))
     assert host.reboot().mote.roster.parts() == parts_of(FIRST)
 
 

@@ -6,7 +6,6 @@ from functools import partial
 
 import pytest
 
-from frostline.drone.rosters import Rosters
 from frostline.drone.runs import MoteLog
 from frostline.errors import Malformed
 from frostline.formats.exchange import Exchange
@@ -20,6 +19,7 @@ from frostline.sim.drone_link import DroneLink
 from tests.drone.flights import kind_of_request
 from tests.support.mote_host import TESTBED_VALID_S, MoteHost, call_on
 from tests.support.small_mesh import SURVEY, FailingFlash
+from tests.support.states import state_of
 from tests.support.stored import rot, store_page
 
 Ask = Callable[[bytes], list[bytes]]
@@ -111,7 +111,7 @@ def test_a_mote_that_reboots_or_finds_damage_before_its_pages_are_read_is_not_cu
 @pytest.mark.parametrize("operation", ["program", "sync"])
 def test_a_mote_that_cannot_write_gives_what_it_has_though_it_cannot_take_a_roster(operation: str) -> None:
     host = MoteHost(FailingFlash(stocked(3).flash, operation), 10)
-    file = host.visit(HOUR_S, Rosters(Roster.of(1, range(60), SURVEY.deployed)))
+    file = host.visit(HOUR_S, state_of(Roster.of(1, range(60), SURVEY.deployed)))
     assert (len(file.shares), file.roster_version, file.current) == (3, 0, False)
 
 

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from frostline.audit.check import check_run
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.frames import RosterRequest
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S, WINDOW_S
 from frostline.sim.flash import BLOCKS, MemoryFlash
@@ -131,7 +131,7 @@ def test_a_loss_is_not_dated_by_a_clock_that_was_seen_to_go_back(seen: str) -> N
 @pytest.mark.parametrize("is_sound", [False, True])
 def test_a_wipe_is_never_dated_before_the_last_visit(host: MoteHost, is_sound: bool) -> None:
     """It is wiped at hour 40, and its clock may start again from zero and catch up."""
-    rosters = Rosters.at_deployment(MOTES)
+    rosters = SurveyState.at_deployment(MOTES)
     host.jump(39 * HOUR_S)
     host.visit(rosters=rosters)
     host = MoteHost(MemoryFlash(), 40 * HOUR_S * is_sound)

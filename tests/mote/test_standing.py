@@ -2,7 +2,7 @@
 
 import pytest
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.formats.waves import Report
@@ -141,7 +141,7 @@ def test_only_new_damage_puts_a_mote_behind_at_a_later_boot(host: MoteHost, rots
 @pytest.mark.parametrize("missed", [1, 2], ids=["an earlier round", "the last round"])
 def test_a_mote_does_not_count_for_a_round_that_it_missed_while_off_the_roster(host, missed, is_visited):
     """That round's seal took no account of it."""
-    rosters = Rosters.at_deployment(MOTES)
+    rosters = SurveyState.at_deployment(MOTES)
     rosters.call_roll(SURVEY, range(1, MOTES), 0)
     for nonce in 1, 2:
         host.wait(60) if nonce == missed else vote_in(host, nonce)

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from frostline.drone.rosters import Rosters
 from frostline.formats.exchange import Exchange
 from frostline.formats.frames import RosterPart, RosterRequest, pack_frame
 from frostline.formats.roster import Roster
@@ -24,6 +23,7 @@ from tests.support.scripted_round import (
     wave,
 )
 from tests.support.small_mesh import MOTES, SURVEY, breaches, play_mesh
+from tests.support.states import state_of
 
 WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
@@ -94,6 +94,6 @@ def test_a_request_under_another_key_gets_no_answer(host: MoteHost) -> None:
 
 
 def test_an_older_roster_is_not_adopted(host: MoteHost) -> None:
-    host.visit(0, Rosters(WITHOUT_MOTE_0))
-    host.visit(0, Rosters(Roster.everyone(MOTES)))
+    host.visit(0, state_of(WITHOUT_MOTE_0))
+    host.visit(0, state_of(Roster.everyone(MOTES)))
     assert host.pull().roster_version == 1

@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.marks import HERE
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import HOUR_S, MoteConfig
@@ -206,7 +206,7 @@ def test_a_twin_that_has_been_told_vouches_for_nothing_for_good_and_ends_its_lif
     assert alone.visit(200 * HOUR_S).horizon_s >= LAST_S
 
 
-def visit(host: MoteHost, hour: float, rosters: Rosters) -> bool:
+def visit(host: MoteHost, hour: float, rosters: SurveyState) -> bool:
     host.wait_until(hour * HOUR_S)
     return host.visit(rosters=rosters).current
 
@@ -222,7 +222,7 @@ def twins_with_one_life() -> tuple[MoteHost, MoteHost]:
 @pytest.mark.usefixtures("met_at_once")
 def test_a_device_that_missed_the_drones_last_visit_to_its_id_is_not_current() -> None:
     first, second = twins_with_one_life()
-    rosters = Rosters.at_deployment(MOTES)
+    rosters = SurveyState.at_deployment(MOTES)
     assert visit(first, 1, rosters) and visit(first, 2, rosters)
     assert not visit(second, 3, rosters) and not visit(first, 4, rosters)
 

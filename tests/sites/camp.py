@@ -11,7 +11,7 @@ from frostline.device.sensor import Sensor
 from frostline.drone.archive import Health, HealthRow, open_archive
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats import numbers
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.reading import describe_reading, sign_reading
@@ -113,8 +113,8 @@ class Camp:
         at_s, path = hour * HOUR_S, self.folder / "drone/archive.sqlite"
         path.parent.mkdir(exist_ok=True)
         vitals = Vitals(*[0] * len(Vitals._fields))._replace(up_s=int(at_s) + 60)
-        rosters = Rosters.at_deployment(self.survey.motes)
-        rosters.numbered_s = 0
+        rosters = SurveyState.at_deployment(self.survey.motes)
+        rosters.facts.numbered_s = 0
         with open_archive(path, create=True, scratch=True) as archive, archive.saving():
             flight = archive.begin_flight(self.survey, [], at_s)
             for mote in range(self.survey.motes):

@@ -118,7 +118,7 @@ def mend_by_the_true_time_while_the_clock_is_ahead(camp) -> None:
 def find_a_lead(camp, hours: int) -> None:
     with open_archive(camp.folder / "drone/archive.sqlite", create=True, scratch=True) as archive:
         rosters, visited_s = archive.rosters(), 30 * 3_600 + 60
-        rosters.set_s[0], rosters.jumps[0] = visited_s, [(0, visited_s, hours * 3_600)]
+        rosters.clocks.set_s[0], rosters.clocks.jumps[0] = visited_s, [(0, visited_s, hours * 3_600)]
         archive.keep_rosters(rosters)
 
 
@@ -165,7 +165,10 @@ def test_of_two_boots_the_one_whose_clock_the_visit_found_is_the_later(camp, is_
     camp.fly(25)
     with open_archive(camp.folder / "drone/archive.sqlite", create=True, scratch=True) as archive:
         rosters, visited_s = archive.rosters(), 25 * 3_600 + 60
-        rosters.set_s[0], rosters.jumps[0] = visited_s, [] if is_put_right else [(0, visited_s, 3 * 3_600)]
+        rosters.clocks.set_s[0], rosters.clocks.jumps[0] = (
+            visited_s,
+            [] if is_put_right else [(0, visited_s, 3 * 3_600)],
+        )
         archive.keep_rosters(rosters)
     correct(camp, 'keep = "last"')
     assert values(camp) == [2] * 3

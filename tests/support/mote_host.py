@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from frostline.drone.coverage import date_of
 from frostline.drone.dump import judged, take_all
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, Answer, FlightId
@@ -63,13 +63,13 @@ def call_on(
     ask: Callable[[bytes], list[bytes]],
     config: MoteConfig,
     now_s: float,
-    rosters: Rosters | None = None,
+    rosters: SurveyState | None = None,
     tries: int = 1,
     is_real: bool = False,
 ) -> Any:
     """A visit at that true time. If the mote answers, it returns the `Answer`, judged by itself."""
     survey: Any = _OneKey(config, 0 if is_real else None)
-    rosters = rosters or Rosters.at_deployment(config.deployed)
+    rosters = rosters or SurveyState.at_deployment(config.deployed)
     context = VisitContext(
         survey,
         rosters,
@@ -176,7 +176,7 @@ class MoteHost:
     def ask(self, frame: bytes) -> list[bytes]:
         return in_pieces(self.call("handle_request", frame) or b"", FRAME_BYTES)
 
-    def visit(self, now_s: float | None = None, rosters: Rosters | None = None) -> Answer:
+    def visit(self, now_s: float | None = None, rosters: SurveyState | None = None) -> Answer:
         """All that it has, as the drone judges it. True time is the host's clock, unless it is given."""
         now_s = min(max(self.clock_s, 0), LAST_S - 1) if now_s is None else now_s
         answer = call_on(self.ask, self.config, now_s, rosters)

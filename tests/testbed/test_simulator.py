@@ -7,12 +7,11 @@ import subprocess
 import sys
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from frostline.csv_files import write_rows
 from frostline.drone.dump import MoteDump
-from frostline.drone.rosters import Rosters
+from frostline.drone.state.stored import from_json
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
@@ -23,6 +22,7 @@ from frostline.record.run_folder import RunFolder
 from frostline.sim.channel import OversizedFrame
 from frostline.sim.meter import Meter, Tally
 from tests.support.small_mesh import contents
+from tests.support.states import state_of
 from tests.support.stub_motes import Beacon, play_toys, rows, scenario, simulator, traffic
 
 ROOT = Path(__file__).parents[2]
@@ -214,10 +214,10 @@ def test_a_disk_that_fills_is_explained_and_the_run_is_not_marked_finished(tmp_p
 def test_a_flight_leaves_a_file_and_a_row_for_each_answer(tmp_path: Path) -> None:
     folder = RunFolder.create(tmp_path, Started(0.0, "toy", 1, "toy", "test", []))
     pulled = [MoteDump(2, b"two", False, float("inf")), MoteDump(0, b"zero", True, 900)]
-    rosters = Rosters(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
+    rosters = state_of(Roster.of(1, [0, 2], 4), off_until_s={2: 60})
     folder.add_flight(Flown(1_800.0, 0, True), rosters, pulled)
     written = contents(tmp_path / "flights")
-    assert msgspec.json.decode(written.pop("0/rosters.json"), type=Rosters) == rosters
+    assert from_json(written.pop("0/rosters.json")) == rosters
     assert written == {
         "0/0.bin": b"zero",
         "0/2.bin": b"two",

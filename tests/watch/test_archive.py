@@ -15,13 +15,14 @@ from frostline.analysis import load
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Health, open_archive, open_for_flight
 from frostline.drone.decode import Recovered
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.health import Battery
 from frostline.formats.origin import Origin
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import Geography
 from tests.support.commands import frostline, told_in_json
+from tests.support.states import with_fields
 from tests.watch.watching import PROBE, SURVEY, Watched, real_survey, record_flight, report
 
 PLACES_M = [(100.0 * mote, 0.0) for mote in range(6)]
@@ -60,7 +61,7 @@ def test_each_kind_of_defect_puts_a_mote_on_the_list_until_it_is_retired(path: P
     assert left_s == pytest.approx({"0": 40 * 24 * HOUR_S, "4": 240 * 24 * HOUR_S})
 
     with open_archive(path, create=True) as archive:
-        archive.keep_rosters(replace(Rosters.at_deployment(6), retired={5}))
+        archive.keep_rosters(with_fields(SurveyState.at_deployment(6), retired={5}))
     assert watched.metric("motes_to_replace", by="reason")["did not answer"] == 0
 
 
@@ -198,7 +199,7 @@ def test_the_page_opens_on_what_came_home_what_is_at_risk_and_when_to_fly(path: 
     record_flight(path, survey, 12, {mote: HEALTHY[mote] for mote in range(3)})
     assert "at risk Sealing may have stopped" in watched.words("header")
     with open_archive(path, create=True) as archive:
-        archive.keep_rosters(Rosters.at_deployment(3))
+        archive.keep_rosters(SurveyState.at_deployment(3))
     assert "at risk No mote to spare" in watched.words("header")
     record_flight(path, survey, 13, {mote: HEALTHY[mote] for mote in range(2)})
     assert "at risk Too few motes Only 2 motes answered" in watched.words("header")
@@ -278,7 +279,7 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     (tmp_path / "survey.toml").write_bytes(pack_survey(survey))
     record_flight(path, survey, 10, HEALTHY)
     with open_archive(path, create=True) as archive:
-        archive.keep_rosters(Rosters.at_deployment(4))
+        archive.keep_rosters(SurveyState.at_deployment(4))
     assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")
 
 
@@ -383,7 +384,7 @@ def test_readings_that_wait_for_silent_motes_call_for_a_roll_call(path: Path, tm
     assert "at risk Sealing may have stopped" in header and "Fly a roll call" in header
     assert "A healthy mesh" not in watched.words("pending")
     with open_archive(path, create=True) as archive:
-        archive.keep_rosters(Rosters.at_deployment(3))
+        archive.keep_rosters(SurveyState.at_deployment(3))
     assert "roll call" not in watched.words("header")
 
 

@@ -83,7 +83,7 @@ class ArchiveView:
         self.late = late_motes(archive)
         stamps_s = []
         rosters = archive.rosters()
-        self.is_old = rosters is not None and rosters.is_old
+        self.is_old = rosters is not None and rosters.staleness.is_old
         for mote in self.reading_counts:
             found = _latest_and_pending(archive, mote, metadata, self.landings_s)
             readings, flights = list(found.rows()), dict(zip(found.reading, found.flight, strict=True))
@@ -98,7 +98,7 @@ class ArchiveView:
         if has_sealed or all(self.motes[mote].state in _UNHEARD for mote in self.late):
             self.motes = motes_as_shown(archive)  # or else the stoppage speaks against all that were not met
         self.visits = Counter(row.state for row in self.motes)
-        members = [row for row in self.motes if rosters is None or row.mote in rosters.standing]
+        members = [row for row in self.motes if rosters is None or row.mote in rosters.members.standing]
         self.sound = {row.mote for row in members if row.state == "current"}
         # A retired mote is waited for like any other, until a roll call writes it off.
         self.silent_members = sum(row.state in _UNHEARD for row in members)

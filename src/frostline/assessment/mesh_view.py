@@ -66,7 +66,7 @@ class MeshView:
         self.life_hours = Meters(record).life_hours
         self.retired = set(np.flatnonzero(history.rosters.retired(record.hours)).tolist())
         if follower.state.rosters:  # a live mesh retires motes between flights too
-            self.retired |= follower.state.rosters.retired
+            self.retired |= follower.state.rosters.members.retired
         dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
         self.living = living = set(range(record.survey.motes)) - dead - self.retired
         since = record.hours - record.survey.window_hours
@@ -79,7 +79,7 @@ class MeshView:
             for mote in living
             if off_until[mote] < since
             and not unreadable[mote]
-            and (rosters is None or mote in rosters.standing)
+            and (rosters is None or mote in rosters.members.standing)
             and not history.may_have_lost(mote, since, record.hours)
         }
         own = [] if phase in ("running", "stopped") else [flight.at for flight in record.flights]

@@ -23,7 +23,7 @@ def motes_as_shown(archive: Archive) -> list[MoteRow]:
 def unused_ids(archive: Archive) -> set[int]:
     """Later ones of which nothing has ever come home. They are spares', or were skipped."""
     rosters, sources = archive.rosters(), set(archive.sources())
-    later = archive.motes()[rosters.deployed :] if rosters and rosters.deployed else ()
+    later = archive.motes()[rosters.facts.deployed :] if rosters and rosters.facts.deployed else ()
     return {row.mote for row in later if row.state in ("silent", "unvisited") and row.mote not in sources}
 
 
@@ -31,7 +31,7 @@ def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
     """They have missed no roll call, no neighbour has lost them, and links join them to the route."""
     rosters = archive.rosters()
     met = {row.mote for row in rows if row.state in ("current", "behind")}
-    if not rosters or not rosters.quorum:
+    if not rosters or not rosters.facts.quorum:
         return set()
     joined, heard, good = defaultdict[int, set[int]](set), set[int](), defaultdict[int, set[int]](set)
     flights = {mote: report.flight for mote, report in archive.last_health().items()}
@@ -47,13 +47,13 @@ def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
         row.mote
         for row in rows
         if row.state == "silent"
-        and row.mote in rosters.standing
-        and (row.health.heard_s + 1 if row.health else 0) >= rosters.called_s
+        and row.mote in rosters.members.standing
+        and (row.health.heard_s + 1 if row.health else 0) >= rosters.members.called_s
         and (row.mote in heard or met.isdisjoint(good[row.mote]))
     }
     reached = set[int]()
-    if len(met) < rosters.quorum:
-        since = min(nlargest(rosters.quorum, (flights.get(row.mote, -1) for row in rows)))
+    if len(met) < rosters.facts.quorum:
+        since = min(nlargest(rosters.facts.quorum, (flights.get(row.mote, -1) for row in rows)))
         if since < 0:
             return set()
         reached = {mote for mote in may_live if flights.get(mote, -1) >= since}

@@ -122,7 +122,7 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
     if own:
         lines.append(f"the survey's archive stays the one in {own}; if that is lost, fly with --out {folder}")
     rosters = merged.orders.rosters
-    facts["needs_recovery"] = rosters is not None and rosters.is_old
+    facts["needs_recovery"] = rosters is not None and rosters.staleness.is_old
     del facts["orders"], facts["rosters"], facts["is_still_damaged"]
     print_result(facts, lines, as_json)
     if facts["needs_recovery"]:
@@ -136,7 +136,7 @@ def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[st
         f" {len(opened.flights()):,} and {sum(opened.reading_counts().values()):,};"
         " give every team a copy"
     )
-    if rosters and rosters.is_old:
+    if rosters and rosters.staleness.is_old:
         versions = " and ".join(map(str, rival_rosters))
         causes = [f"called the roll apart (rosters {versions})"] * bool(rival_rosters)
         causes += ["changed the key apart"] * has_rival_keys
@@ -144,7 +144,7 @@ def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[st
         yield (
             f"CONFLICT: {why}, so no flight covers any hour until one goes above all of those. Fly over the"
             " whole basin with --recover and the motes that are still yours; this archive has"
-            f" {id_ranges(rosters.in_service(survey))} in service"
+            f" {id_ranges(rosters.members.in_service(survey))} in service"
         )
     if disputed:
         yield (
@@ -166,7 +166,7 @@ def _merge_lines(merged: Merged, opened: Archive, survey: Survey) -> Iterator[st
             f"{merged.voided:,} flights may have counted motes that another team's roll call had written off,"
             " and keep only what is certain of their covers"
         )
-    if rosters and rosters.upholders is not None and not rosters.is_old:
+    if rosters and rosters.staleness.upholders is not None and not rosters.staleness.is_old:
         yield "OLD ARCHIVE: some flight is in none of these archives; merge its own too, or meet all motes"
     if merged.has_ended_a_flight:
         yield "a flight that waited for another sortie has ended, and keeps its readings; begin a new one"

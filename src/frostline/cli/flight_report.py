@@ -58,7 +58,7 @@ def facts_of(
     flight: Flight, outcome: FlightResult, archive: Archive, survey: Survey, now_s: float
 ) -> dict[str, Any]:
     """Those that do not depend on the link."""
-    roster = flight.rosters.standing
+    roster = flight.rosters.members.standing
     states = Counter(visit.state for visit in flight.visits.values())
     accounts, judged = accounts_of(archive), archive.judged()
     doubts = doubts_by_hour(accounts, len(judged))
@@ -94,18 +94,22 @@ def facts_of(
         "roll_call": flight.roll_call and flight.roll_call._asdict(),
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
-        "has_missed_a_flight": flight.rosters.upholders is not None,
+        "has_missed_a_flight": flight.rosters.staleness.upholders is not None,
         "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),
         "twins": sorted(flight.twins - flight.other_boards.keys()),
         "other_boards": [
-            {"mote": mote, "eui64": eui64.hex(":"), "own_eui64": flight.rosters.boards_of(mote).own.hex(":")}
+            {
+                "mote": mote,
+                "eui64": eui64.hex(":"),
+                "own_eui64": flight.rosters.devices.boards_of(mote).own.hex(":"),
+            }
             for mote, eui64 in sorted(flight.other_boards.items())
         ],
         "newcomers": sorted(flight.newcomers),
-        "retired": len(flight.rosters.retired),
-        "retired_but_heard": sorted(flight.rosters.retired.intersection(flight.decoder.heard)),
+        "retired": len(flight.rosters.members.retired),
+        "retired_but_heard": sorted(flight.rosters.members.retired.intersection(flight.decoder.heard)),
         "damage": archive.damage(),
         "folder": str(archive.path.parent),
     }
@@ -117,7 +121,7 @@ def _not_sealing(flight: Flight, archive: Archive) -> list[int]:
     lately = archive.every_hour()[max(int(since_s // HOUR_S), 0) :]
     if flight.briefed or any(hour.readings > hour.pending for hour in lately):
         return []
-    return sorted(late_motes(archive).intersection(flight.answered) - flight.rosters.retired)
+    return sorted(late_motes(archive).intersection(flight.answered) - flight.rosters.members.retired)
 
 
 def _health_of(archive: Archive, flight: int) -> dict[str, Any]:

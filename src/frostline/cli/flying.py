@@ -69,7 +69,7 @@ def fly_and_file(
 ) -> dict[str, Any]:
     """Fly, leave the drone's files in `out`, and return the facts of the flight. `home` gets a note of it."""
     if roll_call and (
-        left_out := len(setup.rosters.in_service(setup.survey).difference(route.motes, retire))
+        left_out := len(setup.rosters.members.in_service(setup.survey).difference(route.motes, retire))
     ):
         raise UserError(f"a roll call must cover the basin, but this route leaves out {left_out:,} motes")
     make_drone_folder(out)

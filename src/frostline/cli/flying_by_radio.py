@@ -41,7 +41,7 @@ from frostline.drone.archive.file import awaits_upgrade, kept_before_upgrade, me
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import WAY_ON, Flight, FlightSetup, PausedFlight, find_a_mote
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import probe_for
 from frostline.drone.whereabouts import folder_to_fly_with
 from frostline.errors import UserError
@@ -135,15 +135,17 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         _noting_signals() as since_signal_s,
     ):
         archive.require_of(survey)
-        rosters = archive.rosters() or Rosters.at_deployment(survey.deployed)
-        rosters.is_lost |= archive.has_lost_its_rosters()
+        rosters = archive.rosters() or SurveyState.at_deployment(survey.deployed)
+        if archive.has_lost_its_rosters():
+            rosters.staleness.note_lost()
         # The survey's file may be a backup from before motes were added.
         filed = survey.motes
         listed = () if orders.named is None else (*orders.named, *orders.retire)
         named = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
         survey = replace(survey, added=max(survey.motes, len(archive.motes()), *named) - survey.deployed)
         positions_m, geography = _with_layout(archive.places(), survey_path, survey.motes, orders)
-        rosters.layouts_mended += bool(name_differences(archive.places(), Places(positions_m, geography)))
+        if name_differences(archive.places(), Places(positions_m, geography)):
+            rosters.facts.note_mended_layout()
         link.take_off(lambda: since_signal_s() > _LANDS_WITHIN_REAL_S, orders.wait_s)
         paused = _flight_that_goes_on(archive, survey, link.now_s(), orders)
         vouched_for = {*orders.give_key, *(paused or orders).changes.vouched_for}
@@ -154,12 +156,14 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             survey, {row.mote: row.health.roster_version for row in archive.motes() if row.health}
         )
         if not paused:
-            rosters.date_recovery(0)  # its flight was killed, so nothing shows which visits came before it
+            rosters.staleness.date_recovery(
+                0
+            )  # its flight was killed, so nothing shows which visits came before it
         if orders.named is None:  # or else the names are given anew
             rosters.retire_the_unnamed(survey)
         if not paused:
             orders = _obey(orders, rosters, survey, link.now_s())  # in memory, until a mote answers
-        motes = [mote for mote in range(survey.motes) if mote not in rosters.retired]
+        motes = [mote for mote in range(survey.motes) if mote not in rosters.members.retired]
         if strangers := set(orders.give_key).difference(motes):
             raise UserError(
                 f"--give-key: mote {min(strangers)} is retired, or is not in the survey's file; --reinstate"
@@ -169,7 +173,9 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         def is_cut_short() -> bool:
             return since_signal_s() >= 0 or link.is_down
 
-        check = ClockCheck(orders.trust_clock, len(motes), rosters.set_s, orders.sortie.of or _SORTIES_MIN)
+        check = ClockCheck(
+            orders.trust_clock, len(motes), rosters.clocks.set_s, orders.sortie.of or _SORTIES_MIN
+        )
         setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography, check, inf, True)
         setup = setup._replace(
             expect=link.expect,
@@ -221,7 +227,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             if not (paused or is_last):  # so that a kill loses neither its orders nor the motes that it met
                 keep_for_the_next_sortie(flight.so_far())
         keep_note(survey_path.parent, survey, out)
-        epoch_before = rosters.key_epoch
+        epoch_before = rosters.keys.key_epoch
         take_off_s = flight.at_s  # which it loses if it lands undated
 
         spared = set[int]()
@@ -235,7 +241,9 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             # Sooner, it would write off those not yet met. So it might if it has not heard the whole basin.
             if orders.roll_call and ends_the_flight() and not is_cut_short():
                 if link.may_have_missed_motes or not orders.sortie.of or is_call_inherited:
-                    spared.update(mote for mote in set(motes) - flight.answered if mote in rosters.standing)
+                    spared.update(
+                        mote for mote in set(motes) - flight.answered if mote in rosters.members.standing
+                    )
                 if not spared:
                     yield from flight.call_roll(encounters.meet)
 
@@ -250,7 +258,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             flown |= set() if link.may_have_missed_motes or is_cut_short() else {orders.sortie.number}
             with archive.saving():
                 paused = keep_for_the_next_sortie(flight.pause())
-            met = flight.answered - rosters.retired
+            met = flight.answered - rosters.members.retired
             return {
                 "flight": flight.number,
                 "paused": True,
@@ -273,7 +281,9 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
                 "folder": str(out),
             }
         # A flight that never landed has said nothing of those that it retired.
-        named_or_heard = encounters.verified | (paused or orders).changes.retire | rosters.newly_retired
+        named_or_heard = (
+            encounters.verified | (paused or orders).changes.retire | rosters.members.newly_retired
+        )
         outcome = flight.land()
         landed_s = link.now_s()
         facts = facts_of(flight, outcome, archive, survey, landed_s)
@@ -284,23 +294,23 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         "sent_bytes": sum(traffic.sent_bytes for traffic in link.traffic.values()),
         "flown_s": round((landed_s - take_off_s) / speed, 1),
         "key": {
-            "in_use": rosters.key_epochs.index(rosters.key_epoch),
-            "next": rosters.key_epochs.index(rosters.next_key_epoch),
+            "in_use": rosters.keys.key_epochs.index(rosters.keys.key_epoch),
+            "next": rosters.keys.key_epochs.index(rosters.keys.next_key_epoch),
         },
-        "may_lack_retirements": rosters.may_lack_retirements and not rosters.is_old,
-        "is_key_untold": rosters.key_epoch != epoch_before and not flight.briefed,
-        "has_changed_key": rosters.key_epoch != epoch_before,
-        "unnamed": sorted(rosters.unnamed & rosters.retired),
+        "may_lack_retirements": rosters.keys.may_lack_retirements and not rosters.staleness.is_old,
+        "is_key_untold": rosters.keys.key_epoch != epoch_before and not flight.briefed,
+        "has_changed_key": rosters.keys.key_epoch != epoch_before,
+        "unnamed": sorted(rosters.members.unnamed & rosters.members.retired),
         "owed_key": sorted(flight.keyless),
-        "retired_with_key": sorted(rosters.given_key_in_use(rosters.retired & named_or_heard)),
+        "retired_with_key": sorted(rosters.keys.given_key_in_use(rosters.members.retired & named_or_heard)),
         "with_declined_key": sorted(flight.with_declined_key),
-        "in_service": {"motes": len(rosters.in_service(survey)), "most": most_suited(survey)},
-        "awaits_recovery": sum(max(0, *one.wanted) for one in rosters.open if one.is_unknown),
-        "awaits_old_roster": rosters.wanted_to_close_again(survey),
+        "in_service": {"motes": len(rosters.members.in_service(survey)), "most": most_suited(survey)},
+        "awaits_recovery": sum(max(0, *one.wanted) for one in rosters.members.open if one.is_unknown),
+        "awaits_old_roster": rosters.members.wanted_to_close_again(survey),
         "retired_but_awaited": sorted(
             mote
-            for mote in rosters.speaking
-            if any(mote in one.roster and mote not in one.moved for one in rosters.open)
+            for mote in rosters.members.speaking
+            if any(mote in one.roster and mote not in one.moved for one in rosters.members.open)
         ),
         "spared": sorted(spared),
         "is_call_inherited": is_call_inherited,
@@ -321,30 +331,33 @@ def _flight_that_goes_on(archive: Archive, survey: Survey, now_s: float, orders:
     return flight_to_repeat(archive, survey, now_s, orders.sortie, orders.changes)
 
 
-def _obey(orders: Orders, rosters: Rosters, survey: Survey, clock_s: float) -> Orders:
+def _obey(orders: Orders, rosters: SurveyState, survey: Survey, clock_s: float) -> Orders:
     """Change the record as the operator says. Return the orders with the roll call that this calls for."""
     # A key that waits has been given to motes, perhaps to those that are now retired.
-    has_spoilt_a_key = rosters.next_key_epoch > rosters.key_epoch and set(orders.retire) - rosters.retired
+    has_spoilt_a_key = (
+        rosters.keys.next_key_epoch > rosters.keys.key_epoch and set(orders.retire) - rosters.members.retired
+    )
     rosters.reinstate(survey, orders.reinstate)
     rosters.retire(survey, orders.retire, None)
-    rosters.retirement_marks.update((mote, secrets.randbits(_MARK_BITS)) for mote in orders.retire)
+    for mote in orders.retire:
+        rosters.members.mark_retirement(mote, secrets.randbits(_MARK_BITS))
     if orders.recover is not None:
         rosters.recover(survey, orders.recover, clock_s)
         return orders._replace(roll_call=True)
     if orders.new_key_for is not None:
-        if rosters.is_old:
+        if rosters.staleness.is_old:
             raise UserError(f"the archive is old; {WAY_ON}")
-        if rosters.upholders is not None:
+        if rosters.staleness.upholders is not None:
             raise UserError(
                 "the archive has motes yet to meet after a missed flight; first meet or --retire those in a"
                 f" flight of its own, or else {WAY_ON}"
             )
         rosters.change_key_for(survey, orders.new_key_for)
         return orders._replace(roll_call=True)
-    if orders.new_key and rosters.may_lack_retirements:
+    if orders.new_key and rosters.keys.may_lack_retirements:
         raise UserError(f"{MAY_LACK_RETIREMENTS}; {NAME_THE_MOTES}")
     if orders.new_key or has_spoilt_a_key:
-        rosters.change_key(may_be_a_backup=True)
+        rosters.keys.change_key(may_be_a_backup=True)
     return orders
 
 
@@ -373,7 +386,7 @@ def _unvisited(setup: FlightSetup, encounters: Encounters, silent: Iterable[int]
     answered, verified = encounters.answered, encounters.verified
     return {
         "heard_but_not_visited": sorted(answered.intersection(silent)),
-        "retired_but_heard": sorted(verified & setup.rosters.retired),
+        "retired_but_heard": sorted(verified & setup.rosters.members.retired),
         "unknown_but_heard": sorted(mote for mote in verified if mote >= setup.survey.motes),
     }
 

@@ -47,7 +47,7 @@ def write_next_route(
     """Returns its facts. It leads to members that are not among `passed`, and whose places are known."""
     placed = setup.placed
     heard = [mote for mote, visit in flight.visits.items() if visit.state != "silent" and mote in placed]
-    untried = [mote for mote in placed if mote in flight.rosters.standing and mote not in passed]
+    untried = [mote for mote in placed if mote in flight.rosters.members.standing and mote not in passed]
     places = outcome.motes_wanted and outcome.motes_wanted + _SPARE_WAYPOINTS
     waypoints = where_next(placed, heard, untried, places) if untried and places else []
     foreign = _foreign_files(folder)  # which were saved there during the flight

@@ -29,8 +29,8 @@ from frostline.drone.page_cover import (
     stored_after_s,
     undated_s,
 )
-from frostline.drone.rosters import Rosters
 from frostline.drone.runs import Coverage, Frontier, MoteLog
+from frostline.drone.state import SurveyState
 from frostline.drone.streams import Item, Sections, read_listings, read_records, read_stream
 from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
 from frostline.drone.visit_client import Dialogue, VisitClient
@@ -78,7 +78,9 @@ class _Read(NamedTuple):
 class Collector:
     """The middle of each visit of a `Flight`, and what those visits prove together."""
 
-    def __init__(self, survey: Survey, rosters: Rosters, archive: Archive, flight: int, at_s: float) -> None:
+    def __init__(
+        self, survey: Survey, rosters: SurveyState, archive: Archive, flight: int, at_s: float
+    ) -> None:
         self.heard: dict[int, VisitEnd | None] = {}  # by mote that was asked for its index, as it ended
         self.reaching: set[int] = set()  # the motes that the rosters let count for all that is needed
         self.window_start_s = window_start_s(survey, at_s)
@@ -126,7 +128,7 @@ class Collector:
         for tick in self._starts.tick_for(mote), 0:
             index = yield from self._sections.read_index(client, tick)
             read_s = date_of(client.now_s())
-            log = MoteLog.of(index.items, read_s, self.window_start_s, mote in self._rosters.retired)
+            log = MoteLog.of(index.items, read_s, self.window_start_s, mote in self._rosters.members.retired)
             pages = [page for series in log.series for page in series]
             if self._starts.is_far_enough(mote, tick, log):
                 break
@@ -134,7 +136,7 @@ class Collector:
             tick or index.items[0] & BEFORE_BITS
         )
         if counts:
-            mark, met_s = self._rosters.untold_boots.get(mote, (None, inf))
+            mark, met_s = self._rosters.devices.untold_boots.get(mote, (None, inf))
             read = _Read(
                 index.items, read_s, is_from_birth, bool(tick), met_s if mark == client.mark else inf
             )
@@ -161,7 +163,7 @@ class Collector:
         """A flight tells no time to the motes that it meets before it trusts its clock."""
         self._logs[mote].date_boot(self._indexes[mote].met_s)
         if (index := self._indexes[mote]).is_from_birth:
-            self._logs[mote].date_birth(index.items, self._rosters.replaced_s.get(mote, inf))
+            self._logs[mote].date_birth(index.items, self._rosters.devices.replaced_s.get(mote, inf))
 
     def _take_shares(self, mote: int, items: list[Item]) -> None:
         with self._archive.saving():
@@ -271,7 +273,7 @@ class Collector:
         with self._archive.saving():
             for mote, (items, read_s, *_) in self._indexes.items():
                 self._logs[mote] = MoteLog.of(
-                    items, read_s, self.window_start_s, mote in self._rosters.retired
+                    items, read_s, self.window_start_s, mote in self._rosters.members.retired
                 )
                 self._date_birth(mote)
                 heads = page_log.parse_items(items)
@@ -323,12 +325,15 @@ class Collector:
         logs = {mote: logs[mote] for mote in on_rosters_s}
         rosters = self._rosters  # the survey's file may be an old one
         ids = max(
-            self._survey.motes, rosters.known_ids, rosters.certain_ids, max(rosters.added, default=0) + 1
+            self._survey.motes,
+            rosters.staleness.known_ids,
+            rosters.deadline.certain_ids,
+            max(rosters.members.added, default=0) + 1,
         )
         stripes = coverages(self._survey, logs, on_rosters_s, now_s, frontiers, ids)
         if not self._survey.is_quorum([mote for mote, since_s in on_rosters_s.items() if since_s < inf]):
             return stripes, inf
-        return stripes, undated_s(max(one.horizon_s for one in stripes), self._rosters.slow_clocks)
+        return stripes, undated_s(max(one.horizon_s for one in stripes), self._rosters.clocks.slow_clocks)
 
     def certain_since_s(self, survey: Survey) -> float:
         """How far back it covers whatever rosters there were. `survey` has the ids that it has learnt of."""
@@ -336,7 +341,11 @@ class Collector:
             return inf
         on_rosters_s = {mote: end.horizon_s for mote, end in self.heard.items() if end}
         now_s = max((self._indexes[mote].at_s for mote in on_rosters_s), default=0)
-        certain_s = dict(self._rosters.certain_frontiers if survey.motes <= self._rosters.certain_ids else ())
+        certain_s = dict(
+            self._rosters.deadline.certain_frontiers
+            if survey.motes <= self._rosters.deadline.certain_ids
+            else ()
+        )
         frontiers = [
             Frontier(page, max(certain_s[page], one.horizon_s))
             for one in earlier_frontiers(self._archive, self._flight)
@@ -345,22 +354,24 @@ class Collector:
         ]
         stripes = certain_coverages(survey, self._logs, on_rosters_s, now_s, frontiers)
         self.certain_frontier = [page for one in stripes for page in frontier_pages(one)]
-        return undated_s(max((one.horizon_s for one in stripes), default=inf), self._rosters.slow_clocks)
+        return undated_s(
+            max((one.horizon_s for one in stripes), default=inf), self._rosters.clocks.slow_clocks
+        )
 
     def current(self) -> set[int]:
         """As of `cover`: the motes that count for all of the window.
 
         The record keeps the others' horizons, since the next flight may not read back as far as their losses.
         """
-        kept, clocks = self._rosters.behind_s, self._rosters.slow_clocks
+        kept, clocks = self._rosters.devices.behind_s, self._rosters.clocks.slow_clocks
         on_rosters_s = {mote: 0.0 for mote, end in self.heard.items() if end}  # so that only losses count
         stripes, _ = self._judge(
             {mote: self._log_with_its_past(mote) for mote in on_rosters_s}, on_rosters_s, ()
         )
         for mote, at_s in (pair for one in stripes for pair in one.horizons_s().items()):
-            kept.pop(mote, None)
-            if (at_s := undated_s(at_s, clocks)) > self.window_start_s:
-                kept[mote] = date_of(min(at_s, self._indexes[mote].at_s))
+            is_behind = (at_s := undated_s(at_s, clocks)) > self.window_start_s
+            horizon_s = date_of(min(at_s, self._indexes[mote].at_s)) if is_behind else None
+            self._rosters.devices.note_behind(mote, horizon_s)
         return {
             mote
             for one in self._stripes
@@ -376,7 +387,7 @@ class Collector:
         first, *later = log.runs
         if later and not first.pages:  # a break before its first page was judged at an earlier visit
             first, *later = later
-        since_s = min(first.since_s, self._rosters.behind_s.get(mote, 0))
+        since_s = min(first.since_s, self._rosters.devices.behind_s.get(mote, 0))
         return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def _cleared_pages(self, mote: int) -> set[bytes]:

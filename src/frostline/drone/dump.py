@@ -14,8 +14,8 @@ from frostline.drone.concurrent import MeshLink, visit_all
 from frostline.drone.coverage import date_of
 from frostline.drone.decode import decode
 from frostline.drone.page_cover import coverages
-from frostline.drone.rosters import Rosters
 from frostline.drone.runs import MoteLog
+from frostline.drone.state import SurveyState
 from frostline.drone.streams import pack_items, read_stream
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import (
@@ -51,9 +51,9 @@ class Drone:
     """The testbeds' drone. Without `rosters`, it has called no roll yet."""
 
     def __init__(
-        self, survey: Survey, rng: random.Random, rosters: Rosters | None = None, pace: float = 1
+        self, survey: Survey, rng: random.Random, rosters: SurveyState | None = None, pace: float = 1
     ) -> None:
-        self.rosters = rosters or Rosters.at_deployment(survey.deployed)
+        self.rosters = rosters or SurveyState.at_deployment(survey.deployed)
         self._survey = survey
         self._rng = rng
         self._pace = pace
@@ -135,7 +135,9 @@ def judged(context: VisitContext, answers: Iterable[Answer]) -> Iterator[Answer]
     """A mote that has booted is judged by what the others hold, so this takes them all first."""
     by_mote = {answer.mote: answer for answer in answers}
     logs = {
-        mote: MoteLog.of(answer.page_items, answer.visited_s, is_retired=mote in context.rosters.retired)
+        mote: MoteLog.of(
+            answer.page_items, answer.visited_s, is_retired=mote in context.rosters.members.retired
+        )
         for mote, answer in by_mote.items()
     }
     on_rosters_s = {mote: answer.on_rosters_s for mote, answer in by_mote.items()}

@@ -21,7 +21,8 @@ from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.messengers import messengers
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
 from frostline.drone.rival_boards import Moment, Uptime, last_change
-from frostline.drone.rosters import RollCall, Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.survey_state import RollCall
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import (
     BackupCheck,
@@ -65,8 +66,8 @@ class FlightSetup(NamedTuple):
 
     survey: Survey
     positions_m: Sequence[Point | None]  # by mote, for as many as it is told
-    rosters: Rosters  # which a flight changes
-    keep: Callable[[Rosters], None]  # a testbed's own durable copy. The archive always gets one first
+    rosters: SurveyState  # which a flight changes
+    keep: Callable[[SurveyState], None]  # a testbed's own durable copy. The archive always gets one first
     geography: Geography = UNKNOWN
     clock: ClockCheck | None = None  # a real drone's. A testbed's clock is true, and never goes back
     roster_witnesses: float = WITNESSES_OF_A_SEAL  # so many motes with a newer roster prove `rosters` old
@@ -137,8 +138,7 @@ class Flight:
         self.at_s = float(link.now_s()) if take_off_s is None else take_off_s
         self.hours = hours_in_window(survey, self.at_s)
         self.rosters = setup.rosters
-        self.rosters.window_s, self.rosters.deployed = survey.window_s, survey.deployed
-        self.rosters.quorum, self.rosters.flash_bytes = survey.quorum, survey.flash_bytes
+        self.rosters.facts.note_survey(survey)
         self.roll_call: RollCall | None = None
         self.briefed: set[int] | None = None  # told a roll call's news, if it had any, and able to pass it on
         self.visits: dict[int, VisitSummary] = {}  # in the order of meeting
@@ -152,13 +152,13 @@ class Flight:
         self._counted: set[int] = set()  # the motes whose own board has had a visit that is to stand
         self._copies: dict[int, bytes] = {}  # this sortie's `other_boards`
         self._without_key: set[int] = set()  # of `answered`: those that may lack the newest
-        self._paused, self._set_before_s = paused, dict(self.rosters.set_s)
+        self._paused, self._set_before_s = paused, dict(self.rosters.clocks.set_s)
         self._is_dated = setup.clock is None
         self._is_real = setup.clock is not None
         self._began_s = date_of(self.at_s if take_off_s is None else link.now_s())  # this sortie
         self.clock.began_s = self._began_s
         self._take_off_s = date_of(self.at_s)  # which stays if it lands undated
-        self._clocks_before, self._votes = self.rosters.clocks, 0
+        self._clocks_before, self._votes = self.rosters.clocks.history, 0
         self._dated_after: list[int] = []  # the earlier flights that were
         self._undated_before = set(archive.undated_flights())
         self._survey = survey
@@ -180,9 +180,9 @@ class Flight:
             )
             if setup.geography != UNKNOWN:
                 archive.keep_geography(setup.geography)
-        if self._is_real and not self.rosters.in_the_air_s:  # an earlier release did not note them
+        if self._is_real and not self.rosters.clocks.in_the_air_s:  # an earlier release did not note them
             for at_s, heard_s in archive.times_in_the_air():
-                self.rosters.note_in_the_air(date_of(at_s), date_of(heard_s))
+                self.rosters.clocks.note_in_the_air(date_of(at_s), date_of(heard_s))
         self._note_numbering()
         self._date_once_trusted()
         self.decoder = Collector(survey, self.rosters, archive, self.number, self.at_s)
@@ -206,7 +206,7 @@ class Flight:
             nonce_lead_s=setup.nonce_lead_s,
             last_report=self._last_report,
         )
-        self.replaced.update(self.rosters.newly_replaced)
+        self.replaced.update(self.rosters.devices.newly_replaced)
         if paused:
             self._resume(paused)
 
@@ -218,7 +218,7 @@ class Flight:
     @property
     def newer_rosters(self) -> set[int]:
         """The motes that showed one, or a key that the record lacks, to this flight or an earlier."""
-        return self._context.newer_rosters | self.rosters.outdated_by
+        return self._context.newer_rosters | self.rosters.staleness.outdated_by
 
     @property
     def has_met_a_newer_roster(self) -> bool:
@@ -228,7 +228,9 @@ class Flight:
     @property
     def has_two_clocks(self) -> bool:
         """Whether its sorties' clocks differ. Then nobody knows when it took off."""
-        if self._take_off_s in self.rosters.clocks.misdated_flights_s(self.rosters.in_the_air_s):
+        if self._take_off_s in self.rosters.clocks.history.misdated_flights_s(
+            self.rosters.clocks.in_the_air_s
+        ):
             return True
         if not (paused := self._paused):
             return False
@@ -249,17 +251,20 @@ class Flight:
     @property
     def other_boards(self) -> dict[int, bytes]:
         """By mote whose id answered from another radio than its own: that radio's EUI-64, if it has one."""
-        others = {mote: self.rosters.boards_of(mote).other for mote in self.answered}
+        others = {mote: self.rosters.devices.boards_of(mote).other for mote in self.answered}
         return self._copies | {mote: eui64 for mote, eui64 in others.items() if eui64 is not None}
 
     @property
     def newcomers(self) -> set[int]:
         """Their ids were new to it in mid-flight. On a roster they could be overlooked by a recovery."""
-        return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.retired
+        return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.members.retired
 
     @property
     def _with_unwanted_key(self) -> set[int]:
-        return self.rosters.with_unwanted_key & (self.answered - self._without_key) - self.rosters.retired
+        return (
+            self.rosters.keys.with_unwanted_key
+            & (self.answered - self._without_key) - self.rosters.members.retired
+        )
 
     @property
     def keyless(self) -> set[int]:
@@ -268,9 +273,11 @@ class Flight:
         rosters = self.rosters
         # A recovery sent them a key, then made a higher one, and could not go back.
         outdone = {
-            one for one in self._without_key if 0 < rosters.given_epochs.get(one, 0) < rosters.key_epoch
+            one
+            for one in self._without_key
+            if 0 < rosters.keys.given_epochs.get(one, 0) < rosters.keys.key_epoch
         }
-        return (check.keyless | outdone) - rosters.retired if check else set()
+        return (check.keyless | outdone) - rosters.members.retired if check else set()
 
     def retire(self, motes: Iterable[int]) -> None:
         """This also keeps whatever else the operator's orders have changed in the record."""
@@ -298,8 +305,10 @@ class Flight:
         encounters.on_verified = self._note_speaking  # the reply to a probe is under the mote's own key too
         self._note_speaking(encounters.verified)
         self._replied, self._near = encounters.verified, encounters.near
-        motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.retired]
-        encounters.awaits_a_board = lambda: any(self.rosters.boards_of(mote).is_awaited for mote in motes)
+        motes = [mote for mote in range(self._survey.motes) if mote not in self.rosters.members.retired]
+        encounters.awaits_a_board = lambda: any(
+            self.rosters.devices.boards_of(mote).is_awaited for mote in motes
+        )
         encounters.lacks_a_board = self._lacks_a_board
         is_guest = partial(_is_an_id, self._survey)
         for mote in encounters.meet(
@@ -319,15 +328,14 @@ class Flight:
         self._date_once_trusted()
         if self._context.tells_time:  # those that it met before it knew that are owed the time too
             untold = self.decoder.untold_boots
-            self.rosters.untold_boots |= {
-                mote: untold[mote] for mote in sorted(untold.keys() & self.clock.agreeing)
-            }
+            agreeing = sorted(untold.keys() & self.clock.agreeing)
+            self.rosters.devices.note_untold_boots({mote: untold[mote] for mote in agreeing})
             for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
                 yield self.visits[mote]
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """After flying over the whole basin to the end. Yields each mote that it goes back to."""
-        old, news = self.rosters.standing, self.rosters.news
+        old, news = self.rosters.members.standing, self.rosters.news
         if self.has_met_a_newer_roster:
             raise UserError(
                 f"{why_old(self.newer_rosters)}, so the drone may neither call the roll nor change the key;"
@@ -346,12 +354,14 @@ class Flight:
                 return
         self._note_outdone_keys()
         # One that lacks the newest key would be a member that is cut off. All have the deployment's.
-        answered = self.answered - self._without_key if self.rosters.next_key_epoch else self.answered
+        answered = self.answered - self._without_key if self.rosters.keys.next_key_epoch else self.answered
         heard = answered - self.twins - self.newcomers
-        if not self._survey.is_quorum(heard - self._without_key - self.rosters.retired):
-            heard &= self.rosters.in_service(self._survey)  # too few were told of new ids to show a backup so
+        if not self._survey.is_quorum(heard - self._without_key - self.rosters.members.retired):
+            heard &= self.rosters.members.in_service(
+                self._survey
+            )  # too few were told of new ids to show a backup so
         living = self._replied - self.answered - self.other_formats.keys()
-        self.rosters.called_s = date_of(self.at_s)
+        self.rosters.members.note_called(self.at_s)
         self.roll_call = self.rosters.call_roll(self._survey, heard, self._link.now_s(), living)
         if self.rosters.news == news:
             return
@@ -360,10 +370,12 @@ class Flight:
         # The old roster closes as its members move on, and only then do the others count.
         motes = [mote for mote in self.visits if mote in self.answered]
         yield from meet(sorted(motes, key=lambda mote: mote not in old), partial(self._brief, briefed))
-        briefed -= self.rosters.retired | (self._without_key if self.rosters.key_epoch else set())
+        briefed -= self.rosters.members.retired | (
+            self._without_key if self.rosters.keys.key_epoch else set()
+        )
         briefed -= self.other_boards.keys() - self._context.own_boards
         if self._is_real:
-            briefed &= messengers(self._archive, briefed, answered - self.rosters.retired)
+            briefed &= messengers(self._archive, briefed, answered - self.rosters.members.retired)
 
     def pause(self) -> PausedFlight:
         """Until it lands it covers nothing, like one that was killed."""
@@ -387,7 +399,7 @@ class Flight:
             frozenset(self.twins),
             self._told_ids,
             frozenset(self.keyless),
-            frozenset(self._replied - self.rosters.retired),
+            frozenset(self._replied - self.rosters.members.retired),
         )
 
     def land(self) -> FlightResult:
@@ -402,7 +414,7 @@ class Flight:
         archive = self._archive
         self._is_dated &= not self.has_two_clocks
         is_upheld = self._is_dated and self._uphold()
-        if self.rosters.reopened_s is not None:  # so that it builds on no cover that is void
+        if self.rosters.deadline.reopened_s is not None:  # so that it builds on no cover that is void
             self._save(self.rosters)
         self._revise_horizons()
         decoder = self.decoder
@@ -410,7 +422,7 @@ class Flight:
         cover = decoder.cover() if is_upheld else Cover(self.at_s)
         self._note_current(decoder.current() if is_upheld else ())
         missing = decoder.missing(cover)
-        tried_all = self.rosters.in_service(self._survey) <= self.visits.keys()
+        tried_all = self.rosters.members.in_service(self._survey) <= self.visits.keys()
         given_up_s = archive.given_up_s()
         with archive.saving():
             if not self._is_dated:
@@ -418,20 +430,22 @@ class Flight:
                 self.hours = hours_in_window(self._survey, self.at_s)
                 # By the earlier of the drone's clock and the motes', since one of them may be right.
                 now_s, lead_s = self._link.now_s(), self.clock.median_lead_s
-                self.rosters.date_recovery(now_s - (max(lead_s, 0) if self._began_s >= 0 else lead_s))
+                self.rosters.staleness.date_recovery(
+                    now_s - (max(lead_s, 0) if self._began_s >= 0 else lead_s)
+                )
             if not is_upheld:
                 # What it found sealed stays as it was noted. Its clock and its horizons can add nothing.
                 missing = [one._replace(spoils=False, due_in_flights=None) for one in missing]
             archive.end_flight(cover, missing, self.decoder.window_start_s, tried_all)
             archive.keep_frontier(decoder.frontier() if is_upheld else ())
-        if self._is_dated and self.rosters.unwatched_s is None:
+        if self._is_dated and self.rosters.deadline.unwatched_s is None:
             self._note_first_flight()
         self.rosters.note_ids(self._survey)
         if cover.since_s < inf and certain_s < inf:
-            self.rosters.certain_since_s[self.number] = certain_s
-            self.rosters.certain_frontiers = [(page, certain_s) for page in decoder.certain_frontier]
+            self.rosters.deadline.note_certain(self.number, certain_s, decoder.certain_frontier)
         awaited = self._note_fetched(cover)
-        self.rosters.newly_retired, self.rosters.newly_replaced = set(), set()
+        self.rosters.members.note_landing()
+        self.rosters.devices.note_landing()
         self._save(self.rosters)
         archive.mark_misdated()
         judged = archive.judged()
@@ -450,7 +464,7 @@ class Flight:
         """The readings that a former release accepted have salts that only look like numbers."""
         if (since_s := self._archive.numbered_s()) is None:
             since_s = date_of(self.at_s) if self._survey.is_former else 0
-        self.rosters.numbered_s = since_s
+        self.rosters.facts.note_numbered(since_s)
 
     def _uphold(self) -> bool:
         """Whether the record may be relied on, as far as a missed flight goes."""
@@ -463,14 +477,14 @@ class Flight:
     def _note_first_flight(self) -> None:
         """Real motes vouch for nothing before they were met. After a loss of the archive that is a gap."""
         rosters, archive = self.rosters, self._archive
-        if rosters.lives and not rosters.recovered_epoch and not rosters.is_old:
+        if rosters.devices.lives and not rosters.keys.recovered_epoch and not rosters.staleness.is_old:
             undated = archive.undated_flights()
             first = next(
                 one.flight for one in archive.flights() if one.finished and one.flight not in undated
             )
             # After its last report it may have gone back to set clocks, and only that dates a mote's run.
-            set_s = max(rosters.set_s.values(), default=0) if first == self.number else 0
-            rosters.unwatched_s = whole_hour_s(date_of(max(archive.landings_s()[first], set_s)))
+            set_s = max(rosters.clocks.set_s.values(), default=0) if first == self.number else 0
+            rosters.deadline.note_unwatched(whole_hour_s(date_of(max(archive.landings_s()[first], set_s))))
 
     def _note_fetched(self, cover: Cover) -> list[int]:
         """Move the deadline as far as this flight has earned. Return the motes that hold it back."""
@@ -479,10 +493,10 @@ class Flight:
         if cover.since_s < inf and leaves_nothing(
             survey, self.at_s, self.decoder.claimed_since_s(), fetched_s
         ):
-            rosters.claimed_s = fetched_s = self.at_s
+            rosters.deadline.note_claimed(fetched_s := self.at_s)
         emptied_s = self._emptied_s()
         rosters.note_emptied(survey, emptied_s, has_left_nothing=fetched_s >= self.at_s)
-        holders = set() if fetched_s >= self.at_s else rosters.holders or set()
+        holders = set() if fetched_s >= self.at_s else rosters.deadline.holders or set()
         return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
 
     def _last_report(self, mote: int, by_s: float) -> tuple[Moment, float] | None:
@@ -499,19 +513,19 @@ class Flight:
 
     def _note_uptime(self, report: HealthRow, life: int, its_clock_s: int) -> None:
         """The visit that first met this flash may have no date, so that its uptime shows too little."""
-        last = last_change(self.rosters.sightings.get(report.mote, []))
+        last = last_change(self.rosters.devices.sightings.get(report.mote, []))
         if not (last and last.uptime and last.lives[1] == life and last.at.flight < self.number):
             return
         # This flight may yet show the clock of that first visit to be wrong.
         if last.kind != "later" or not self._archive.is_dated(last.at):
             at, uptime = Moment(self.number, report.heard_s), Uptime(report.vitals.up_s, last.uptime.other)
             later = last._replace(at=at, its_clock_s=its_clock_s, kind="later", uptime=uptime)
-            self.rosters.note_sightings(report.mote, later)
+            self.rosters.devices.note_sightings(report.mote, later)
 
     def _emptied_s(self) -> dict[int, float]:
         """Not of a mote whose last visit was to another board."""
         pairs = self._archive.emptied_s().items()
-        return {mote: at_s for mote, at_s in pairs if self.rosters.boards_of(mote).other is None}
+        return {mote: at_s for mote, at_s in pairs if self.rosters.devices.boards_of(mote).other is None}
 
     def _resume(self, paused: PausedFlight) -> None:
         self.decoder.recall(paused.heard)
@@ -522,8 +536,8 @@ class Flight:
             if mote not in self.answered:
                 self.answered.add(mote)
                 self.visits[mote] = VisitSummary(mote, "behind")
-                self.twins.update({mote} & self.rosters.twins)
-                if self.rosters.may_lack_newest_key(mote):
+                self.twins.update({mote} & self.rosters.devices.twins)
+                if self.rosters.keys.may_lack_newest_key(mote):
                     self._without_key.add(mote)
         self.without_time |= paused.without_time
         self.other_formats.update(paused.other_formats)
@@ -543,34 +557,34 @@ class Flight:
                 self._dated_after += self._archive.date_flight(self.at_s)
                 self.misdated = sorted({*self.misdated, *self._dated_after})
                 if self._paused:  # its first sortie may have been killed with no date
-                    self.rosters.date_recovery(self._paused.at_s)
+                    self.rosters.staleness.date_recovery(self._paused.at_s)
                 self.rosters.bring_back_to(self._link.now_s())
-                self.rosters.missed_s = min(self.rosters.missed_s, date_of(self.at_s))
+                self.rosters.staleness.note_flown_by(self.at_s)
                 now_s = date_of(self._link.now_s())
                 for mote in sorted(
                     self.without_time & self.clock.leads_s.keys()
                 ):  # their reports have dates now
-                    self.rosters.note_jump(mote, now_s - round(self.clock.leads_s[mote]), now_s)
+                    self.rosters.clocks.note_jump(mote, now_s - round(self.clock.leads_s[mote]), now_s)
                 self._keep_news(True)
 
     def _keep_news(self, has_news: bool) -> None:
         """Make what the visits have shown outlast a kill."""
         self._date_once_trusted()
-        rosters, clock, clocks = self.rosters, self.clock, self.rosters.clocks
+        rosters, clock, clocks = self.rosters, self.clock, self.rosters.clocks.history
         if self._is_real and clock.is_trusted:
             now_s = date_of(self._link.now_s())
-            has_news |= rosters.note_in_the_air(min(self._began_s, now_s), now_s)
-            rosters.note_sent_to(self._began_s, 0)
+            has_news |= rosters.clocks.note_in_the_air(min(self._began_s, now_s), now_s)
+            rosters.staleness.note_sent_to(self._began_s, 0)
         votes = len(clock.leads_s) + len(clock.last_set) + len(clock.steady) + clock.is_sure
         has_set_any = clock.is_trusted or self._votes > 0
         if self._is_real and has_set_any and self._votes != votes:
             self._votes, before = votes, self._clocks_before
-            clocks = before.after(clock, self._began_s, self._take_off_s, rosters.in_the_air_s)
+            clocks = before.after(clock, self._began_s, self._take_off_s, rosters.clocks.in_the_air_s)
             if not clock.is_sure:  # so it may yet be outvoted
                 clocks = replace(clocks, disputes=before.disputes)
-        is_disputing = clocks.disputes != rosters.clocks.disputes
-        if clocks != rosters.clocks:
-            rosters.note_clocks(clocks)
+        is_disputing = clocks.disputes != rosters.clocks.history.disputes
+        if clocks != rosters.clocks.history:
+            rosters.clocks.note_history(clocks)
             has_news = True
         if has_news:
             self._keep(rosters)
@@ -584,8 +598,8 @@ class Flight:
         rosters = self.rosters
         for mote, end in self.decoder.heard.items():
             if end:
-                doubted_s = rosters.doubted_until_s(mote)
-                revised = (max(rosters.slow_clocks.latest_s(at_s), doubted_s) for at_s in end)
+                doubted_s = rosters.members.doubted_until_s(mote)
+                revised = (max(rosters.clocks.slow_clocks.latest_s(at_s), doubted_s) for at_s in end)
                 self.decoder.end_visit(mote, VisitEnd(*revised))
 
     def _note_current(self, motes: Collection[int]) -> None:
@@ -596,23 +610,23 @@ class Flight:
                     visit.state = "current" if mote in motes else "behind"
                     self._archive.note_mote(mote, visit.state, None)
 
-    def _keep(self, rosters: Rosters) -> None:
+    def _keep(self, rosters: SurveyState) -> None:
         self._save(rosters)
         self._keep_copy(rosters)
 
-    def _save(self, rosters: Rosters, may_stay_in_log: bool = False) -> None:
+    def _save(self, rosters: SurveyState, may_stay_in_log: bool = False) -> None:
         rosters.note_ids(self._survey)
         with self._archive.saving():
-            if rosters.reopened_s is not None:
-                self._archive.void_covers(rosters.reopened_s, rosters)
-                rosters.reopened_s = None
+            if rosters.deadline.reopened_s is not None:
+                self._archive.void_covers(rosters.deadline.reopened_s, rosters)
+                rosters.deadline.note_voided()
             self._archive.keep_rosters(rosters, may_stay_in_log)
 
     def _brief(self, briefed: set[int], mote: int) -> bool:
         """If this fails, the mote's neighbours will give it the roster."""
 
         def synchronise(client: VisitClient) -> Dialogue[None]:
-            if mote in self._copies or self.rosters.boards_of(mote).is_awaited:
+            if mote in self._copies or self.rosters.devices.boards_of(mote).is_awaited:
                 yield from client.turn_to_own_board()
             yield from client.synchronise()
             if client.is_another_board and mote in self._context.own_boards:
@@ -654,7 +668,7 @@ class Flight:
             with self._archive.saving():
                 self._archive.note_mote(mote, visit.state, None)
         if has_ended and mote not in self._copies:
-            self.rosters.broken_off.discard(mote)
+            self.rosters.members.note_whole_visit(mote)
         return has_ended
 
     def _note_answer(self, mote: int) -> None:
@@ -663,7 +677,7 @@ class Flight:
         if mote not in self.answered:
             self.answered.add(mote)
             self._without_key.add(mote)
-            self.clock.motes += mote >= self._survey.motes or mote in rosters.retired
+            self.clock.motes += mote >= self._survey.motes or mote in rosters.members.retired
         if mote >= self._survey.motes:
             self._survey = replace(self._survey, added=mote + 1 - self._survey.deployed)
             rosters.retire_the_unnamed(self._survey)
@@ -680,16 +694,18 @@ class Flight:
 
     def _note_outdone_keys(self) -> list[int]:
         """Return the motes that took a recovery's key before it had to make a higher one."""
-        if not (self.rosters.is_recovering and self._context.backup_check):  # a testbed notes no keys given
+        if not (
+            self.rosters.keys.is_recovering and self._context.backup_check
+        ):  # a testbed notes no keys given
             return []
-        outdone = sorted(filter(self.rosters.may_lack_newest_key, self.answered - self._without_key))
+        outdone = sorted(filter(self.rosters.keys.may_lack_newest_key, self.answered - self._without_key))
         self._without_key.update(outdone)
         return outdone
 
     def _note_speaking(self, motes: Collection[int]) -> None:
         if self._is_real:  # another team may have retired them
-            self.rosters.broken_off.update(mote for mote in motes if mote not in self._has_reported)
-        for mote in sorted(self.rosters.retired.intersection(motes) - self.rosters.speaking):
+            self.rosters.members.note_answers(mote for mote in motes if mote not in self._has_reported)
+        for mote in sorted(self.rosters.members.retired.intersection(motes) - self.rosters.members.speaking):
             self.rosters.note_speaking(self._survey, mote)
             self._keep(self.rosters)
 
@@ -715,7 +731,7 @@ class Flight:
         codewords, fetched = yield from decoder.pull_shares(client, counts)
         visit.codewords, visit.useful = visit.codewords + fetched, visit.useful + fetched
         # A pending reading may be in no batch yet, and a retired mote's seals may be on no mote that counts.
-        sealed_too |= client.mote in self.rosters.retired
+        sealed_too |= client.mote in self.rosters.members.retired
         # A report stands for all that its source kept (sources.py), whatever the verdicts are.
         is_report_due = bool(client.report.has_health) and client.mote not in self._has_reported
         is_report_due |= client.mote in self._has_a_copys_report and not client.is_another_board
@@ -742,7 +758,7 @@ class Flight:
 
     def _note_briefing(self, client: VisitClient) -> None:
         if client.is_another_board:
-            self._copies[client.mote] = self.rosters.boards_of(client.mote).other or b""
+            self._copies[client.mote] = self.rosters.devices.boards_of(client.mote).other or b""
             if client.mote in self._context.own_boards:
                 return
         self._note_key(client)
@@ -756,7 +772,7 @@ class Flight:
         told = yield from client.fetch_refusals(has_new_ones)
         # An old last visit shows no rollback by itself, since later ones may have told it no time.
         visited_s = client.freshness.visited_s if client.mote in self.replaced else 0
-        self._keep_news(self.rosters.note_told_refusals(client.mote, told, visited_s))
+        self._keep_news(self.rosters.devices.note_told_refusals(client.mote, told, visited_s))
         return bool(told)
 
     def _pull_health(self, client: VisitClient, opened_s: float, refused: int | None) -> Dialogue[None]:
@@ -820,8 +836,8 @@ def find_a_mote(
         return mote in opened or mote in other_formats
 
     met = encounters.meet(motes, replies, partial(_is_an_id, survey))
-    is_found = any(opened or rosters.retired & other_formats.keys() for _ in met)
-    return is_found or bool(encounters.verified & rosters.retired)
+    is_found = any(opened or rosters.members.retired & other_formats.keys() for _ in met)
+    return is_found or bool(encounters.verified & rosters.members.retired)
 
 
 def _take_off_s(paused: PausedFlight, archive: Archive) -> float | None:

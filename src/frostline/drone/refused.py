@@ -14,7 +14,7 @@ from frostline.drone.archive import HealthRow, with_the_one_before
 from frostline.drone.clock_history import Jump
 from frostline.drone.numbered import RIGHT_TO_S, Span
 from frostline.drone.placing import Interval, leads_within
-from frostline.drone.rosters import Spell
+from frostline.drone.state.devices import Spell
 
 
 class Refusal(NamedTuple):

@@ -33,8 +33,9 @@ from frostline.drone.numbered import (
 from frostline.drone.placing import Interval, intervals_of
 from frostline.drone.refused import Refusal, refusals_of
 from frostline.drone.rival_boards import Rival, rivals_of, stretches
-from frostline.drone.rosters import Rosters, Spell
 from frostline.drone.slow_clocks import SlowClocks
+from frostline.drone.state import SurveyState
+from frostline.drone.state.devices import Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
 from frostline.mote.time.clock import GAP_S
@@ -102,27 +103,29 @@ class _Ground(NamedTuple):
 def accounts_of(archive: Archive) -> dict[int, Account]:
     """By mote. Where motes give reports, one that has given nothing at all has an account too."""
     summaries = archive.summaries()
-    rosters = archive.rosters() or Rosters.at_deployment(0)
+    rosters = archive.rosters() or SurveyState.at_deployment(0)
     landings_s = archive.landings_s()
     damaged_s = [
         (flight, from_s, min(until_s, max(landings_s.get(flight - 1, 0), from_s + HOUR_S)))
         for flight, from_s, until_s in archive.damaged_times_s()
     ]
     ground = _Ground(archive.window_s(), archive.numbered_s(), damaged_s, max(landings_s.values(), default=0))
-    ground = ground._replace(slow=rosters.clocks.doubts(rosters.in_the_air_s, only_of_the_dated=True))
+    ground = ground._replace(
+        slow=rosters.clocks.history.doubts(rosters.clocks.in_the_air_s, only_of_the_dated=True)
+    )
     lost_s = archive.rosters_lost_s()
     forgotten = [Rival(0, lost_s, False, None)] if lost_s else []
     listed = (row.mote for row in archive.motes()) if archive.last_health() or archive.damage() else ()
     return {
         mote: _account_of(
             summaries.get(mote, Summary()),
-            rosters.refusals.get(mote, ()),
-            rosters.awaited.get(mote),
-            rosters.jumps_of(mote),
+            rosters.devices.refusals.get(mote, ()),
+            rosters.devices.awaited.get(mote),
+            rosters.clocks.jumps_of(mote),
             ground,
-            rivals_of(rosters.sightings.get(mote, ()), archive) + forgotten,
+            rivals_of(rosters.devices.sightings.get(mote, ()), archive) + forgotten,
         )
-        for mote in sorted({*summaries, *rosters.refusals, *rosters.awaited, *listed})
+        for mote in sorted({*summaries, *rosters.devices.refusals, *rosters.devices.awaited, *listed})
     }
 
 

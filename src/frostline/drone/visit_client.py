@@ -14,7 +14,8 @@ from frostline.drone.clock_history import sortie_at
 from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
 from frostline.drone.rival_boards import Kind, Moment, Sighting, Uptime, has_come_back, last_change
-from frostline.drone.rosters import Rosters, Spell
+from frostline.drone.state import SurveyState
+from frostline.drone.state.devices import Spell
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.exchange import Exchange, is_last_to_come, join_requests, replies_in
@@ -68,8 +69,8 @@ class BackupCheck:
     def __init__(
         self,
         survey: Survey,
-        rosters: Rosters,
-        keep: Callable[[Rosters], None],
+        rosters: SurveyState,
+        keep: Callable[[SurveyState], None],
         is_recovery: bool,
         vouched_for: Collection[int],
     ) -> None:
@@ -88,8 +89,8 @@ class BackupCheck:
 
         The record may be a backup that lacks its retirement, and no mote in reach need be able to show that.
         """
-        has_had = max(self._epochs.get(mote, 0), self._rosters.given_epochs.get(mote, 0))
-        if has_had >= self._rosters.key_epoch or mote in self._vouched_for:
+        has_had = max(self._epochs.get(mote, 0), self._rosters.keys.given_epochs.get(mote, 0))
+        if has_had >= self._rosters.keys.key_epoch or mote in self._vouched_for:
             self.keyless.discard(mote)
         else:
             self.keyless.add(mote)
@@ -101,7 +102,7 @@ class BackupCheck:
             self._keep(self._rosters)
         if self._rosters.note_strange(mote, told, self._is_recovery) or self._rosters.surpass(self._survey):
             self._keep(self._rosters)
-        if self._rosters.has_made_roster(told):
+        if self._rosters.members.has_made_roster(told):
             self.sound.add(mote)
 
 
@@ -110,7 +111,7 @@ class VisitContext:
     """What all the visits of one flight share."""
 
     survey: Survey
-    rosters: Rosters
+    rosters: SurveyState
     now_s: Callable[[], float]  # true survey time
     window_start_s: int
     tries: int  # of a request that brings nothing, before the mote is taken for silent
@@ -141,12 +142,12 @@ class VisitContext:
 
     @property
     def has_old_record(self) -> bool:
-        return self.rosters.is_old or len(self.newer_rosters) >= self.roster_witnesses
+        return self.rosters.staleness.is_old or len(self.newer_rosters) >= self.roster_witnesses
 
     @property
     def tells_time(self) -> bool:
         """Not from an old record, or the newest would take this flight for one that it has missed."""
-        return self.clock.is_trusted and not self.rosters.is_old
+        return self.clock.is_trusted and not self.rosters.staleness.is_old
 
     @property
     def took_off_by_s(self) -> int:
@@ -195,7 +196,7 @@ class VisitClient:
     @property
     def claimed_horizon_s(self) -> float:
         """As if the first flash that the drone meets at a mote could not be a copy of a first image."""
-        return self.horizon_s if self.mote in self._context.rosters.reflashed else self._own_horizon_s
+        return self.horizon_s if self.mote in self._context.rosters.devices.reflashed else self._own_horizon_s
 
     def open(self) -> Dialogue[None]:
         """All that the mote will learn of the time is that it lay within the last opening."""
@@ -209,7 +210,9 @@ class VisitClient:
 
     def turn_to_own_board(self) -> Dialogue[None]:
         """Two boards may have answered the opening. One that has had a request answers no repeat of that."""
-        told = yield from self._ask(visit.BoardRequest(self._context.rosters.boards_of(self.mote).own), Data)
+        told = yield from self._ask(
+            visit.BoardRequest(self._context.rosters.devices.boards_of(self.mote).own), Data
+        )
         if any(told.raw[:1]):
             with suppress(VisitFailed):  # it is alone
                 yield from self._open_once()
@@ -253,39 +256,45 @@ class VisitClient:
             self._note_report()
             yield from self._compare_clocks()
         check = context.backup_check if is_believed or rosters.may_be_overlooked(self.mote) else None
-        if check and self.report.roster_version > rosters.standing.version:
+        if check and self.report.roster_version > rosters.members.standing.version:
             check.sound.discard(self.mote)
         if check:
             yield from self._ask_ahead(self._first_requests(check))
             self._note_last_setting((yield from self._last_visit_s()))
-            rosters.note_last_visit(self.mote, (yield from self._last_visit_s()))
+            rosters.staleness.note_last_visit(self.mote, (yield from self._last_visit_s()))
         # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
         if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
-            rosters.note_unsent(self.mote, visited_s)
+            rosters.staleness.note_unsent(rosters.clocks, self.mote, visited_s)
             by_s = min(context.took_off_by_s, self._by_this_clock_s(visited_s))
-            context.keep_news(rosters.note_missed_flight(visited_s, by_s, rosters.set_s.get(self.mote, 0)))
+            context.keep_news(
+                rosters.note_missed_flight(visited_s, by_s, rosters.clocks.set_s.get(self.mote, 0))
+            )
         yield from self._check_record(check)
         is_another = context.backup_check is not None and (yield from self._is_another_board())
-        if is_believed and rosters.lives.get(self.mote, self.report.life) != self.report.life:
+        if is_believed and rosters.devices.lives.get(self.mote, self.report.life) != self.report.life:
             self._note_replaced()
         yield from self._hand_roster(self.report.roster_version)
         # From an old record, a key would make the mote drop its true roster, and an admission may be false.
         must_wait = context.has_old_record or (check is not None and check.must_wait_for_key(self.mote))
-        if self.mote not in rosters.retired and not must_wait and not is_another:
-            self.has_newest_key = not rosters.key_epoch or (yield from self._hand_key(rosters.key_epoch))
-            if self.has_newest_key and rosters.newest_key_epoch > rosters.key_epoch:
-                rosters.given_next_key.add(self.mote)
-                self.has_newest_key = yield from self._hand_key(rosters.newest_key_epoch)
+        if self.mote not in rosters.members.retired and not must_wait and not is_another:
+            self.has_newest_key = not rosters.keys.key_epoch or (
+                yield from self._hand_key(rosters.keys.key_epoch)
+            )
+            if self.has_newest_key and rosters.keys.newest_key_epoch > rosters.keys.key_epoch:
+                rosters.keys.note_next_key(self.mote, may_have_it=True)
+                self.has_newest_key = yield from self._hand_key(rosters.keys.newest_key_epoch)
             yield from self._check_record(check)  # a key replaces a roster that was left from before it
             if check and self.has_newest_key and check.ids.get(self.mote, inf) < context.survey.motes:
                 yield from self._ask(visit.IdsNotice(context.survey.motes), Data)
         if check:
             context.keep_news(rosters.note_missed_ids(context.survey, check.ids))
         is_strange = is_another or (check is not None and self.mote not in check.sound)
-        is_in_doubt = context.has_old_record or is_strange or rosters.upholders is not None
-        newest = 0 if is_in_doubt or self.mote in rosters.retired else rosters.standing.version + 1
+        is_in_doubt = context.has_old_record or is_strange or rosters.staleness.upholders is not None
+        newest = (
+            0 if is_in_doubt or self.mote in rosters.members.retired else rosters.members.standing.version + 1
+        )
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
-        is_same_flash = rosters.lives.get(self.mote) == self.report.life
+        is_same_flash = rosters.devices.lives.get(self.mote) == self.report.life
         # The record is of the mote. A board that is known to have stopped changes nothing of that.
         is_recorded = not self.had_stopped
         is_replaced = is_recorded and check is not None and (yield from self._is_another_device())
@@ -294,17 +303,17 @@ class VisitClient:
         context.keep_news(is_new)
         if is_replaced:
             self._note_another_device()  # now, since the setting wipes out that sign too
-        was_set = self.mote in rosters.set_s or self.mote in rosters.set_in_ram_s
+        was_set = self.mote in rosters.clocks.set_s or self.mote in rosters.clocks.set_in_ram_s
         if context.tells_time and was_set and self.report.life and is_out(self.report.wall_s, *bracket_s):
             # Now, since the setting wipes out the signs, and the reply to it may never come.
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
             self._note_lost_setting(told, is_same_flash)
         if bracket_s != NO_TIME_S and self.report.life and self.report.has_health:  # the setting will hide it
             nearest_s = min(max(self.report.wall_s, bracket_s[0]), bracket_s[1])
-            context.keep_news(rosters.note_jump(self.mote, self.report.wall_s, nearest_s))
+            context.keep_news(rosters.clocks.note_jump(self.mote, self.report.wall_s, nearest_s))
         sync = visit.TimeSync(*bracket_s, newest=newest)
         is_noted = bracket_s != NO_TIME_S and context.backup_check is not None
-        if is_noted and rosters.note_sending(self.mote, sync.earliest_s, context.clock.began_s):
+        if is_noted and rosters.staleness.note_sending(self.mote, sync.earliest_s, context.clock.began_s):
             context.keep_sending()
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
@@ -314,9 +323,9 @@ class VisitClient:
             context.twins.add(self.mote)
             if not is_another:  # which disowns itself
                 self._note_twin()
-        context.keep_news(speaks_for_its_id and rosters.note_twin(self.mote, is_twin))
+        context.keep_news(speaks_for_its_id and rosters.devices.note_twin(self.mote, is_twin))
         if self.was_told_time and self.report.life and self.report.has_health:
-            rosters.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
+            rosters.clocks.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         if not is_recorded:
             return
         if has_missed_a_visit := is_replaced or self._lacks_a_saved_visit(self.freshness.visited_s):
@@ -325,50 +334,52 @@ class VisitClient:
         if self.was_told_time:
             self._note_setting(is_same_flash)
         if self.was_told_time and self.report.life:
-            rosters.note_set(self.mote, sync.earliest_s, context.clock.began_s)
+            rosters.clocks.note_set(self.mote, sync.earliest_s, context.clock.began_s)
             if self.freshness.marks & visit.HAS_UNSAVED_VISIT:
-                rosters.saved_s.setdefault(self.mote, self.freshness.visited_s)
+                rosters.clocks.note_unsaved_visit(self.mote, self.freshness.visited_s)
             else:
-                rosters.saved_s.pop(self.mote, None)
+                rosters.clocks.note_saved_visit(self.mote)
         now_s = context.trusted_now_s()
         if not is_strange:
-            rosters.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
+            rosters.members.note_version(context.survey, self.mote, self.freshness.roster_version, now_s)
         if has_missed_a_visit:
             self._note_another_device()  # which saves this visit too, so that the other device has missed one
         # One that is yet to be dated was met by now, and no cover rests on a clock that stays in doubt.
-        self._met_s = min(rosters.replaced_s.get(self.mote, 0), date_of(context.now_s()))
+        self._met_s = min(rosters.devices.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         if not (is_strange or is_twin):
-            self._own_horizon_s = rosters.horizon_s(self.mote, self.freshness.roster_version)
+            self._own_horizon_s = rosters.members.horizon_s(self.mote, self.freshness.roster_version)
 
     def _first_requests(self, check: BackupCheck) -> list[Request]:
         """What a real drone must know before it hands anything over."""
         requests: list[Request] = [visit.FreshnessRequest()] if self._visited_s is None else []
         if self.mote not in check.sound:
             requests.append(_WHICH_KEY)
-        own = self._context.rosters.boards_of(self.mote).own
+        own = self._context.rosters.devices.boards_of(self.mote).own
         return [*requests, visit.BoardRequest(own), visit.BoardRequest(visit.WHICH_BOARD)]
 
     def _is_another_board(self) -> Dialogue[bool]:
         """The first radio that is met is the mote's, until the operator has told another that it moved."""
         context, rosters = self._context, self._context.rosters
-        told = (yield from self._ask(visit.BoardRequest(rosters.boards_of(self.mote).own), Data)).raw
+        told = (yield from self._ask(visit.BoardRequest(rosters.devices.boards_of(self.mote).own), Data)).raw
         is_another = self.is_another_board = any(told[:1])
         yield from self._ask_mark()
-        self.had_stopped = is_another and b"" != self._dismissal == rosters.boards_of(self.mote).dismissal
-        own = rosters.boards_of(self.mote).own
-        parted_s = min((yield from self._last_visit_s()), rosters.set_s.get(self.mote, 0))
-        follows_a_copy = rosters.boards_of(self.mote).other is not None
+        self.had_stopped = (
+            is_another and b"" != self._dismissal == rosters.devices.boards_of(self.mote).dismissal
+        )
+        own = rosters.devices.boards_of(self.mote).own
+        parted_s = min((yield from self._last_visit_s()), rosters.clocks.set_s.get(self.mote, 0))
+        follows_a_copy = rosters.devices.boards_of(self.mote).other is not None
         if is_another:  # which has stopped by now
-            own_life = None if follows_a_copy else rosters.lives.get(self.mote)
+            own_life = None if follows_a_copy else rosters.devices.lives.get(self.mote)
             found = self._sighting("dismissed", parted_s, told[1:])._replace(own_life=own_life)
-            rosters.note_sightings(self.mote, found)
+            rosters.devices.note_sightings(self.mote, found)
         elif follows_a_copy and told[1:] == own:
-            lives = [one.own_life for one in rosters.sightings.get(self.mote, []) if one.own_life]
+            lives = [one.own_life for one in rosters.devices.sightings.get(self.mote, []) if one.own_life]
             if lives and lives[-1] != self.report.life:
                 self._note_replaced()
         elif own and told[1:] not in (b"", own):
-            rosters.note_sightings(self.mote, self._sighting("moved", parted_s, own))
-        self._are_boards_told_apart = is_another or rosters.boards_of(self.mote).other is not None
+            rosters.devices.note_sightings(self.mote, self._sighting("moved", parted_s, own))
+        self._are_boards_told_apart = is_another or rosters.devices.boards_of(self.mote).other is not None
         if not is_another and self.mote not in context.own_boards:
             context.own_boards.add(self.mote)
             if self._are_boards_told_apart:  # so it was the copy that only relayed
@@ -382,22 +393,22 @@ class VisitClient:
         if self.is_another_board and self.was_told_time:
             word = visit.EMPTIED_AGAIN if self.had_stopped else visit.EMPTIED
             told = yield from self._ask(visit.BoardRequest(word), Data)
-            self._context.rosters.note_board_read(self.mote, self._dismissal, stays=not told.raw)
+            self._context.rosters.devices.note_board_read(self.mote, self._dismissal, stays=not told.raw)
 
     def _has_missed_a_visit(self, visited_s: int) -> bool:
-        return visited_s + _PROMPT_S < self._context.rosters.set_s.get(self.mote, 0)
+        return visited_s + _PROMPT_S < self._context.rosters.clocks.set_s.get(self.mote, 0)
 
     def _lacks_a_saved_visit(self, visited_s: int) -> bool:
         """A restart loses the visits that its flash did not take, and a merge may misorder two."""
-        saved_s = self._context.rosters.saved_s.get(self.mote, inf)
+        saved_s = self._context.rosters.clocks.saved_s.get(self.mote, inf)
         return self._has_missed_a_visit(visited_s) and visited_s + _PROMPT_S < saved_s
 
     def _is_another_device(self) -> Dialogue[bool]:
         """Whether it lacks a visit, though it may have the same life. Note any second board that it shows."""
         context, rosters = self._context, self._context.rosters
         lacks_a_visit = self._lacks_a_saved_visit(visited_s := (yield from self._last_visit_s()))
-        lives = rosters.lives.get(self.mote, self.report.life), self.report.life
-        seen, set_s = rosters.sightings.get(self.mote, []), rosters.set_s.get(self.mote, 0)
+        lives = rosters.devices.lives.get(self.mote, self.report.life), self.report.life
+        seen, set_s = rosters.devices.sightings.get(self.mote, []), rosters.clocks.set_s.get(self.mote, 0)
         # A visit that told no time left nothing to remember, so the flash that it met still lacks that visit.
         last = last_change(seen)
         is_unset = last is not None and last.visits_s[:1] == (set_s,)
@@ -407,7 +418,7 @@ class VisitClient:
         if last and not lacks_a_visit:  # a kill may have kept that visit's setting from the record
             differs &= abs(visited_s - set_s) <= _PROMPT_S < abs(visited_s - last.at.clock_s)
         elif (
-            visited_s and sortie_at(rosters.in_the_air_s, visited_s) is None
+            visited_s and sortie_at(rosters.clocks.in_the_air_s, visited_s) is None
         ):  # another team's clock was slow
             differs &= visited_s + self.opened_s - self.report.wall_s + _PROMPT_S < set_s
         if self._are_boards_told_apart or not (
@@ -415,14 +426,14 @@ class VisitClient:
         ):
             return lacks_a_visit
         is_back = has_come_back(seen, lives[1], visited_s, _PROMPT_S)
-        is_back |= bool(is_new and visited_s and sortie_at(rosters.in_the_air_s, visited_s))
+        is_back |= bool(is_new and visited_s and sortie_at(rosters.clocks.in_the_air_s, visited_s))
         uptime = None
         if met := context.last_report(self.mote, set_s + _PROMPT_S if lacks_a_visit and not is_new else inf):
             vitals, _ = yield from self.fetch_health()
             uptime = Uptime(vitals.up_s, *met)
         shared_s = min(visited_s, last.shared_s) if last and is_back and not is_new else visited_s
         found = self._sighting("back" if is_back else "changed", shared_s)
-        rosters.note_sightings(
+        rosters.devices.note_sightings(
             self.mote, found._replace(lives=lives, visits_s=(left_s, visited_s), uptime=uptime)
         )
         context.keep_news(not (is_new or lacks_a_visit))  # or else it is saved with the new flash
@@ -430,9 +441,9 @@ class VisitClient:
 
     def _note_twin(self) -> None:
         rosters, lives = self._context.rosters, (self.report.life,)
-        if not any(one.lives == lives for one in rosters.sightings.get(self.mote, [])):
-            since_s = rosters.set_s.get(self.mote, 0)
-            rosters.note_sightings(self.mote, self._sighting("twin", since_s)._replace(lives=lives))
+        if not any(one.lives == lives for one in rosters.devices.sightings.get(self.mote, [])):
+            since_s = rosters.clocks.set_s.get(self.mote, 0)
+            rosters.devices.note_sightings(self.mote, self._sighting("twin", since_s)._replace(lives=lives))
 
     def _sighting(self, kind: Kind, shared_s: int, eui64: bytes | None = None) -> Sighting:
         return Sighting(
@@ -444,7 +455,7 @@ class VisitClient:
         if not self._are_boards_told_apart:
             self._context.replaced.add(self.mote)
             if self._context.backup_check:  # so that a kill does not take the warning with it
-                self._context.rosters.newly_replaced.add(self.mote)
+                self._context.rosters.devices.note_replaced(self.mote)
 
     def _note_another_device(self) -> None:
         context = self._context
@@ -458,31 +469,33 @@ class VisitClient:
         next_salt = told.run_salt + told.run_readings if told.run_readings else None
         self._note_lost_setting(told, is_same_flash, next_salt)
         if self.report.life and told.marks & visit.IS_SET_IN_RAM:
-            rosters.set_in_ram_s.setdefault(self.mote, min(self.report.wall_s, self._bracket_s[0]))
-            rosters.set_in_ram_flight.setdefault(self.mote, context.flight)
+            rosters.clocks.note_set_in_ram(
+                self.mote, min(self.report.wall_s, self._bracket_s[0]), context.flight
+            )
             context.keep_news(True)
-        elif self.mote in rosters.set_in_ram_s:
-            del rosters.set_in_ram_s[self.mote]
-            rosters.set_in_ram_flight.pop(self.mote, None)
+        elif self.mote in rosters.clocks.set_in_ram_s:
+            rosters.clocks.note_set_on_flash(self.mote)
             context.keep_news(True)
 
     def _note_lost_setting(
         self, told: FreshnessReport, is_same_flash: bool, next_salt: int | None = None
     ) -> None:
         context, rosters = self._context, self._context.rosters
-        was_set_in_ram = self.mote in rosters.set_in_ram_s
+        was_set_in_ram = self.mote in rosters.clocks.set_in_ram_s
         has_missed_a_visit = self._has_missed_a_visit(told.visited_s)
         found = correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram)
         has_its_setting = told.visited_s and not (has_missed_a_visit or was_set_in_ram)
         if found and has_its_setting and found.may_be_drift(told.visited_s):
             found = found._replace(readings=0)  # which leaves the run in doubt, whatever later visits find
         if found:
-            context.keep_news(rosters.note_correction(self.mote, found))
+            context.keep_news(rosters.clocks.note_correction(self.mote, found))
         # A mote that knows of its loss marks its own readings.
         is_unaware = was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT)
-        doubt = doubt_of(self.report.wall_s, rosters.set_s.get(self.mote, 0), *self._bracket_s, next_salt)
+        doubt = doubt_of(
+            self.report.wall_s, rosters.clocks.set_s.get(self.mote, 0), *self._bracket_s, next_salt
+        )
         if is_unaware and doubt:
-            rosters.note_doubt(self.mote, doubt)
+            rosters.clocks.note_doubt(self.mote, doubt)
             context.keep_news(True)
 
     def _last_visit_s(self) -> Dialogue[int]:
@@ -500,20 +513,20 @@ class VisitClient:
     def _is_of_another_flight(self, visited_s: int) -> bool:
         """Whether that visit was none of the record's. A recovery allows for those before it."""
         rosters = self._context.rosters
-        sent_s, set_s = rosters.last_sent_s(self.mote), rosters.set_s.get(self.mote, 0)
+        sent_s, set_s = rosters.staleness.last_sent_s(self.mote), rosters.clocks.set_s.get(self.mote, 0)
         is_own = visited_s in sent_s or rosters.may_have_sent(self.mote, visited_s)
         if all(at_s < set_s for at_s in sent_s):  # so an earlier release set it, whose time may be inexact
             is_own |= abs(visited_s - set_s) <= _PROMPT_S
-        is_own |= visited_s == rosters.before_recovery_s.get(self.mote)
+        is_own |= visited_s == rosters.staleness.before_recovery_s.get(self.mote)
         # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
-        is_own |= visited_s < min(set_s, rosters.tells_ids_s)
+        is_own |= visited_s < min(set_s, rosters.staleness.tells_ids_s)
         is_late = visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
         return not is_own and (is_late or rosters.came_after_upholding(self.mote, visited_s))
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
         context, report = self._context, self.report
-        if report.roster_version > context.rosters.standing.version and not context.backup_check:
+        if report.roster_version > context.rosters.members.standing.version and not context.backup_check:
             context.newer_rosters.add(self.mote)
 
     def _compare_clocks(self) -> Dialogue[None]:
@@ -521,28 +534,28 @@ class VisitClient:
         clock, clocks_s = self._context.clock, (self.report.wall_s, *self._bracket_s)
         if self.report.has_health:
             rosters, set_s = self._context.rosters, 0
-            wrong = {} if clock.is_trusted else rosters.clocks.misdated(rosters.in_the_air_s)
+            wrong = {} if clock.is_trusted else rosters.clocks.history.misdated(rosters.clocks.in_the_air_s)
             if wrong or clock.agrees_only_by_drift(self.mote, *clocks_s):
                 set_s = yield from self._last_visit_s()
-                if sortie_at(rosters.in_the_air_s, set_s) in wrong:
+                if sortie_at(rosters.clocks.in_the_air_s, set_s) in wrong:
                     clock.misled.add(self.mote)
             clock.hear(self.mote, *clocks_s, set_s)
 
     def _note_last_setting(self, set_s: int) -> None:
         clock, rosters = self._context.clock, self._context.rosters
         lead_s = None if self.mote in clock.agreeing else clock.leads_s.get(self.mote)
-        setter = rosters.clocks.setter_of(rosters.in_the_air_s, set_s, clock.began_s, lead_s)
-        at_s, sortie = rosters.set_by.get(self.mote, (0, clock.began_s))
+        setter = rosters.clocks.history.setter_of(rosters.clocks.in_the_air_s, set_s, clock.began_s, lead_s)
+        at_s, sortie = rosters.clocks.set_by.get(self.mote, (0, clock.began_s))
         is_noted = sortie != clock.began_s and abs(set_s - at_s) <= _PROMPT_S
         clock.note_last_setting(self.mote, set_s, sortie if is_noted else setter)
 
     def _check_record(self, check: BackupCheck | None) -> Dialogue[None]:
         context, rosters = self._context, self._context.rosters
-        may_have_declined_key = rosters.may_lack_retirements and self.mote in rosters.given_next_key
+        may_have_declined_key = rosters.keys.may_lack_retirements and self.mote in rosters.keys.given_next_key
         if check and (self.mote not in check.sound or may_have_declined_key):
             told = yield from self._ask(_WHICH_KEY, KeyReport)
             is_stray = rosters.is_stray_key(told)
-            if is_stray and rosters.stray_epochs.get(self.mote) != told.epoch:
+            if is_stray and rosters.keys.stray_epochs.get(self.mote) != told.epoch:
                 has_told_when = self._is_of_another_flight((yield from self._last_visit_s()))
                 rosters.note_stray_key(self.mote, told, context.took_off_by_s, has_told_when)
                 context.keep_news(True)
@@ -551,25 +564,25 @@ class VisitClient:
             else:
                 if is_stray or rosters.is_declined_key(told):
                     told = yield from self._ask(KeyGrant(told.epoch, 0, 0, b""), KeyReport)
-                rosters.stray_epochs.pop(self.mote, None)
-            rosters.given_next_key.discard(self.mote)
+                rosters.keys.note_no_stray(self.mote)
+            rosters.keys.note_next_key(self.mote, may_have_it=False)
             check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
         """Not from a record that is old, since it may have forked from the true one."""
         rosters = self._context.rosters
-        is_due = its_version < rosters.standing.version and not rosters.is_old
-        for part in parts_of(rosters.standing) if is_due else ():
+        is_due = its_version < rosters.members.standing.version and not rosters.staleness.is_old
+        for part in parts_of(rosters.members.standing) if is_due else ():
             yield from self._ask(part, Data)
 
     def _hand_key(self, epoch: int) -> Dialogue[bool]:
         """Return whether the mote has it. One with a false roster drops that, and needs the true one."""
         rosters = self._context.rosters
         if self._context.backup_check:
-            self._context.keep_news(rosters.note_key_given(self.mote, epoch))
+            self._context.keep_news(rosters.keys.note_key_given(self.mote, epoch))
         wrapped = visit.wrap_key(self._own_key, epoch, self._context.survey.mesh_key_of(epoch))
-        body = digest_of(parts_of(rosters.standing)) + wrapped
-        grant = KeyGrant(epoch, epoch == rosters.key_epoch, rosters.standing.version, body)
+        body = digest_of(parts_of(rosters.members.standing)) + wrapped
+        grant = KeyGrant(epoch, epoch == rosters.keys.key_epoch, rosters.members.standing.version, body)
         told = yield from self._ask(grant, KeyReport)
         if told.epoch < epoch:
             yield from self._hand_roster(told.roster_version)

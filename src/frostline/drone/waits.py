@@ -17,7 +17,7 @@ def late_motes(archive: Archive) -> set[int]:
     landings_s = archive.landings_s()
     for row in archive.motes():
         if row.health and row.health.pending:
-            set_s, lead_s = (rosters.steps.get(row.mote) if rosters else None) or (-inf, 0)
+            set_s, lead_s = (rosters.clocks.steps.get(row.mote) if rosters else None) or (-inf, 0)
             leads_s = {one.flight: lead_s for one in flights if one.at_s <= set_s}
             pending = archive.pending_or_since(row.mote, inf)
             waits_s = sorted(_waits_s(row.health, pending, leads_s, landings_s))

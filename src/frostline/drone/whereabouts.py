@@ -174,7 +174,7 @@ def _is_left_behind(folder: Path, latest: Path, survey: Survey) -> bool:
 
 def _is_old(folder: Path) -> bool:
     with open_archive(folder / ARCHIVE) as archive:
-        return (rosters := archive.rosters()) is not None and bool(rosters.outdated_by)
+        return (rosters := archive.rosters()) is not None and bool(rosters.staleness.outdated_by)
 
 
 def _has_all_of_the_last_flight(folder: Path, latest: Path) -> bool:

@@ -242,7 +242,7 @@ HAS_UNSAVED_VISIT = 64  # its flash has not taken the time of the last visit
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks")
 class FreshnessReport(NamedTuple):
-    """What the drone needs to judge a mote (drone/rosters.py)."""
+    """What the drone needs to judge a mote (drone/state/)."""
 
     roster_version: int
     pending: int  # its own readings that have not sealed

@@ -4,7 +4,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.board import Board
 from frostline.formats.survey import DIRECT
 
@@ -149,7 +149,7 @@ class Flown(Event):
 class RostersKept(Event):
     """The drone's record of rosters changed. Only a run that can be resumed needs to say so."""
 
-    rosters: Rosters
+    rosters: SurveyState
 
 
 class SnapshotTaken(Event):

@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from frostline.atomic_write import sync
+from frostline.drone.state.stored import flattened, unflattened
 from frostline.errors import UserError, writing
 
 EVENTS = "events.jsonl"  # the log of a run, in its folder
@@ -38,7 +39,7 @@ class EventLog:
                 sync(path.parent)
 
     def append(self, event: msgspec.Struct) -> None:
-        line = msgspec.json.encode(event) + b"\n"
+        line = msgspec.json.encode(event, enc_hook=flattened) + b"\n"
         with writing(self.path), self.path.open("r+b") as file:
             file.seek(self._size)  # over whatever a failed write left
             file.write(line)
@@ -114,7 +115,7 @@ def _way_to_cut(log: Path, size: int) -> str:
 
 def _decode(path: Path, kinds: Any, lines: bytes) -> list[Any]:
     try:
-        return msgspec.json.Decoder(kinds).decode_lines(lines)
+        return msgspec.json.Decoder(kinds, dec_hook=unflattened).decode_lines(lines)
     except msgspec.DecodeError as error:
         raise UserError(f"{path} is damaged ({error}); restore it, or start a new run") from error
 

@@ -20,7 +20,8 @@ import msgspec
 from frostline.atomic_write import atomic_writes
 from frostline.csv_files import Cells, append_rows, write_rows
 from frostline.drone.dump import MoteDump
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.stored import to_json
 from frostline.errors import UserError, writing
 from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.record.events import (
@@ -107,13 +108,13 @@ class RunFolder:
             raise
         self._apply(event)
 
-    def add_flight(self, flight: Flown, rosters: Rosters, pulled: Iterable[MoteDump]) -> None:
+    def add_flight(self, flight: Flown, rosters: SurveyState, pulled: Iterable[MoteDump]) -> None:
         """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
         folder = self.path / "flights" / str(flight.number)
         shutil.rmtree(folder, ignore_errors=True)  # of a flight that was broken off
         with writing(folder):
             folder.mkdir(parents=True)
-            (folder / ROSTERS).write_bytes(msgspec.json.encode(rosters))
+            (folder / ROSTERS).write_bytes(to_json(rosters))
             if flight.new_key:
                 (folder / NEW_KEY).touch()
         answers = []

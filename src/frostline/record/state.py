@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.record import events
 from frostline.record.events import BrownedOut, Drained, Event, FaultBegan, Flown
 from frostline.record.ledger import Ledger
@@ -18,7 +18,7 @@ class RunState:
         self.browned_out_s: dict[tuple[int, int], float] = {}  # by the fault's number and the mote
         self.ended_s: dict[int, float] = {}  # by the fault's number
         self.flights: list[Flown] = []
-        self.rosters: Rosters | None = None
+        self.rosters: SurveyState | None = None
         self.flights_by_recovery: int | None = None  # up to the last `fly --recover`, with its own
         self.snapshots_s: list[float] = []
 
@@ -49,7 +49,9 @@ class RunState:
             case Flown():
                 self.flights.append(event)
             case events.RostersKept():
-                if event.rosters.recovered_epoch != (self.rosters.recovered_epoch if self.rosters else 0):
+                if event.rosters.keys.recovered_epoch != (
+                    self.rosters.keys.recovered_epoch if self.rosters else 0
+                ):
                     self.flights_by_recovery = len(self.flights)
                 self.rosters = event.rosters
             case events.SnapshotTaken():

@@ -15,7 +15,9 @@ import msgspec
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.members import Members
+from frostline.drone.state.stored import from_json
 from frostline.errors import Malformed, UserError
 from frostline.formats import page_log
 from frostline.formats.frames import RosterPart
@@ -75,13 +77,13 @@ class ReplayedMotes:
                 raise UserError(f"{run} has no flight {flight}; give --flight from 0 to {len(flights) - 1}")
             self._folder = run / "flights" / str(flight)
             self._now_s = round(float(flights[flight]["at"]) * HOUR_S, 5)
-            found = msgspec.json.decode((self._folder / ROSTERS).read_bytes(), type=Rosters)
+            found = from_json((self._folder / ROSTERS).read_bytes()).members
             if len(positions_m) != survey.motes or not 0 <= self._now_s < LAST_S:
                 raise ValueError("its files disagree")
         except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
         # What the older rosters meant for each mote is in its answer.
-        rosters = Rosters(found.standing, found.retired, added=found.added)
+        rosters = SurveyState(Members(found.standing, retired=found.retired, added=found.added))
         self.setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography)
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
 
@@ -102,7 +104,7 @@ class ReplayedMotes:
         except (Malformed, FileNotFoundError):
             return None
         if answer.on_rosters_s:
-            self.setup.rosters.off_until_s[mote] = int(min(answer.on_rosters_s, LAST_S))
+            self.setup.rosters.members.note_left_off(mote, answer.on_rosters_s)
         return VisitServer(self._survey.key_of(answer.mote), view, random.Random(answer.flight.nonce))
 
 

@@ -86,7 +86,7 @@ def fly_planned(
     """Make a scenario's flight while the clock stands still, and record it."""
     drone.rosters.retire(survey, flight.retire, backend.now_s())
     if flight.new_key:
-        drone.rosters.change_key()
+        drone.rosters.keys.change_key()
     flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs, flight.new_key)
     folder.add_flight(flown, drone.rosters, drone.fly(flight.motes, backend, flight.roll_call, flight.briefs))
     if survey.link_layer != DIRECT and not flight.roll_call:  # only a mote that sleeps can miss the drone

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from frostline.drone.archive import Archive, Readings
 from frostline.drone.clock_history import Jump
 from frostline.drone.numbered import RIGHT_TO_S
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.formats.numbers import NUMBERS, number_in
 from frostline.formats.reading import salt_of
 
@@ -32,7 +32,7 @@ class Visits(NamedTuple):
 
     @classmethod
     def of(cls, archive: Archive) -> "Visits":
-        rosters = archive.rosters() or Rosters.at_deployment(0)
+        rosters = archive.rosters() or SurveyState.at_deployment(0)
         reports = {
             mote: [row for row in its.reports if row.is_dated] for mote, its in archive.summaries().items()
         }
@@ -44,10 +44,10 @@ class Visits(NamedTuple):
                 for mote, rows in reports.items()
                 for row in rows
                 if not row.vitals.clock_gaps
-                and all(until_s < row.booted_s for _, until_s, _ in rosters.jumps_of(mote))
-                and rosters.set_s.get(mote, 0) + RIGHT_TO_S >= row.heard_s
+                and all(until_s < row.booted_s for _, until_s, _ in rosters.clocks.jumps_of(mote))
+                and rosters.clocks.set_s.get(mote, 0) + RIGHT_TO_S >= row.heard_s
             },
-            rosters.jumps,
+            rosters.clocks.jumps,
         )
 
 

@@ -46,7 +46,9 @@ class Foresight:
         mesh, rosters = self._simulator.mesh, self._simulator.drone.rosters
         cores = {mote: mesh.cores[mote] for mote in motes if mesh.is_running(mote)}
         logs = {mote: self._log_of(mote, core) for mote, core in cores.items() if isinstance(core, Mote)}
-        return logs, {mote: rosters.horizon_s(mote, rosters.standing.version) for mote in logs}
+        return logs, {
+            mote: rosters.members.horizon_s(mote, rosters.members.standing.version) for mote in logs
+        }
 
     def _log_of(self, mote: int, core: Mote) -> MoteLog:
         stream = core.state.store.pages

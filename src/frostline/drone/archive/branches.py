@@ -12,66 +12,28 @@ meanings of one version, and only a recovery goes above both. No doubt is droppe
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from copy import deepcopy
-from dataclasses import fields, replace
+from dataclasses import replace
 from math import inf, nextafter
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from msgspec import UNSET
 from msgspec.msgpack import encode
 
 from frostline.drone.archive.dates import DISPLACED
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow
 from frostline.drone.archive.saves import Saved, Saves, lacking_in, pooled
 from frostline.drone.archive.tables import Row
-from frostline.drone.archive.team_clocks import TeamClocks, may_be_after_parting
-from frostline.drone.clock_history import ClockHistory
 from frostline.drone.coverage import SURELY_LATER_S, date_of
-from frostline.drone.rival_boards import renumbered
-from frostline.drone.rosters import UNKNOWN_VISIT_S, Boards, Rosters, are_of_one_flight, visit_that_gave
+from frostline.drone.state import SurveyState
+from frostline.drone.state.clocks import Clocks
+from frostline.drone.state.devices import Boards, Devices
+from frostline.drone.state.staleness import are_of_one_flight, visit_that_gave
+from frostline.drone.state.stored import flattened
+from frostline.drone.state.team_clocks import TeamClocks, may_be_after_parting
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
 from frostline.geo.places import Places
-from frostline.mote.roster import digest_of, parts_of
 
 _Copies = Mapping[FlightKey, list[FlightRow]]
-
-# By each key:
-_LATEST = (
-    "set_s",
-    "replaced_s",
-    "doubted_s",
-    "behind_s",
-    "off_until_s",
-    "given_epochs",
-    "in_the_air_s",
-    "retirements",
-    "reinstated",
-)
-_HIGHEST = (
-    "known_ids",
-    "certain_ids",
-    "strange_version",
-    "strange_epoch",
-    "tells_ids_s",
-    "window_s",
-    "layouts_mended",
-    "quorum",
-    "deployed",
-    "flash_bytes",
-    "called_s",
-)
-_OF_ANY = (
-    "retired",
-    "added",
-    "speaking",
-    "broken_off",
-    "newly_retired",
-    "newly_replaced",
-    "reflashed",
-    "too_high",
-    "strange_digests",
-    "retirement_marks",
-)
 
 
 class Branch(NamedTuple):
@@ -79,7 +41,7 @@ class Branch(NamedTuple):
 
     flights: list[FlightKey]
     steps: list[int]  # by flight, as in its row
-    rosters: Rosters | None
+    rosters: SurveyState | None
     heard_s: dict[int, float]  # by mote
     missing: list[Row]
     short: list[bytes]  # unused. It keeps its place, so that an earlier release's branch can be read
@@ -88,7 +50,7 @@ class Branch(NamedTuple):
     geography: Geography
     rows: list[FlightRow] = []  # noqa: RUF012
     saves: Saves = {}  # noqa: RUF012
-    since_a_loss: Rosters | None = None  # what its flights have noted since damage took `rosters`
+    since_a_loss: SurveyState | None = None  # what its flights have noted since damage took `rosters`
     undated: list[int] = []  # noqa: RUF012 (the motes whose `heard_s` is no true time)
     forgotten: int = 0  # so many of its first flights, of which damage may have taken whom they heard
 
@@ -97,8 +59,7 @@ class Branch(NamedTuple):
         return Places(self.positions_m, self.geography)
 
     def pack(self) -> bytes:
-        rosters, since_a_loss = (one and in_order(one) for one in (self.rosters, self.since_a_loss))
-        return encode(self._replace(rosters=rosters, since_a_loss=since_a_loss))
+        return encode(self, enc_hook=flattened)
 
     def beyond(self, other: "Branch") -> list[FlightKey]:
         """Its flights that the other lacks, in whole or in part. Two teams may each have ended one flight."""
@@ -150,9 +111,9 @@ class Branch(NamedTuple):
         if not (record := deepcopy(self.rosters)):
             return self
         take_off_s = max(self.flights)[0]
-        after_s = max([0, date_of(take_off_s), *record.in_the_air_s.values()]) + SURELY_LATER_S
+        after_s = max([0, date_of(take_off_s), *record.clocks.in_the_air_s.values()]) + SURELY_LATER_S
         record.note_missed_flight(after_s, after_s)
-        record.missed_visits_s.add(UNKNOWN_VISIT_S)
+        record.staleness.note_undated_visit()
         saves = pooled([self.saves, {f"?{after_s}": Saved(take_off_s, 1)}])
         return self._replace(rosters=record, saves=saves)
 
@@ -164,18 +125,11 @@ class Branch(NamedTuple):
 class Orders(NamedTuple):
     """What came of combining the branches' records."""
 
-    rosters: Rosters | None
+    rosters: SurveyState | None
     rival_rosters: Sequence[int] = ()  # the standing versions, if no branch leads
     has_rival_keys: bool = False
     disputed: Sequence[int] = ()  # the motes that only some have retired
     taken_back: Sequence[int] = ()  # likewise, but another has since reinstated them
-
-
-def in_order(record: Rosters) -> Rosters:
-    """Only to be encoded, since its sets are lists. So its bytes do not depend on how those were filled."""
-    values = {field.name: getattr(record, field.name) for field in fields(record)}
-    lists: dict[str, Any] = {name: sorted(one) for name, one in values.items() if isinstance(one, set)}
-    return replace(record, **lists)
 
 
 def tips_of(branches: Iterable[Branch], unchecked: Sequence[Branch] = ()) -> list[Branch]:
@@ -184,7 +138,14 @@ def tips_of(branches: Iterable[Branch], unchecked: Sequence[Branch] = ()) -> lis
     def order(one: Branch) -> tuple[object, ...]:
         """Of two copies of one branch, the longer has lost less to damage."""
         is_checked, packed = one not in unchecked, one.pack()
-        return one.flights[-1:], is_checked, -one.steps.count(LOST), len(one.missing), len(packed), packed
+        return (
+            one.flights[-1:],
+            is_checked,
+            -one.steps.count(LOST),
+            len(one.missing),
+            len(packed),
+            packed,
+        )
 
     tips: list[Branch] = []
     for one in sorted(branches, key=order):
@@ -223,7 +184,7 @@ def copies_that_count(
     """
     plain, doubted = defaultdict(list), defaultdict(list)
     others = [_without_explained_doubts(one, tips) for one in tips]
-    clocks = TeamClocks(one.rosters for one in tips)
+    clocks = TeamClocks(map(_clocks_of, tips))
     for one in (one for one in branches if not _is_outdone(one, tips)):
         outdone = {
             key for other in others if _was_outdated_only_by(one, other, tips) for key in other.flights
@@ -252,12 +213,18 @@ def _overtaken(
 
     Each comes with the arguments of `Cover.doubted_from`.
     """
-    own, theirs = one.rosters or Rosters.at_deployment(survey.deployed), other.rosters
+    own, theirs = one.rosters or SurveyState.at_deployment(survey.deployed), other.rosters
     has_doubts = theirs is not None and _has_further_doubts(theirs, own)
     if (unknown := other.beyond(one)) and (has_doubts or not (theirs and _allows_for_rosters(own, other))):
-        certain_s = own.certain_since_s if own.certain_ids >= (theirs or own).certain_ids else {}
+        certain_s = (
+            own.deadline.certain_since_s
+            if own.deadline.certain_ids >= (theirs or own).deadline.certain_ids
+            else {}
+        )
         for key in one.beyond(other):
-            is_unordered = has_doubts or any(clocks.differ(own, key[0], theirs, at_s) for at_s, _ in unknown)
+            is_unordered = has_doubts or any(
+                clocks.differ(own.clocks, key[0], _clocks_of(other), at_s) for at_s, _ in unknown
+            )
             yield (
                 key,
                 0 if is_unordered else other.earliest_s(unknown),
@@ -267,7 +234,13 @@ def _overtaken(
 
 def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) -> bool:
     record, maker = _without_explained_doubts(one, tips).rosters, other.rosters
-    if not record or not maker or not record.outdated_by or record.is_forked or maker.is_old:
+    if (
+        not record
+        or not maker
+        or not record.staleness.outdated_by
+        or record.staleness.is_forked
+        or maker.staleness.is_old
+    ):
         return False
     leads = _allows_for_rosters(maker, one) and _allows_for_keys(maker, one)
     records = [tip.rosters for tip in tips if tip.rosters]
@@ -278,69 +251,95 @@ def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) ->
     )
 
 
-def _has_only_missed_ids(record: Rosters, records: Sequence[Rosters]) -> bool:
+def _has_only_missed_ids(record: SurveyState, records: Sequence[SurveyState]) -> bool:
     """Whether its survey's file was old, and the flights that told the motes of more ids are all here."""
-    if record.key_epoch != record.next_key_epoch:  # a third team may have put that key to use
+    if record.keys.key_epoch != record.keys.next_key_epoch:  # a third team may have put that key to use
         return False
     return (
-        bool(record.missed_visits_s)
+        bool(record.staleness.missed_visits_s)
         and not _missed_by_all(record, records)
         and any(
-            not one.is_old
-            and record.known_ids <= one.certain_ids
+            not one.staleness.is_old
+            and record.staleness.known_ids <= one.deadline.certain_ids
             # A mote that a recovery has not asked may know of ids from before that.
-            and all(one.given_epochs.get(mote, 0) >= record.recovered_epoch for mote in record.outdated_by)
+            and all(
+                one.keys.given_epochs.get(mote, 0) >= record.keys.recovered_epoch
+                for mote in record.staleness.outdated_by
+            )
             for one in records
         )
     )
 
 
-def _has_made_all_that_was_strange(maker: Rosters, record: Rosters, records: Sequence[Rosters]) -> bool:
+def _has_made_all_that_was_strange(
+    maker: SurveyState, record: SurveyState, records: Sequence[SurveyState]
+) -> bool:
     """Or has recovered from it. A third team's roster may have the version of one of the maker's."""
-    is_recovered = record.strange_version < maker.recovered_version
-    has_other_news = (record.news, record.next_key_epoch) != (maker.news, maker.next_key_epoch)
+    is_recovered = record.staleness.strange_version < maker.staleness.recovered_version
+    has_other_news = (record.news, record.keys.next_key_epoch) != (maker.news, maker.keys.next_key_epoch)
     return (
         (has_other_news or _has_only_missed_ids(record, records))
-        and record.strange_version <= maker.standing.version
-        and (is_recovered or record.strange_digests <= {*_digests_of(maker).values(), *maker.too_high})
-        and (record.strange_epoch in maker.key_epochs or record.strange_epoch < maker.recovered_epoch)
-        and record.known_ids <= max(maker.known_ids, maker.certain_ids)
+        and record.staleness.strange_version <= maker.members.standing.version
+        and (
+            is_recovered
+            or record.staleness.strange_digests
+            <= {*maker.members.every_digest().values(), *maker.staleness.too_high}
+        )
+        and (
+            record.staleness.strange_epoch in maker.keys.key_epochs
+            or record.staleness.strange_epoch < maker.keys.recovered_epoch
+        )
+        and record.staleness.known_ids <= max(maker.staleness.known_ids, maker.deadline.certain_ids)
     )
 
 
-def _missed_by_all(record: Rosters, others: Sequence[Rosters]) -> set[int]:
+def _missed_by_all(record: SurveyState, others: Sequence[SurveyState]) -> set[int]:
     """The visits that it has missed, and that none of the others can have made."""
-    flown = {sortie for one in others for sortie in one.in_the_air_s.items()} - record.in_the_air_s.items()
-    of_keys = {visit_that_gave(epoch) for one in others for epoch in one.key_epochs}
-    told = [(mote, at_s) for mote, spans in record.unsent_s.items() for _, at_s in spans]
+    flown = {
+        sortie for one in others for sortie in one.clocks.in_the_air_s.items()
+    } - record.clocks.in_the_air_s.items()
+    of_keys = {visit_that_gave(epoch) for one in others for epoch in one.keys.key_epochs}
+    told = [(mote, at_s) for mote, spans in record.staleness.unsent_s.items() for _, at_s in spans]
     strange_s = [at_s for mote, at_s in told if not any(one.may_have_sent(mote, at_s) for one in others)]
     made_s = {at_s for _, at_s in told}.difference(strange_s)  # perhaps in a sortie of which it has a part
     return {
         at_s
-        for at_s in record.missed_visits_s - of_keys
+        for at_s in record.staleness.missed_visits_s - of_keys
         if not (at_s in made_s or any(a - 1 <= at_s <= b for a, b in flown))
         or any(are_of_one_flight(at_s, one) for one in strange_s)
     }
 
 
 def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
-    """`Rosters.uphold` doubts every mote if a missed flight may have made a roster, and this may know it."""
+    """`uphold` doubts every mote if a missed flight may have made a roster. A merge may know better."""
     record, records = one.rosters, [other.rosters for other in tips if other.rosters]
-    if not record or not record.missed_visits_s or record.recovered_epoch or _missed_by_all(record, records):
+    if (
+        not record
+        or not record.staleness.missed_visits_s
+        or record.keys.recovered_epoch
+        or _missed_by_all(record, records)
+    ):
         return one
-    doubted_s = {  # that doubt may have taken the place of one for another board, or for a roster of its own
-        mote: at_s
-        for mote, at_s in record.doubted_s.items()
-        for boards in [record.boards_of(mote)]
-        if at_s != record.upheld_s or mote in record.off_until_s or boards != Boards(boards.own)
-    }
-    return one._replace(rosters=replace(record, doubted_s=doubted_s))
+    members, explained = (record := deepcopy(record)).members, []
+    for mote, at_s in members.doubted_s.items():
+        # That doubt may have taken the place of one for another board, or for a roster of its own.
+        boards = record.devices.boards_of(mote)
+        if (
+            at_s == record.staleness.upheld_s
+            and mote not in members.off_until_s
+            and boards == Boards(boards.own)
+        ):
+            explained.append(mote)
+    members.drop_doubts(explained)
+    return one._replace(rosters=record)
 
 
-def _has_further_doubts(record: Rosters, other: Rosters) -> bool:
+def _has_further_doubts(record: SurveyState, other: SurveyState) -> bool:
     """Whether it has allowed for some roster that neither of them knows, and that may be of any age."""
-    is_doubting = any(at_s > other.doubted_s.get(mote, 0) for mote, at_s in record.doubted_s.items())
-    return is_doubting or record.recovered_epoch > other.recovered_epoch
+    is_doubting = any(
+        at_s > other.members.doubted_s.get(mote, 0) for mote, at_s in record.members.doubted_s.items()
+    )
+    return is_doubting or record.keys.recovered_epoch > other.keys.recovered_epoch
 
 
 def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: Survey) -> Orders:
@@ -353,94 +352,88 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     if not kept:
         return Orders(None)
     records, every = [record for _, record in kept], [record for _, record in (*kept, *partial)]
-    clocks = TeamClocks(every)
-    disputed = set.union(*(one.retired for one in every)) - set.intersection(
-        *(one.retired for one in records)
+    clocks = TeamClocks(one.clocks for one in every)
+    disputed = set.union(*(one.members.retired for one in every)) - set.intersection(
+        *(one.members.retired for one in records)
     )
     taken_back = {mote for mote in disputed if _is_taken_back(mote, every)}
     disputed -= taken_back
     for one, record in *kept, *partial:
-        for mote in sorted(record.retired - record.speaking):
+        for mote in sorted(record.members.retired - record.members.speaking):
             if any(_doubts_silence(other, one, mote, clocks) for other in tips):
                 record.note_speaking(survey, mote)
     by_rosters = [own for own in records if all(_allows_for_rosters(own, other) for other, _ in kept)]
     leaders = [own for own in by_rosters if all(_allows_for_keys(own, other) for other, _ in kept)]
     merged = deepcopy((leaders or records)[-1])
     if len(every) > 1:
-        _pool(merged, every)
-        _pool_by_last_visit(merged, [*kept, *partial], clocks)
-        _pool_settings(merged, every, clocks)
-        _pool_doubts(merged, records)
-        merged.unwatched_s = min(kept, key=lambda pair: pair[0].flights[0])[1].unwatched_s
+        _pool(merged, [*kept, *partial], clocks)
+        _pool_doubts(merged, records, every)
+        merged.deadline.note_unwatched(min(kept, key=lambda pair: pair[0].flights[0])[1].deadline.unwatched_s)
     ids = max([survey.motes, *(mote + 1 for mote in taken_back)])  # the survey's file may be an old one
     merged.reinstate(replace(survey, added=ids - survey.deployed), taken_back)
-    merged.reinstated = {
-        mote: count for mote, count in merged.reinstated.items() if mote not in merged.retired
-    }
-    merged.newly_retired |= disputed
-    merged.may_lack_retirements |= bool(disputed) and merged.next_key_epoch > merged.key_epoch
+    merged.members.note_disputed(disputed)
+    if disputed and merged.keys.next_key_epoch > merged.keys.key_epoch:
+        merged.keys.doubt_retirements()
     for one in tips:  # damage took its record, and with it the orders of these flights
         if unknown := set.intersection(*(set(one.beyond(other)) for other, _ in kept)):
             merged.note_missed_flight(*2 * [date_of(one.earliest_s(unknown))])
     if leaders:
         return Orders(merged, disputed=sorted(disputed), taken_back=sorted(taken_back))
-    versions = sorted(one.standing.version for one in records)
-    merged.is_forked, merged.claimed_s, merged.holders, merged.emptied_s = True, 0, None, 0
-    merged.strange_version = max(merged.strange_version, *versions)
-    merged.strange_epoch = max(merged.strange_epoch, *(one.next_key_epoch for one in records))
-    merged.known_ids = max([merged.known_ids, *(mote + 1 for mote in merged.added)])
-    has_rival_keys = len({(one.key_epoch, one.next_key_epoch) for one in records}) > 1
-    rivals = versions * (len({one.standing for one in records}) > 1)
+    versions = sorted(one.members.standing.version for one in records)
+    merged.staleness.note_fork()
+    merged.deadline.forget_fetched()
+    merged.staleness.note_strange_version(max(versions))
+    merged.staleness.note_strange_key(max(one.keys.next_key_epoch for one in records))
+    merged.staleness.note_ids(max(merged.members.added, default=-1) + 1)
+    has_rival_keys = len({(one.keys.key_epoch, one.keys.next_key_epoch) for one in records}) > 1
+    rivals = versions * (len({one.members.standing for one in records}) > 1)
     return Orders(merged, rivals, has_rival_keys, sorted(disputed), sorted(taken_back))
 
 
-def _allows_for_rosters(own: Rosters, other: Branch) -> bool:
+def _allows_for_rosters(own: SurveyState, other: Branch) -> bool:
     assert other.rosters
-    made, theirs = _digests_of(own), _digests_of(other.rosters)
+    made, theirs = own.members.every_digest(), other.rosters.members.every_digest()
     is_made = all(made.get(version, digest) == digest for version, digest in theirs.items())
     is_known = max(theirs) in made or not max(theirs)
     return (is_made and is_known) or _has_recovered_from(own, other)
 
 
-def _digests_of(record: Rosters) -> dict[int, bytes]:
-    return record.digests | {record.standing.version: digest_of(parts_of(record.standing))}
-
-
-def _allows_for_keys(own: Rosters, other: Branch) -> bool:
+def _allows_for_keys(own: SurveyState, other: Branch) -> bool:
     assert other.rosters
     is_made = (
-        set(other.rosters.key_epochs) <= set(own.key_epochs) and other.rosters.key_epoch <= own.key_epoch
+        set(other.rosters.keys.key_epochs) <= set(own.keys.key_epochs)
+        and other.rosters.keys.key_epoch <= own.keys.key_epoch
     )
     return is_made or _has_recovered_from(own, other)
 
 
-def _has_recovered_from(own: Rosters, other: Branch) -> bool:
+def _has_recovered_from(own: SurveyState, other: Branch) -> bool:
     """As when an archive that was given up for lost is found again."""
     theirs = other.rosters
     return (
         theirs is not None
-        and theirs.standing.version < own.recovered_version
-        and theirs.next_key_epoch < own.recovered_epoch <= own.key_epoch
-        and max(theirs.added, default=0) < own.known_ids
-        and max([other.flights[-1][0], *theirs.in_the_air_s]) <= own.upheld_s
+        and theirs.members.standing.version < own.staleness.recovered_version
+        and theirs.keys.next_key_epoch < own.keys.recovered_epoch <= own.keys.key_epoch
+        and max(theirs.members.added, default=0) < own.staleness.known_ids
+        and max([other.flights[-1][0], *theirs.clocks.in_the_air_s]) <= own.staleness.upheld_s
     )
 
 
-def _is_taken_back(mote: int, records: Sequence[Rosters]) -> bool:
+def _is_taken_back(mote: int, records: Sequence[SurveyState]) -> bool:
     """Whether one has reinstated it, and no other has since named it again or made a key without it.
 
     Two branches may each have counted up to the same number, so only the marks tell retirements apart.
     """
-    retiring = [one for one in records if mote in one.retired]
+    retiring = [one for one in records if mote in one.members.retired]
     return any(
         all(
-            one.retirements.get(mote, 0) <= own.reinstated[mote]
-            and all(named != mote for named, _ in one.retirement_marks - own.retirement_marks)
-            and set(one.key_epochs) <= set(own.key_epochs)
+            one.members.retirements.get(mote, 0) <= own.members.reinstated[mote]
+            and all(named != mote for named, _ in one.members.retirement_marks - own.members.retirement_marks)
+            and set(one.keys.key_epochs) <= set(own.keys.key_epochs)
             for one in retiring
         )
         for own in records
-        if mote in own.reinstated and mote not in own.retired
+        if mote in own.members.reinstated and mote not in own.members.retired
     )
 
 
@@ -449,153 +442,82 @@ def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -
     if not other.can_show_whom_it_heard(own):
         return True
     own_s, other_s = own.heard_s.get(mote, -inf), other.heard_s.get(mote, -inf)
-    is_later = clocks.likely_s(other.rosters, other_s) > clocks.likely_s(own.rosters, own_s)
-    if is_later or clocks.differ(own.rosters, own_s, other.rosters, other_s):
+    ours, theirs = _clocks_of(own), _clocks_of(other)
+    is_later = clocks.likely_s(theirs, other_s) > clocks.likely_s(ours, own_s)
+    if is_later or clocks.differ(ours, own_s, theirs, other_s):
         return True
     if other.may_have_heard_undated(mote, own):
         return True
     take_offs_s = [at_s for at_s, _ in other.beyond(own)]
     if own.may_have_heard_undated(mote, other) and any(at_s <= other_s for at_s in take_offs_s):
         return True
-    if may_be_after_parting(own.rosters, other.rosters, other_s, take_offs_s):
+    if may_be_after_parting(ours, theirs, other_s, take_offs_s):
         return True
     if not (record := other.rosters or other.since_a_loss):
         return False
-    if take_offs_s and mote in record.broken_off - record.retired:
+    if take_offs_s and mote in record.members.broken_off - record.members.retired:
         return True
-    has_reopened = any(one.closed_s is not None for one in record.open)  # 0.4.0 noted no reinstatement
+    has_reopened = any(
+        one.closed_s is not None for one in record.members.open
+    )  # 0.4.0 noted no reinstatement
     return (
-        mote in record.speaking or mote in record.reinstated or (has_reopened and mote not in record.retired)
+        mote in record.members.speaking
+        or mote in record.members.reinstated
+        or (has_reopened and mote not in record.members.retired)
     )
 
 
-def _renumbered(branch: Branch, record: Rosters, numbers: Mapping[FlightKey, int]) -> Rosters:
-    """A doubt from one flight on takes in all that other branches flew since the one before."""
+def _clocks_of(branch: Branch) -> Clocks | None:
+    return branch.rosters.clocks if branch.rosters else None
 
-    def since(flight: int) -> int:
-        return numbers[branch.flights[:flight][-1]] + 1 if flight > 0 else 0
 
+def _renumbered(branch: Branch, record: SurveyState, numbers: Mapping[FlightKey, int]) -> SurveyState:
     record = deepcopy(record)
-    certain_s = record.certain_since_s
-    record.certain_since_s = {
-        numbers[key]: certain_s[at] for at, key in enumerate(branch.flights) if at in certain_s
-    }
-    record.set_in_ram_flight = {mote: since(flight) for mote, flight in record.set_in_ram_flight.items()}
-    flights = [numbers[key] for key in branch.flights]
-    for sightings in record.sightings.values():
-        sightings[:] = [renumbered(one, flights) for one in sightings]
-    for doubts in record.doubts.values():
-        doubts[:] = [one._replace(from_flight=since(one.from_flight)) for one in doubts]
+    for subject in record.deadline, record.clocks, record.devices:
+        subject.renumber([numbers[key] for key in branch.flights])
     return record
 
 
-def _pool(merged: Rosters, records: Sequence[Rosters]) -> None:
-    if any(one.certain_ids > merged.certain_ids for one in records):
-        merged.certain_frontiers = []
-    for record in records:
-        for field in _LATEST:
-            known = getattr(merged, field)
-            known |= {key: max(value, known.get(key, value)) for key, value in getattr(record, field).items()}
-        for field in _HIGHEST:
-            setattr(merged, field, max(getattr(merged, field), getattr(record, field)))
-        for field in _OF_ANY:
-            getattr(merged, field).update(getattr(record, field))
-        for sortie, bits in record.sent_to.items():
-            merged.note_sent_to(sortie, int.from_bytes(bits))
-        for mote, sent in record.last_sent.items():
-            merged.last_sent[mote] = sorted({*merged.last_sent.get(mote, []), *sent})
-        merged.set_in_ram_s = record.set_in_ram_s | merged.set_in_ram_s
-        merged.set_in_ram_flight = record.set_in_ram_flight | merged.set_in_ram_flight
-        for mote, corrections in record.corrections.items():
-            for correction in corrections:
-                merged.note_correction(mote, correction)
-            spoilt = {one.first_salt for one in corrections if not one.readings}
-            known = merged.corrections.setdefault(mote, [])
-            known[:] = [one._replace(readings=0) if one.first_salt in spoilt else one for one in known]
-        for mote, doubts in record.doubts.items():
-            merged.doubts[mote] = list(dict.fromkeys([*merged.doubts.get(mote, []), *doubts]))
-        for mote, jumps in record.jumps.items():
-            merged.jumps[mote] = sorted({*merged.jumps.get(mote, []), *jumps})
-        for mote, sightings in record.sightings.items():
-            merged.note_sightings(mote, *sightings)
-        for mote, spells in record.refusals.items():
-            merged.note_refusals(mote, spells)
-        for mote, spell in record.awaited.items():
-            merged.awaited[mote] = max(
-                spell, merged.awaited.get(mote, spell), key=lambda one: (one[1], -one[2])
-            )
-        merged.holders = (
-            None
-            if None in (merged.holders, record.holders)
-            else {*(merged.holders or ()), *(record.holders or ())}
-        )
-    merged.emptied_s = min(one.emptied_s for one in records)
-    merged.numbered_s = max((one.numbered_s for one in records if one.numbered_s is not None), default=None)
-    certain = (one.certain_since_s for one in records if one.certain_ids == merged.certain_ids)
-    merged.certain_since_s = {flight: since_s for some in certain for flight, since_s in some.items()}
-    merged.note_clocks(ClockHistory.pooled([one.clocks for one in records], merged.in_the_air_s))
+def _pool(merged: SurveyState, kept: Sequence[tuple[Branch, SurveyState]], clocks: TeamClocks) -> None:
+    """Pool all that the teams have observed."""
+
+    def last_to_meet(mote: int) -> Devices:
+        _, last = max(kept, key=lambda pair: clocks.likely_s(pair[1].clocks, pair[0].heard_s.get(mote, -inf)))
+        return last.devices
+
+    records, met = [record for _, record in kept], sorted({mote for one, _ in kept for mote in one.heard_s})
+    merged.members.merge([one.members for one in records])
+    merged.clocks.merge([one.clocks for one in records])
+    merged.devices.merge([one.devices for one in records], {mote: last_to_meet(mote) for mote in met})
+    merged.staleness.merge([one.staleness for one in records])
+    merged.deadline.merge([one.deadline for one in records])
+    merged.facts.merge([one.facts for one in records])
 
 
-def _pool_settings(merged: Rosters, records: Sequence[Rosters], clocks: TeamClocks) -> None:
-    """Where nothing orders two teams' last visits to a mote, it may remember either."""
-    for mote in merged.set_s:
-        setting = [one for one in records if mote in one.set_s]
-        last = max(setting, key=lambda one: clocks.likely_s(one, one.set_s[mote]))
-        at_s = merged.set_s[mote] = last.set_s[mote]
-        unordered = (one for one in setting if clocks.differ(last, at_s, one, one.set_s[mote]))
-        merged.saved_s.pop(mote, None)
-        if (saved_s := min(one.saved_s.get(mote, one.set_s[mote]) for one in (last, *unordered))) < at_s:
-            merged.saved_s[mote] = saved_s
-        if mote in last.set_by:
-            merged.set_by[mote] = last.set_by[mote]
+def _pool_doubts(merged: SurveyState, records: Sequence[SurveyState], every: Sequence[SurveyState]) -> None:
+    """Each branch may have seen signs of the others. Only signs of some further one remain.
 
-
-def _pool_by_last_visit(merged: Rosters, kept: Sequence[tuple[Branch, Rosters]], clocks: TeamClocks) -> None:
-    for mote in sorted({mote for one, _ in kept for mote in one.heard_s}):
-        _, last = max(kept, key=lambda pair: clocks.likely_s(pair[1], pair[0].heard_s.get(mote, -inf)))
-        if len({record.lives[mote] for _, record in kept if mote in record.lives}) > 1:
-            merged.reflashed.add(mote)
-        if mote in last.lives:
-            merged.lives[mote] = last.lives[mote]
-        if mote in merged.replaced_s and mote not in merged.reflashed:  # so all have met the same flash
-            merged.replaced_s[mote] = min(one.replaced_s[mote] for _, one in kept if mote in one.replaced_s)
-        merged.note_twin(mote, mote in last.twins)
-        if last.boards is not UNSET and mote in last.boards:
-            merged.boards = {} if merged.boards is UNSET else merged.boards
-            met = {board for _, one in kept for board in (one.boards_of(mote).own, *one.boards_of(mote).left)}
-            left = met - {last.boards[mote].own, b""}
-            merged.boards[mote] = last.boards[mote]._replace(
-                left=tuple(sorted(left)), is_awaited=any(one.boards_of(mote).is_awaited for _, one in kept)
-            )
-
-
-def _pool_doubts(merged: Rosters, records: Sequence[Rosters]) -> None:
-    """Each branch may have seen signs of the others. Only signs of some further one remain."""
-    merged.outdated_by, merged.missed_visits_s, merged.shown_ids = set(), set(), {}
-    merged.upholders, merged.may_lack_retirements = None, False
-    merged.unsent_s = {}
-    unsent = {(mote, span) for one in records for mote, spans in one.unsent_s.items() for span in spans}
+    `every` also has the records that were begun after damage took one.
+    """
+    unsent = {
+        (mote, span) for one in records for mote, spans in one.staleness.unsent_s.items() for span in spans
+    }
     for mote, span in sorted(unsent):
         if not any(one.may_have_sent(mote, span[1]) for one in records):
-            merged.unsent_s.setdefault(mote, []).append(span)
-    voided_s = [one.reopened_s for one in records if one.reopened_s is not None]
+            merged.staleness.keep_unsent(mote, span)
+    may_lack_retirements = False
     for record in records:
-        if record.outdated_by and not _has_made_all_that_was_strange(merged, record, records):
-            merged.outdated_by |= record.outdated_by
-            voided_s.append(0)
-        merged.is_forked |= record.is_forked and record.next_key_epoch >= merged.recovered_epoch
+        stale = record.staleness
+        if record.deadline.reopened_s is not None:
+            merged.deadline.void_since(record.deadline.reopened_s)
+        if stale.outdated_by and not _has_made_all_that_was_strange(merged, record, records):
+            merged.staleness.note_outdated_by(stale.outdated_by)
+            merged.deadline.void_since(0)
+        if stale.is_forked and record.keys.next_key_epoch >= merged.keys.recovered_epoch:
+            merged.staleness.note_fork()
         visits_s = _missed_by_all(record, records)
-        if visits_s or not record.missed_visits_s:
-            merged.may_lack_retirements |= record.may_lack_retirements
-            if record.may_lack_retirements or record.upholders is not None:
-                merged.missed_visits_s |= visits_s or {UNKNOWN_VISIT_S}
-            if record.upholders is not None:
-                is_first = merged.upholders is None
-                if is_first or record.missed_s < merged.missed_s:
-                    merged.missed_s, merged.harmless_s = record.missed_s, record.harmless_s
-                merged.upholders = set()
-    merged.reopened_s = min(voided_s, default=None)
-    if merged.reopened_s is not None and merged.claimed_s + 1 >= merged.reopened_s:
-        merged.claimed_s = 0
-    if merged.reopened_s is not None and merged.emptied_s + 1 >= merged.reopened_s:
-        merged.emptied_s = 0
+        if visits_s or not stale.missed_visits_s:
+            may_lack_retirements |= record.keys.may_lack_retirements
+            if record.keys.may_lack_retirements or stale.has_missed_a_flight:
+                merged.staleness.keep_doubts_of(stale, visits_s)
+    merged.keys.merge([one.keys for one in every], may_lack_retirements)

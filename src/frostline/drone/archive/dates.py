@@ -14,8 +14,8 @@ from typing import NamedTuple
 
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.coverage import Cover, date_of
-from frostline.drone.rosters import Rosters
 from frostline.drone.slow_clocks import SlowClocks
+from frostline.drone.state import SurveyState
 
 DISPLACED = 2  # in the column `is_undated`. Such a row keeps its cover, and its reports their times
 
@@ -36,19 +36,19 @@ class StoredFlight(NamedTuple):
 class Dates:
     """Lists and keys are by flight."""
 
-    def __init__(self, stored: Sequence[StoredFlight], rosters: Rosters) -> None:
+    def __init__(self, stored: Sequence[StoredFlight], rosters: SurveyState) -> None:
         self.covers: list[Cover] = []
         self.undated: dict[int, float] = {}  # when it is filed
         self.misdated: set[int] = set()  # of those: its clock has proved wrong
         self.without_times: set[int] = set()  # of those: all but the ones whose row damage has taken
         self.given_up_s = 0.0
         self._rosters = rosters
-        self._sorties: dict[int, dict[int, int]] = {}  # that were trusted, as in `Rosters.in_the_air_s`
-        in_the_air = rosters.in_the_air_s
-        self._wrong = rosters.clocks.misdated(in_the_air)
+        self._sorties: dict[int, dict[int, int]] = {}  # that were trusted, as in `SurveyState.in_the_air_s`
+        in_the_air = rosters.clocks.in_the_air_s
+        self._wrong = rosters.clocks.history.misdated(in_the_air)
         self._void: dict[int, int] = {}  # the sorties of `misdated`
         self._noted_since_s: float = min(in_the_air, default=inf)  # the first releases noted no sorties
-        wrong_s = rosters.clocks.misdated_flights_s(in_the_air)
+        wrong_s = rosters.clocks.history.misdated_flights_s(in_the_air)
         wrong_s |= _displacing_in_vain(stored, rosters, wrong_s)
         self._filed_s = set[float]()  # the times that the tables give to visits with no date
         starts_s, take_offs_s = sorted(in_the_air), {date_of(one.began_s or 0) for one in stored}
@@ -76,7 +76,7 @@ class Dates:
                 self.covers.append(Cover(at_s))
             else:
                 at_s, self.given_up_s = one.at_s, max(self.given_up_s, one.given_up_s)
-                doubts = rosters.slow_clocks
+                doubts = rosters.clocks.slow_clocks
                 if stored[flight].is_undated:  # the clocks that displaced it have dated nothing that it saw
                     later_s = {date_of(other.began_s or 0) for other in stored[flight + 1 :]}
                     doubts = SlowClocks(
@@ -88,11 +88,11 @@ class Dates:
     def _was_never_trusted(self, flight: StoredFlight) -> bool:
         """A real flight that was killed, or is still waiting for the motes to agree with its clock."""
         rosters = self._rosters
-        if flight.finished or flight.began_s is None or not rosters.lives:
+        if flight.finished or flight.began_s is None or not rosters.devices.lives:
             return False
-        if not rosters.in_the_air_s:
-            return not rosters.set_s
-        return date_of(flight.began_s) not in rosters.in_the_air_s
+        if not rosters.clocks.in_the_air_s:
+            return not rosters.clocks.set_s
+        return date_of(flight.began_s) not in rosters.clocks.in_the_air_s
 
     def has_sorties(self, flight: int) -> bool:
         """Whether the record tells when it was in the air, by a clock that was trusted."""
@@ -104,7 +104,9 @@ class Dates:
             return flight not in self.without_times and heard_s != self._stored[flight].at_s
         if flight not in self._sorties or _is_within(self._sorties[flight], heard_s):
             return True
-        sortie = sortie_at(self._rosters.in_the_air_s, heard_s)  # another team may have taken off in between
+        sortie = sortie_at(
+            self._rosters.clocks.in_the_air_s, heard_s
+        )  # another team may have taken off in between
         is_a_first = any(sortie == next(iter(some)) for some in self._sorties.values())
         return sortie is not None and not is_a_first
 
@@ -112,7 +114,7 @@ class Dates:
         """Of a mote's last, for which no flight is named."""
         if heard_s in self._filed_s:
             return False
-        is_trusted = heard_s < self._noted_since_s or _is_within(self._rosters.in_the_air_s, heard_s)
+        is_trusted = heard_s < self._noted_since_s or _is_within(self._rosters.clocks.in_the_air_s, heard_s)
         return is_trusted and not _is_within(self._void, heard_s)
 
     def filed_if_wrong_s(self, clock_s: float) -> list[float]:
@@ -126,7 +128,7 @@ class Dates:
         After a missed flight any mote may have sealed, so it is then no use to have emptied only some.
         """
         unshown = {sortie: one.shown_s - 2 for sortie, one in self._wrong.items()}
-        claimed_s, emptied_s = self._rosters.claimed_s, self._rosters.emptied_s
+        claimed_s, emptied_s = self._rosters.deadline.claimed_s, self._rosters.deadline.emptied_s
         times_s = [at_s for at_s in (claimed_s, emptied_s) if at_s + 1 < in_doubt_from_s]
         times_s += [emptied_s] * has_emptied_all
         sound_s = (
@@ -147,16 +149,19 @@ def _is_within(sorties: dict[int, int], at_s: float) -> bool:
     return any(first_s - 1 <= at_s <= last_s for first_s, last_s in reversed(sorties.items()))
 
 
-def _displacing_in_vain(stored: Sequence[StoredFlight], rosters: Rosters, wrong_s: set[int]) -> set[int]:
+def _displacing_in_vain(stored: Sequence[StoredFlight], rosters: SurveyState, wrong_s: set[int]) -> set[int]:
     """The take-offs of unproved clocks which the order of flights shows to be slow.
 
     Each has displaced another clock. Then its motes were found to lag, or others upheld that clock again.
     """
-    standing_s = rosters.in_the_air_s.keys() - wrong_s
+    standing_s = rosters.clocks.in_the_air_s.keys() - wrong_s
     take_offs_s = [at_s for one in stored if (at_s := date_of(one.began_s or 0)) in standing_s]
     if take_offs_s == sorted(take_offs_s):
         return set()
-    unproved, seem_slow = rosters.clocks.unproved, rosters.clocks.findings(rosters.in_the_air_s)
+    unproved, seem_slow = (
+        rosters.clocks.history.unproved,
+        rosters.clocks.history.findings(rosters.clocks.in_the_air_s),
+    )
     clocks = [unproved[at_s].clock if at_s in unproved else None for at_s in take_offs_s]
     slow_s = set()
     for place, (at_s, clock) in enumerate(zip(take_offs_s, clocks, strict=True)):

@@ -41,7 +41,8 @@ from frostline.drone.archive.tables import (
 )
 from frostline.drone.archive.updates import Archive
 from frostline.drone.coverage import Cover
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.stored import unflattened
 from frostline.formats.batch import NAME_BYTES
 from frostline.formats.health import Battery
 from frostline.formats.reading import describe_reading, is_authentic, raw_of
@@ -239,7 +240,9 @@ def _is_plausible(table: str, row: Row, survey: Survey | None) -> bool:
             is_true = describe_reading(raw) == row[:4] and (not survey or is_authentic(survey, raw))
             return is_true and row[4] in ("sealed", "pending") and bool(re.fullmatch(r"[\w-]*", row[5]))
         if table in ("rosters", "geography"):
-            msgspec.json.decode(row[0], type=Rosters if table == "rosters" else Geography)
+            msgspec.json.decode(
+                row[0], type=SurveyState if table == "rosters" else Geography, dec_hook=unflattened
+            )
         has_a_name = table == "survey" or "name" not in named or len(named["name"]) == NAME_BYTES
         return has_a_name and named.get("mote", 0) >= 0
     except (TypeError, ValueError, AttributeError, OverflowError, struct.error, msgspec.DecodeError):

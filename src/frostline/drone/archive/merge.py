@@ -21,7 +21,6 @@ from frostline.drone.archive.branches import (
     Orders,
     combined,
     copies_that_count,
-    in_order,
     in_order_flown,
     tips_of,
 )
@@ -36,6 +35,7 @@ from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, SUM_M
 from frostline.drone.archive.team_boards import sightings_between
 from frostline.drone.archive.updates import Archive
 from frostline.drone.haul import Haul
+from frostline.drone.state.stored import unflattened
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import UNKNOWN
@@ -95,7 +95,7 @@ class _Input:
         self.tables = tables = {table: archive.tables.run(select(table)).fetchall() for table in SMALL}
         self.damage = list(tables["damage"])  # as the merged archive would have it
         rosters, places, paused = archive.rosters(), archive.places(), archive.paused()
-        rows, is_lost = flight_rows(archive), rosters is not None and rosters.is_lost
+        rows, is_lost = flight_rows(archive), rosters is not None and rosters.staleness.is_lost
         self.branch = Branch(
             self.keys,
             [one.steps for one in rows],
@@ -112,7 +112,9 @@ class _Input:
             [row.mote for row in archive.motes() if not row.is_dated],
             max((row[0] for row in self.damage if row[1] in _MAY_TAKE_VISITS), default=0),
         )
-        kept = [msgspec.msgpack.decode(raw, type=Branch) for (raw,) in tables["branches"]]
+        kept = [
+            msgspec.msgpack.decode(raw, type=Branch, dec_hook=unflattened) for (raw,) in tables["branches"]
+        ]
         are_of_it = {key for one in kept for key in one.flights} == keys.keys()  # or damage has taken a row
         self.branches = [self._as_named_now(one, keys) for one in kept if are_of_it] or [self.branch]
 
@@ -121,7 +123,7 @@ class _Input:
         if kept.rows:
             return kept
         rows = dict(zip(self.keys, self.branch.rows, strict=True))  # since 0.4.0 kept none in a branch
-        noted = saves.of_earlier_release(kept.rosters.in_the_air_s if kept.rosters else {})
+        noted = saves.of_earlier_release(kept.rosters.clocks.in_the_air_s if kept.rosters else {})
         return kept._replace(rows=[rows[key] for key in kept.flights], saves=saves.pooled([noted]))
 
     def has_every_visit_of(self, other: "_Input", flights: Container[FlightKey]) -> bool:
@@ -224,9 +226,9 @@ class _Merge:
             tables["paused"] = [(last, record) for (record,) in self.tips[0].paused]
         if rosters := self.orders.rosters:
             for mote, sighting in sightings_between(self.tips, self._reports_of):
-                rosters.note_sightings(mote, sighting)
+                rosters.devices.note_sightings(mote, sighting)
             saved = saves.pooled(one.saves for one in self.tips)
-            tables["rosters"] = [(saves.text_of(in_order(rosters), saved),)]
+            tables["rosters"] = [(saves.text_of(rosters, saved),)]
         missing = {self._due(one, row) for one in (*self.tips, *healers) for row in one.missing}
         sealed = self._pool_batches(tables, missing)
         decoded = self._decode(tables)
@@ -364,7 +366,7 @@ class _Merge:
         places = Places()
         for one in (
             *backups,
-            *sorted(self.tips, key=lambda one: one.rosters.layouts_mended if one.rosters else 0),
+            *sorted(self.tips, key=lambda one: one.rosters.facts.layouts_mended if one.rosters else 0),
         ):
             places = add_layout(places, one.places, self._all[-1].archive.path, True)
         return places

@@ -143,7 +143,7 @@ class Queries(Record):
 
     @remembered("rosters")
     def _corrections(self) -> dict[int, tuple[list[Correction], list[Doubt]]]:
-        record = self._rosters()
+        record = self._rosters().clocks
         motes = sorted({*record.corrections, *record.doubts, *record.set_in_ram_s})
         return {mote: (record.sound_corrections(mote), record.all_doubts(mote)) for mote in motes}
 
@@ -244,7 +244,9 @@ class Queries(Record):
 
     def _after_sightings(self, mote: int) -> list[int]:
         """A flight may meet another board before it has the mote's report, or after."""
-        seen = (one.at.flight for one in self._rosters().sightings.get(mote, ()) if one.kind != "later")
+        seen = (
+            one.at.flight for one in self._rosters().devices.sightings.get(mote, ()) if one.kind != "later"
+        )
         return sorted({flight + later for flight in seen for later in (0, 1)})
 
     def _brought_up(

@@ -17,7 +17,8 @@ from frostline.drone.archive.series import period_of
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
 from frostline.drone.coverage import SURELY_LATER_S, Cover, CoverChain, date_of, name_spans, spans_of
 from frostline.drone.rival_boards import Moment
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.stored import from_json
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
@@ -140,11 +141,11 @@ class Record:
         except msgspec.DecodeError as error:
             raise UserError(f"{self.path}: its record of places is damaged ({error})") from error
 
-    def rosters(self) -> Rosters | None:
+    def rosters(self) -> SurveyState | None:
         """The record as it was last kept, or None before the first flight."""
         row = self._run("SELECT record FROM rosters").fetchone()
         try:
-            return msgspec.json.decode(row[0], type=Rosters) if row else None
+            return from_json(row[0]) if row else None
         except msgspec.DecodeError as error:
             raise UserError(f"{self.path}: its record of rosters is damaged ({error})") from error
 
@@ -167,8 +168,8 @@ class Record:
 
     @remembered("flights", "landings", "rosters")
     def numbered_s(self) -> int | None:
-        """As in `Rosters`. If the flight that noted it has no date, it is just after those before."""
-        since_s = self._rosters().numbered_s
+        """As in `SurveyState`. If the flight that noted it has no date, it is just after those before."""
+        since_s = self._rosters().facts.numbered_s
         if not since_s or (first := self.dates().undated_at(since_s)) is None:
             return since_s
         earlier = range(first) - self.undated_flights().keys()
@@ -180,11 +181,11 @@ class Record:
 
     def flash_bytes(self) -> int:
         """Of each mote. An earlier release did not note it, so until the next flight it is the usual."""
-        return self._rosters().flash_bytes or FLASH_BYTES
+        return self._rosters().facts.flash_bytes or FLASH_BYTES
 
     def window_s(self) -> float:
         """An earlier release noted only where a flight's window began, once that was after hour 0."""
-        if window_s := self._rosters().window_s:
+        if window_s := self._rosters().facts.window_s:
             return window_s
         spans_s = self._run("SELECT at_s - given_up_s FROM flights WHERE given_up_s > 0")
         return min((span_s // HOUR_S * HOUR_S for (span_s,) in spans_s), default=inf)
@@ -284,11 +285,13 @@ class Record:
         """What the flights have made sure of. Verdicts and the deadline both rest on this."""
         chain, rosters = self.chain_if_upheld(), self._rosters()
         # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
-        is_upheld = bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.newly_retired
-        is_upheld &= bool(rosters.upholders)  # of whom a merge of two records leaves none
-        if rosters.upholders is None or (is_upheld and not self._is_just_merged(len(chain.covers))):
+        is_upheld = (
+            bool(chain.covers) and chain.covers[-1].since_s < inf and not rosters.members.newly_retired
+        )
+        is_upheld &= bool(rosters.staleness.upholders)  # of whom a merge of two records leaves none
+        if rosters.staleness.upholders is None or (is_upheld and not self._is_just_merged(len(chain.covers))):
             return chain
-        emptied = (rosters.holders or set()) | rosters.retired
+        emptied = (rosters.deadline.holders or set()) | rosters.members.retired
         has_emptied_all = all(mote in emptied for (mote,) in self._run("SELECT mote FROM motes").fetchall())
         fetched_s = self.dates().fetched_s(rosters.in_doubt_from_s, has_emptied_all)
         covers = doubted(chain.covers, rosters.in_doubt_from_s, rosters)
@@ -298,9 +301,11 @@ class Record:
     def chain_if_upheld(self) -> CoverChain:
         """For a flight to build on. It gets a cover only once it has settled the doubt of a missed one."""
         rosters, covers = self._rosters(), self.dates().covers
-        if rosters.reopened_s is not None:  # as a merge leaves it, for the next flight to write
-            covers = doubted(covers, rosters.reopened_s, rosters)
-        return CoverChain(covers, rosters.unwatched_s or 0, self.dates().fetched_s(), self.undated_flights())
+        if rosters.deadline.reopened_s is not None:  # as a merge leaves it, for the next flight to write
+            covers = doubted(covers, rosters.deadline.reopened_s, rosters)
+        return CoverChain(
+            covers, rosters.deadline.unwatched_s or 0, self.dates().fetched_s(), self.undated_flights()
+        )
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
@@ -319,7 +324,7 @@ class Record:
 
     @remembered()
     def _listed_motes(self) -> list[MoteRow]:
-        retired, dates = self._rosters().retired, self.dates()
+        retired, dates = self._rosters().members.retired, self.dates()
         return [
             MoteRow(
                 mote,
@@ -379,7 +384,7 @@ class Record:
         later_s = (at_s for flight, at_s in self.landings_s().items() if flight > visit.flight)
         by_s = min((at_s for at_s in later_s if at_s >= min(visit.clock_s, its_clock_s)), default=inf)
         at_s = visit.clock_s if self.is_dated(visit) else by_s
-        return max(at_s, self._rosters().slow_clocks.latest_s(date_of(at_s))) if at_s < inf else inf
+        return max(at_s, self._rosters().clocks.slow_clocks.latest_s(date_of(at_s))) if at_s < inf else inf
 
     def earliest_setting_s(self, clock_s: float) -> float:
         """Of a visit that is known only by the time that it told."""
@@ -454,19 +459,19 @@ class Record:
         return self._run(f"SELECT {columns} FROM {table} {rest}", values).fetchall()
 
     @remembered("rosters")
-    def _rosters(self) -> Rosters:
-        return self.rosters() or Rosters.at_deployment(0)
+    def _rosters(self) -> SurveyState:
+        return self.rosters() or SurveyState.at_deployment(0)
 
 
-def _leads_s(rosters: Rosters) -> Iterator[tuple[float, float, float]]:
+def _leads_s(rosters: SurveyState) -> Iterator[tuple[float, float, float]]:
     """From and until when some mote's stamps may have led the true time, and by how much."""
-    for mote in {*rosters.jumps, *rosters.corrections}:
-        yield from (jumps := rosters.jumps.get(mote, []))
-        for one in rosters.sound_corrections(mote):
+    for mote in {*rosters.clocks.jumps, *rosters.clocks.corrections}:
+        yield from (jumps := rosters.clocks.jumps.get(mote, []))
+        for one in rosters.clocks.sound_corrections(mote):
             set_s = (before_s for before_s, at_s, _ in jumps if before_s < one.made_s <= at_s + HOUR_S)
             yield min(set_s, default=0), one.made_s + TICK_S, -one.step_s
 
 
-def doubted(covers: Sequence[Cover], from_s: float, rosters: Rosters) -> list[Cover]:
-    certain_s = rosters.certain_since_s
+def doubted(covers: Sequence[Cover], from_s: float, rosters: SurveyState) -> list[Cover]:
+    certain_s = rosters.deadline.certain_since_s
     return [one.doubted_from(from_s, certain_s.get(flight, inf)) for flight, one in enumerate(covers)]

@@ -11,7 +11,8 @@ from typing import NamedTuple
 import msgspec
 
 from frostline.drone.archive.tables import COLUMNS, Row, Tables
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.stored import to_json
 
 _NAME_BYTES = 8
 
@@ -39,7 +40,7 @@ class Saver:
         self._saves: Saves = {}
         self._name = ""
 
-    def next_text(self, rosters: Rosters) -> str:
+    def next_text(self, rosters: SurveyState) -> str:
         query = "SELECT coalesce(began_s, at_s) FROM flights ORDER BY flight DESC LIMIT 1"
         (take_off_s,) = self._tables.run(query).fetchone() or (0.0,)
         saves = self._saves = self._saves or saves_in(self._tables)
@@ -49,8 +50,8 @@ class Saver:
         return text_of(rosters, saves)
 
 
-def text_of(rosters: Rosters, saves: Saves) -> str:
-    return (b'{"saves":%b,%b' % (msgspec.json.encode(saves), msgspec.json.encode(rosters)[1:])).decode()
+def text_of(rosters: SurveyState, saves: Saves) -> str:
+    return (b'{"saves":%b,%b' % (msgspec.json.encode(saves), to_json(rosters)[1:])).decode()
 
 
 def saves_in(tables: Tables) -> Saves:

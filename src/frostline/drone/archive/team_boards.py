@@ -8,7 +8,7 @@ from frostline.drone.archive.tables import COLUMNS, Row
 from frostline.drone.clock_check import allowed_s
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.rival_boards import Moment, Sighting, Uptime, was_up_at
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 
 _FLIGHT, _HEARD, _UP, _GAPS = map(COLUMNS["health"].index, ("flight", "heard_s", "up_s", "clock_gaps"))
 
@@ -20,16 +20,21 @@ def sightings_between(
     for one, other in permutations(tips, 2):
         if not ((earlier := one.rosters) and (later := other.rosters)):
             continue
-        for mote in sorted(one.heard_s.keys() & other.heard_s.keys() & earlier.lives.keys()):
+        for mote in sorted(one.heard_s.keys() & other.heard_s.keys() & earlier.devices.lives.keys()):
             if (then_s := one.heard_s[mote]) >= (last_s := other.heard_s[mote]):
                 continue
-            radio, boards = earlier.boards_of(mote).own, later.boards_of(mote)
+            radio, boards = earlier.devices.boards_of(mote).own, later.devices.boards_of(mote)
             if radio and boards.own and radio not in (boards.own, *boards.left):
                 flight = max((row[_FLIGHT] for row in reports_of(mote)), default=0)
                 yield mote, Sighting(Moment(flight, last_s), last_s, "moved", 0, radio)
             elif not radio:
-                lives = earlier.lives[mote], later.lives.get(mote, earlier.lives[mote])
-                are_steady = earlier.jumps.get(mote) == later.jumps.get(mote)  # its clock, and the drones'
+                lives = (
+                    earlier.devices.lives[mote],
+                    later.devices.lives.get(mote, earlier.devices.lives[mote]),
+                )
+                are_steady = earlier.clocks.jumps.get(mote) == later.clocks.jumps.get(
+                    mote
+                )  # its clock, and the drones'
                 are_steady &= mote not in one.undated and mote not in other.undated
                 are_reported = _has_reported(earlier, mote, then_s) and _has_reported(later, mote, last_s)
                 rows = sorted(reports_of(mote), key=lambda row: row[_FLIGHT]) if are_reported else []
@@ -50,7 +55,7 @@ def _are_two_boots(first: Row, second: Row) -> bool:
     return bool(abs(second[_UP] - first[_UP] - apart_s) > 2 * allowed_s(apart_s))
 
 
-def _has_reported(record: Rosters, mote: int, heard_s: float) -> bool:
+def _has_reported(record: SurveyState, mote: int, heard_s: float) -> bool:
     """Whether the flash that the record last met gave that report. A later visit may have broken off."""
-    sortie = sortie_at(record.in_the_air_s, heard_s)
-    return sortie is not None and record.replaced_s.get(mote, 0) <= record.in_the_air_s[sortie]
+    sortie = sortie_at(record.clocks.in_the_air_s, heard_s)
+    return sortie is not None and record.devices.replaced_s.get(mote, 0) <= record.clocks.in_the_air_s[sortie]

@@ -25,7 +25,7 @@ from frostline.drone.archive.series import BATCH, SERIES, STATE, Closer, HourCou
 from frostline.drone.archive.tables import Row, Tables, into, select
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
@@ -91,7 +91,7 @@ class Archive(Queries):
         if self._has_new_rosters:  # so that a copy of this one file, without SQLite's log, has them too
             self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
-    def keep_rosters(self, rosters: Rosters, may_stay_in_log: bool = False) -> None:
+    def keep_rosters(self, rosters: SurveyState, may_stay_in_log: bool = False) -> None:
         """The record is on disk when this returns, or when the `saving` around it ends."""
         with self.saving():
             text = self._saver.next_text(rosters)
@@ -174,7 +174,7 @@ class Archive(Queries):
         self._run("UPDATE landings SET heard_s = ? WHERE flight = ? AND heard_s NOTNULL", (at_s, flight))
         return self.undated_flights()[flight]
 
-    def void_covers(self, from_s: float, rosters: Rosters) -> None:
+    def void_covers(self, from_s: float, rosters: SurveyState) -> None:
         """The flights since then may have counted motes that a roster which could still seal had left out."""
         covers = list(
             starmap(Cover, self._run("SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"))

@@ -9,7 +9,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec import Struct
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.record.events import Drained, Event, Finalised, OfferAnswered, OfferMade
 from frostline.sim.meter import Tally
 from frostline.testbed.cluster.config import ClusterConfig
@@ -123,15 +123,15 @@ class AnswersStored(Event):
 
     flight: int
     answered: list[int]
-    at_take_off: Rosters
-    rosters: Rosters
+    at_take_off: SurveyState
+    rosters: SurveyState
 
 
 class Landed(Event):
     """A flight is over, with its roll call and the handing out of any new roster."""
 
     flight: int
-    rosters: Rosters
+    rosters: SurveyState
 
 
 ObserverEvent = OutboxEntry | ObserverStarted | ObserverEnded | AnswersStored | Landed

@@ -25,7 +25,7 @@ from threading import Semaphore
 
 from frostline.atomic_write import sync
 from frostline.drone.dump import Drone, read_dump
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import writing
 from frostline.sim.scenario.resolved import FlightPlan
 from frostline.testbed.cluster.config import Cluster
@@ -122,7 +122,7 @@ class FlightOperator:
         self._home = home
         self._channel_to = channel_to
         self._store = store
-        self._last = last or Landed(0.0, -1, Rosters.at_deployment(cluster.survey.deployed))
+        self._last = last or Landed(0.0, -1, SurveyState.at_deployment(cluster.survey.deployed))
 
     def fly(self, flight: FlightPlan) -> None:
         """Do whatever is left to do of this flight."""
@@ -143,7 +143,7 @@ class FlightOperator:
         pulled = drone.pull_moving(transport.route(flight.motes), transport)
         files = {dump.mote: dump.file for dump in pulled}
         versions = (read_dump(survey, file)[1] for file in files.values())
-        if max(versions, default=0) > drone.rosters.standing.version:
+        if max(versions, default=0) > drone.rosters.members.standing.version:
             _logger.warning("flight %d is given up: motes know a newer roster than the log", flight.number)
             return  # a roll call could now give one version to two sets of members
         _write_answers(answers_folder(self._home, flight.number), files)

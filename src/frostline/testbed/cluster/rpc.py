@@ -14,6 +14,7 @@ from typing import TypeVar
 
 import msgspec
 
+from frostline.drone.state.stored import flattened, unflattened
 from frostline.errors import Malformed, UserError
 from frostline.formats.envelope import add_mac, strip_mac
 from frostline.formats.survey import mac
@@ -64,7 +65,7 @@ class _Connection:
 
     def send(self, message: object) -> None:
         key = self._next_key(self._is_client)
-        body = add_mac(key, b"body", msgspec.msgpack.encode(message))
+        body = add_mac(key, b"body", msgspec.msgpack.encode(message, enc_hook=flattened))
         self._link.sendall(add_mac(key, b"length", len(body).to_bytes(_LENGTH_BYTES)) + body)
 
     def receive(self) -> bytes:
@@ -102,7 +103,7 @@ class RpcChannel:
     def ask(self, request: HostRequest, reply: type[_Reply]) -> _Reply:
         with self._connected() as connection:
             connection.send(request)
-            return msgspec.msgpack.decode(connection.receive(), type=reply)
+            return msgspec.msgpack.decode(connection.receive(), type=reply, dec_hook=unflattened)
 
     def close(self) -> None:
         self._opened.close()

@@ -20,7 +20,8 @@ from typing import Any, NamedTuple
 import msgspec
 from msgspec import Raw, Struct, msgpack
 
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
+from frostline.drone.state.stored import flattened, unflattened
 from frostline.errors import UserError
 
 _TAKEN_WITHIN_WALL_S = 5.0
@@ -61,7 +62,7 @@ class Retire(_Request):
 
 
 class TakeOff(_Request):
-    """The reply is the time and the `Rosters`. Then come `Exchange` and `KeepRosters`, until it hangs up."""
+    """The reply is the time and the survey state. `Exchange` and `KeepRosters` follow, until it hangs up."""
 
 
 class Exchange(_Request):
@@ -74,7 +75,7 @@ class Exchange(_Request):
 class KeepRosters(_Request):
     """They are on the disk when the reply comes."""
 
-    rosters: Rosters
+    rosters: SurveyState
 
 
 class Stop(_Request):
@@ -82,7 +83,7 @@ class Stop(_Request):
 
 
 Request = Submit | Inject | Snapshot | Retire | TakeOff | Exchange | KeepRosters | Stop
-_REQUESTS = msgpack.Decoder(Request)
+_REQUESTS = msgpack.Decoder(Request, dec_hook=unflattened)
 
 
 class Command(NamedTuple):
@@ -173,19 +174,21 @@ def call(link: socket.socket, request: Request, returns: Any = None) -> Any:
         refusal, result = msgpack.decode(_read(link), type=tuple[bytes, Raw])
         if refusal:
             raise UserError(os.fsdecode(refusal))
-        return msgpack.decode(result, type=returns)
+        return msgpack.decode(result, type=returns, dec_hook=unflattened)
     except msgspec.DecodeError as error:
         raise ConnectionResetError from error
 
 
 def pack(message: object) -> bytes:
-    packed = msgpack.encode(message, enc_hook=_plain_number)
+    packed = msgpack.encode(message, enc_hook=_plain)
     return _LENGTH.pack(len(packed)) + packed
 
 
-def _plain_number(number: Any) -> float:
-    """A caller's ids and shares may come from numpy."""
-    return int(number) if hasattr(number, "__index__") else float(number)
+def _plain(value: Any) -> object:
+    """A value that msgspec cannot encode by itself. A caller's ids and shares may come from numpy."""
+    if isinstance(value, SurveyState):
+        return flattened(value)
+    return int(value) if hasattr(value, "__index__") else float(value)
 
 
 def _reply(link: socket.socket, result: object) -> None:

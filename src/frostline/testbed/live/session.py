@@ -16,7 +16,7 @@ from msgspec import DecodeError, Raw, msgpack
 from msgspec.structs import replace
 
 from frostline.drone.dump import Drone
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import UserError, writing
 from frostline.formats.roster import Roster
 from frostline.formats.survey import DIRECT, HOUR_S, PAYLOAD_BYTES, Survey
@@ -76,7 +76,7 @@ class LiveSession:
         self._saved = saved
         saved.catch_up_with(folder.state.last_s)
         self._pool = pool
-        self._rosters = folder.state.rosters or Rosters.at_deployment(survey.deployed)
+        self._rosters = folder.state.rosters or SurveyState.at_deployment(survey.deployed)
         self._meter = self._new_meter()
         self._restore_meter()
         queue = EventQueue()
@@ -332,8 +332,8 @@ class LiveSession:
                     has_met_motes = True
                     command.reply(self._exchange(mote, frame), last=False)
                 case control.KeepRosters(rosters):
-                    if rosters.standing != self._rosters.standing:
-                        self._record_flight(rosters.standing)
+                    if rosters.members.standing != self._rosters.members.standing:
+                        self._record_flight(rosters.members.standing)
                     self._keep_rosters(rosters)
                     command.reply(None, last=False)
                 case _:
@@ -344,7 +344,7 @@ class LiveSession:
     def _exchange(self, mote: int, request: bytes) -> bytes | None:
         return dict(self._backend.exchange([mote], lambda _: request)).get(mote)
 
-    def _keep_rosters(self, rosters: Rosters) -> None:
+    def _keep_rosters(self, rosters: SurveyState) -> None:
         self._folder.add(RostersKept(self._backend.now_s(), rosters))
         self._rosters = rosters
 
@@ -354,7 +354,7 @@ class LiveSession:
         self._backend.settle()
         motes = [mote for mote in self._pool.addresses if called is None or mote in called]
         flights = self._state.flights
-        retired = self._rosters.retired.difference(*(flight.retire for flight in flights))
+        retired = self._rosters.members.retired.difference(*(flight.retire for flight in flights))
         flown = Flown(self._backend.now_s(), len(flights), called is not None, tuple(sorted(retired)))
         drone = Drone(self._survey, random.SystemRandom(), self._rosters)
         self._folder.add_flight(flown, self._rosters, drone.pull(motes, self._backend))

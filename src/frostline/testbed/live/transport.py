@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from frostline.drone.flight import FlightSetup
-from frostline.drone.rosters import Rosters
+from frostline.drone.state import SurveyState
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.inputs.layouts import layout_of_run
@@ -24,7 +24,7 @@ class LiveTransport:
         self._run = run
         self._link = link
         self._now_s: float
-        self._now_s, rosters = self._call(control.TakeOff(), tuple[float, Rosters])
+        self._now_s, rosters = self._call(control.TakeOff(), tuple[float, SurveyState])
         survey = read_survey(run / "survey.toml")
         positions_m, _, geography = layout_of_run(run)
         self.setup = FlightSetup(

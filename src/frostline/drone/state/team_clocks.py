@@ -5,22 +5,29 @@ other clock may have been wrong, whether or not a flight has shown that yet.
 """
 
 from collections.abc import Iterable
+from typing import Protocol
 
 from frostline.drone.clock_history import ClockHistory, sortie_at
 from frostline.drone.coverage import date_of
-from frostline.drone.rosters import Rosters
+
+
+class Sorties(Protocol):
+    """What one team's record has of its sorties and their clocks."""
+
+    in_the_air_s: dict[int, int]
+    history: ClockHistory
 
 
 class TeamClocks:
     """What the teams' records show together. A time always comes with the record that has its sortie."""
 
-    def __init__(self, records: Iterable[Rosters | None]) -> None:
+    def __init__(self, records: Iterable[Sorties | None]) -> None:
         kept = list(filter(None, records))
         in_the_air = dict(sorted(sortie for one in kept for sortie in one.in_the_air_s.items()))
-        history = ClockHistory.pooled([one.clocks for one in kept], in_the_air)
+        history = ClockHistory.pooled([one.history for one in kept], in_the_air)
         self._unproved, self._found = history.unproved, history.findings(in_the_air)
 
-    def differ(self, own: Rosters | None, own_s: float, other: Rosters | None, other_s: float) -> bool:
+    def differ(self, own: Sorties | None, own_s: float, other: Sorties | None, other_s: float) -> bool:
         """Whether nothing orders the two. A sortie that both records have came before they parted."""
         if not (own and other and self._unproved) or own is other:
             return False
@@ -29,7 +36,7 @@ class TeamClocks:
             return False
         return self._clock_of(sorties[0]) != self._clock_of(sorties[1])
 
-    def likely_s(self, record: Rosters | None, at_s: float) -> float:
+    def likely_s(self, record: Sorties | None, at_s: float) -> float:
         """Without the lead that its clock was found to have."""
         clock = self._clock_of(_sortie_of(record, at_s)) if record and self._found else None
         return at_s - self._found[clock].lead_s if clock in self._found else at_s
@@ -39,7 +46,7 @@ class TeamClocks:
 
 
 def may_be_after_parting(
-    own: Rosters | None, other: Rosters | None, other_s: float, take_offs_s: Iterable[float]
+    own: Sorties | None, other: Sorties | None, other_s: float, take_offs_s: Iterable[float]
 ) -> bool:
     """Whether it seems to be of a sortie that both have, and a slow clock has shown that time again.
 
@@ -52,5 +59,5 @@ def may_be_after_parting(
     return sortie_at(apart, date_of(other_s)) is not None
 
 
-def _sortie_of(record: Rosters, at_s: float) -> int | None:
+def _sortie_of(record: Sorties, at_s: float) -> int | None:
     return sortie_at(record.in_the_air_s, date_of(at_s)) if at_s >= 0 else None

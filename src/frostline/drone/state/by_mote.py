@@ -1,0 +1,15 @@
+"""Updates of tables by mote, which several subjects share."""
+
+from collections.abc import Mapping
+
+from frostline.drone.coverage import date_of
+
+
+def keep_highest(known: dict[int, int], other: Mapping[int, int]) -> None:
+    """Update `known`, so that each key has the higher of its two values."""
+    known |= {key: max(value, known.get(key, value)) for key, value in other.items()}
+
+
+def bring_back(times_s: dict[int, int], now_s: float) -> None:
+    """Replace each time that is after `now_s` by that date."""
+    times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})

@@ -1,0 +1,94 @@
+"""How much the flights have fetched, beyond what their rows in the archive say (docs/drone.md).
+
+The next flight is due one window after the last flight that left nothing behind. A flight's *cover*, which is
+the time for which it fetched all that sealed, usually shows that. This module keeps what else can show it,
+and what is left of a cover once the rosters are in doubt.
+
+Invariants:
+- `holders`, `emptied_s` and `claimed_s` bear on the deadline only, and never on a verdict.
+- No time here outlasts a doubt of the flight that gave it: `void_since` takes it back.
+- `certain_since_s` holds only for a survey of at most `certain_ids` motes.
+
+In a merge, a mote that either team must still empty stays a holder, and the earlier `emptied_s` stands.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec import Struct
+
+from frostline.drone.coverage import whole_hour_s
+from frostline.mote.time.clock import LAST_S
+
+
+class Deadline(Struct):
+    """What has been fetched, and what may have been left behind."""
+
+    unwatched_s: int | None = None  # the start of the first hour after the survey's first flight
+    reopened_s: int | None = None  # covers since this time are void, and the archive has yet to void them
+    certain_since_s: dict[int, float] = {}  # by flight: the start of its cover under any roster
+    certain_frontiers: list[tuple[bytes, float]] = []  # the last pages of the latest such cover
+    certain_ids: int = 0  # how many motes those flights knew of
+    holders: set[int] | None = None  # motes that may hold what no flight has fetched. None is all in service
+    emptied_s: float = 0  # by when each of the holders had last given all that it held
+    claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
+
+    def void_since(self, since_s: int) -> None:
+        """The flights since then may have left sealed readings behind, so they put no other flight off."""
+        self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
+        if self.claimed_s + 1 >= since_s:
+            self.claimed_s = 0
+        if self.emptied_s + 1 >= since_s:  # until a landing has asked it of all that may have sealed
+            self.emptied_s = 0
+
+    def note_voided(self) -> None:
+        """The archive has voided the covers since `reopened_s`."""
+        self.reopened_s = None
+
+    def note_unwatched(self, until_s: int | None) -> None:
+        self.unwatched_s = until_s
+
+    def note_ids(self, ids: int) -> None:
+        """A roster of motes that a flight did not know of may have sealed with no mote that it met."""
+        if ids > self.certain_ids:
+            self.certain_since_s, self.certain_frontiers, self.certain_ids = {}, [], ids
+
+    def note_certain(self, flight: int, since_s: float, pages: Iterable[bytes]) -> None:
+        self.certain_since_s[flight] = since_s
+        self.certain_frontiers = [(page, since_s) for page in pages]
+
+    def note_claimed(self, take_off_s: float) -> None:
+        self.claimed_s = take_off_s
+
+    def note_holders(self, motes: set[int], emptied_s: Mapping[int, float]) -> None:
+        self.holders = motes
+        self.emptied_s = min((emptied_s.get(mote, 0) for mote in motes), default=0)
+
+    def add_holder(self, mote: int) -> None:
+        if self.holders is not None:
+            self.holders.add(mote)
+
+    def drop_holders(self, motes: set[int]) -> None:
+        self.holders = self.holders and self.holders - motes
+
+    def forget_fetched(self) -> None:
+        self.claimed_s, self.holders, self.emptied_s = 0, None, 0
+
+    def bring_back_to(self, now_s: float) -> None:
+        if max(self.claimed_s, self.emptied_s) > now_s:  # so it is not known when
+            self.claimed_s = self.emptied_s = 0
+        if self.unwatched_s:
+            self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
+
+    def renumber(self, numbers: Sequence[int]) -> None:
+        """`numbers` has each flight's number in a merged archive."""
+        old_s = self.certain_since_s
+        self.certain_since_s = {new: old_s[old] for old, new in enumerate(numbers) if old in old_s}
+
+    def merge(self, teams: Sequence["Deadline"]) -> None:
+        if (ids := max(team.certain_ids for team in teams)) > self.certain_ids:
+            self.certain_frontiers, self.certain_ids = [], ids
+        certain = (team.certain_since_s for team in teams if team.certain_ids == ids)
+        self.certain_since_s = {flight: since_s for some in certain for flight, since_s in some.items()}
+        holders = [team.holders for team in teams if team.holders is not None]
+        self.holders = set[int]().union(*holders) if len(holders) == len(teams) else None
+        self.emptied_s = min(team.emptied_s for team in teams)

@@ -1,0 +1,416 @@
+"""The six subjects together, and the changes that touch several of them at once."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import replace
+from typing import NamedTuple
+
+from frostline.drone.coverage import date_of
+from frostline.drone.state.clocks import Clocks
+from frostline.drone.state.deadline import Deadline
+from frostline.drone.state.devices import Devices
+from frostline.drone.state.facts import Facts
+from frostline.drone.state.keys import LEAP, RANDOM_BITS, Keys
+from frostline.drone.state.members import Members
+from frostline.drone.state.staleness import EPOCH_MAX, Staleness, visit_that_gave
+from frostline.errors import UserError
+from frostline.formats.roster import Roster
+from frostline.formats.survey import HOUR_S, Survey, ids_max
+from frostline.formats.visit import KeyReport
+from frostline.mote.time.clock import LAST_S
+
+# A recovery's key counts one for each such time on the drone's clock. Ten years use under half of the counts.
+_KEY_COUNT_S = 3 * HOUR_S
+
+
+class RollCall(NamedTuple):
+    """The outcome of a roll call. It stands if more than half of the roster answered, and a quorum in all."""
+
+    stands: bool
+    members: int  # of the roster before it, less the retired
+    members_heard: int
+    heard: int  # in all, less the retired
+
+
+class SurveyState:
+    """All that the drone must remember between flights. The stored form is in stored.py."""
+
+    __slots__ = "clocks", "deadline", "devices", "facts", "keys", "members", "staleness"
+
+    def __init__(
+        self,
+        members: Members,
+        keys: Keys | None = None,
+        clocks: Clocks | None = None,
+        devices: Devices | None = None,
+        staleness: Staleness | None = None,
+        deadline: Deadline | None = None,
+        facts: Facts | None = None,
+    ) -> None:
+        self.members = members
+        self.keys = keys or Keys()
+        self.clocks = clocks or Clocks()
+        self.devices = devices or Devices()
+        self.staleness = staleness or Staleness()
+        self.deadline = deadline or Deadline()
+        self.facts = facts or Facts()
+
+    @classmethod
+    def at_deployment(cls, deployed: int) -> "SurveyState":
+        return cls(Members(Roster.everyone(deployed)))
+
+    @property
+    def subjects(self) -> tuple[Members, Keys, Clocks, Devices, Staleness, Deadline, Facts]:
+        return self.members, self.keys, self.clocks, self.devices, self.staleness, self.deadline, self.facts
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, SurveyState) and self.subjects == other.subjects
+
+    def __repr__(self) -> str:
+        return f"SurveyState{self.subjects}"
+
+    @property
+    def news(self) -> tuple[int, int]:
+        """The versions of the roster and the key. They change when a roll call has news for the motes."""
+        return self.members.standing.version, self.keys.key_epoch
+
+    def bring_back_to(self, now_s: float) -> None:
+        """All that is recorded has happened by now, whatever an earlier flight's clock said."""
+        self.staleness.bring_back_to(self.clocks, now_s)
+        for subject in self.members, self.clocks, self.devices, self.deadline:
+            subject.bring_back_to(now_s)
+
+    # Retirements and roll calls
+
+    def retire(self, survey: Survey, motes: Iterable[int], now_s: float | None) -> None:
+        """Take the operator's word that these motes will never speak again."""
+        named = set(motes)
+        _require_ids(survey, named, "retire")
+        self.staleness.lose_witnesses(named - self.members.retired)
+        self.deadline.drop_holders(named)
+        self.members.retire(survey, named, now_s)
+
+    def retire_the_unnamed(self, survey: Survey) -> None:
+        self.deadline.drop_holders(self.members.retire_the_unnamed(survey))
+
+    def reinstate(self, survey: Survey, motes: Iterable[int]) -> None:
+        """Take a retirement back. The mote rejoins at the next roll call that it answers."""
+        named = set(motes)
+        _require_ids(survey, named, "reinstate")
+        for mote in named & self.members.retired:
+            self.note_speaking(survey, mote)
+        self.members.reinstate(named)
+
+    def note_speaking(self, survey: Survey, mote: int) -> None:
+        """A retired mote has answered under its own key. It may hold any roster it was not seen to leave."""
+        self.deadline.add_holder(mote)
+        self._doubt_silence(survey, mote)
+
+    def _doubt_silence(self, survey: Survey, mote: int) -> None:
+        for closed_s in self.members.doubt_silence(survey, mote):
+            self.deadline.void_since(closed_s)
+
+    def is_shut_out(self, mote: int) -> bool:
+        """Whether the drone must not believe the mote. A new key says that a retired mote may be captured."""
+        return self.keys.next_key_epoch > 0 and mote in self.members.retired
+
+    def call_roll(
+        self, survey: Survey, answered: Collection[int], now_s: float, living: Iterable[int] = ()
+    ) -> RollCall:
+        """Those who answered become the roster, under the newest key. If too few did, nothing changes.
+
+        A member that is only known to be `living` stays on it, and helps no roll call to stand.
+        """
+        members, keys, strange_version = self.members, self.keys, self.staleness.strange_version
+        old = members.standing
+        heard = set(answered) - members.retired
+        size = old.size - sum(mote in old for mote in members.retired)
+        members_heard = sum(mote in old for mote in heard)
+        if stands := (2 * members_heard > size or not size) and survey.is_quorum(heard):
+            members.admit(survey, heard)
+            keys.put_to_use()
+            staying = {mote for mote in living if mote in old and not keys.may_lack_newest_key(mote)}
+            staying -= members.retired | self.devices.twins | keys.with_unwanted_key
+            called = members.roster_of(survey, max(old.version, strange_version) + 1, heard | staying)
+            is_surpassed = strange_version >= max(old.version, 1)
+            if is_surpassed or (called.members, called.in_service) != (old.members, old.in_service):
+                members.move_to(survey, called, now_s)
+        return RollCall(stands, size, members_heard, len(heard))
+
+    def upgrade(self, survey: Survey, versions: Mapping[int, int]) -> None:
+        """As `Members.upgrade`. A recovery has already allowed for every earlier roster."""
+        if not self.keys.recovered_epoch and self.members.upgrade(survey, versions):
+            for mote in sorted(self.members.speaking):
+                self.note_speaking(survey, mote)
+
+    # Devices
+
+    def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
+        """As `Devices.note_life`."""
+        if is_news := self.devices.note_life(mote, life, now_s, is_another):
+            self.staleness.lose_witnesses({mote})
+        return is_news
+
+    def note_board(
+        self, mote: int, eui64: bytes, is_another: bool, now_s: float | None, had_stopped: bool = False
+    ) -> bool:
+        """Return whether it is news. A seal may have counted another board, or one that the id had left."""
+        if (is_another or eui64 in self.devices.boards_of(mote).left) and not had_stopped:
+            self.members.doubt([mote], now_s)
+        return self.devices.note_board(mote, eui64, is_another)
+
+    def vouches_from_s(self, mote: int) -> float:
+        """Nothing that the mote holds makes it count for an earlier time than this."""
+        return max(self.members.doubted_until_s(mote), self.devices.replaced_s.get(mote, 0))
+
+    # The deadline
+
+    def note_emptied(self, survey: Survey, emptied_s: Mapping[int, float], has_left_nothing: bool) -> None:
+        """With no cover, only all the motes that a seal may have counted can show that nothing is left."""
+        members, staleness, holders = self.members, self.staleness, self.deadline.holders
+        holders = members.in_service(survey) | members.speaking if holders is None else holders
+        rosters = [members.standing, *(one.roster for one in members.open)]
+        is_in_doubt = staleness.is_old or staleness.has_missed_a_flight  # so any mote may be on a roster
+        ids = range(max(survey.motes, staleness.known_ids))
+        counted = {mote for mote in ids if is_in_doubt or any(mote in one for one in rosters)}
+        holders = holders & members.retired if has_left_nothing else holders
+        self.deadline.note_holders(holders | (counted - members.retired), emptied_s)
+
+    def note_ids(self, survey: Survey) -> None:
+        self.deadline.note_ids(max(survey.motes, self.staleness.known_ids))
+
+    # A missed flight
+
+    def may_have_sent(self, mote: int, at_s: int) -> bool:
+        return self.staleness.may_have_sent(self.clocks, mote, at_s)
+
+    def allowed_for_s(self, mote: int) -> float:
+        """Until when the mote may have had visits that the record lacks, and no harm done."""
+        upheld_s, may_be_fast = self.staleness.upheld_s, self.clocks.slow_clocks.may_be_fast
+        if may_be_fast(upheld_s):  # so it was before then
+            earlier_s = (at_s for at_s in self.clocks.in_the_air_s if at_s < upheld_s)
+            return max((at_s for at_s in earlier_s if not may_be_fast(at_s)), default=0)
+        is_undated = self.keys.recovered_epoch and not upheld_s  # an earlier release's recovery
+        return self.members.doubted_until_s(mote) if is_undated else upheld_s
+
+    def came_after_upholding(self, mote: int, visited_s: int) -> bool:
+        is_retired = mote in self.members.retired
+        return not is_retired and self.staleness.came_after_upholding(self.clocks, mote, visited_s)
+
+    def note_missed_flight(self, visited_s: int, take_off_s: int, after_s: int = 0) -> bool:
+        """Record a flight that may have called the roll and retired motes. Return whether this is news."""
+        if self.keys.may_lack_retirements and not self.staleness.missed_visits_s:  # by an earlier release
+            self.staleness.note_undated_visit()
+        self.keys.doubt_retirements()
+        if visited_s < min(self.clocks.in_the_air_s, default=LAST_S):  # so it was the survey's first
+            self.deadline.note_unwatched(0)
+        return self.staleness.note_missed_flight(self.clocks, visited_s, take_off_s, after_s)
+
+    def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
+        """A missed flight that knew of more motes may have a roster of them. Return whether it is news."""
+        if not self.staleness.has_missed_a_flight:
+            return False
+        knowing = {mote for mote, count in ids.items() if count > survey.motes} - self.staleness.outdated_by
+        self.staleness.note_ids(max((ids[mote] for mote in knowing), default=0))
+        return self._note_outdated_by(knowing)
+
+    @property
+    def in_doubt_from_s(self) -> int:
+        """The flights since this time may have met only motes that a missed flight wrote off."""
+        missed_s, harmless_s = self.staleness.missed_s, self.staleness.harmless_s
+        return max(missed_s, 0 if self.clocks.slow_clocks.may_be_fast(harmless_s) else harmless_s)
+
+    def yet_to_uphold(self, survey: Survey) -> set[int]:
+        """The motes that may still hold the roster of a missed flight, and pass it on."""
+        upholders = self.staleness.upholders
+        return set() if upholders is None else set(range(survey.motes)) - upholders - self.members.retired
+
+    def uphold(self, survey: Survey, motes: Collection[int], ids: Mapping[int, int], now_s: float) -> bool:
+        """Record that `motes` know of no roster newer than ours. Return whether the flight may confirm hours.
+
+        This matters only if the archive has missed a flight. It is safe to go on once too few motes are left
+        unchecked to have sealed anything under a roster of that flight. `ids` is by mote: how many it knew
+        the survey to have, before this flight told it.
+        """
+        staleness = self.staleness
+        if not staleness.has_missed_a_flight:
+            staleness.note_no_doubt(now_s)
+            return True
+        upholders = staleness.add_upholders(motes, ids)
+        if self.yet_to_uphold(survey):
+            if is_harmless := not self._may_have_sealed_without(survey, motes):
+                staleness.note_harmless(now_s)
+            return is_harmless
+        if self._may_have_sealed_without(survey, upholders):
+            self.members.doubt(range(survey.motes), now_s)
+            self.deadline.void_since(self.in_doubt_from_s)
+            for mote in sorted(self.members.presumed_silent(survey)):  # that flight may have reinstated them
+                self._doubt_silence(survey, mote)
+        staleness.note_upheld(now_s)
+        return True
+
+    def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
+        """Whether the other motes can have sealed under a missed roster, which has at least a quorum.
+
+        Any mote may be on that roster, also one that this record has retired. A new flash may have held it.
+        """
+        staleness, replaced_s = self.staleness, self.devices.replaced_s
+        never_held = {mote for mote in motes if replaced_s.get(mote, 0) < staleness.missed_s}
+        never_held -= self.members.retired
+        # A roll call tells a quorum of each id that it takes in. So ids that too few knew of are newer.
+        known = {mote: staleness.shown_ids[mote] for mote in never_held & staleness.shown_ids.keys()}
+        could_be_on_it = set(range(survey.motes))
+        if staleness.tells_ids_s < staleness.missed_s and not survey.is_quorum(could_be_on_it - known.keys()):
+            could_be_on_it &= self.members.added.union(range(max([survey.deployed, *known.values()])))
+        others = Counter(map(survey.stripe_of, could_be_on_it - never_held))
+        return max(others.values(), default=0) > survey.stripe_quorum // 2
+
+    # Keys that wait on a mote
+
+    def is_stray_key(self, told: KeyReport) -> bool:
+        """Whether the mote's next key is from another copy of this record, and can simply be withdrawn."""
+        keys = self.keys
+        is_waiting = told.epoch_in_use in keys.key_epochs and told.epoch not in keys.key_epochs
+        has_no_rival = self._has_missed_a_roll_call(told) or keys.next_key_epoch == keys.key_epoch
+        return (
+            is_waiting and has_no_rival and self.members.has_made_roster(told) and not self.staleness.is_old
+        )
+
+    def is_declined_key(self, told: KeyReport) -> bool:
+        return self.keys.is_declined(told) and not self.staleness.is_old
+
+    def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int, has_told_when: bool) -> None:
+        """The maker of that key may know of a theft, unless the operator has listed the motes since."""
+        self.keys.note_stray(mote, told.epoch)
+        if told.epoch > self.keys.named_epoch and not self.keys.is_recovering:
+            self.keys.doubt_retirements()
+            if not (has_told_when or self._has_missed_a_roll_call(told)):  # it flew since the mote was met
+                met_s, sorties = self.clocks.set_s.get(mote, 0), self.clocks.in_the_air_s.items()
+                landings_s = (end_s for start_s, end_s in sorties if start_s <= met_s + 1)
+                self.note_missed_flight(max(landings_s, default=0), take_off_s)
+            self.staleness.note_undated_visit(visit_that_gave(told.epoch))
+
+    def may_leave_key(self, told: KeyReport) -> bool:
+        """Whether a stray key may be another team's, whose roll call counts on the mote's having it."""
+        return self.keys.next_key_epoch == self.keys.key_epoch and not self._has_missed_a_roll_call(told)
+
+    def _has_missed_a_roll_call(self, told: KeyReport) -> bool:
+        """Then so had the maker of its key, who can call none without meeting a mote that knows better."""
+        return told.roster_version < self.members.standing.version or told.epoch_in_use < self.keys.key_epoch
+
+    # An old archive, and its recovery
+
+    def note_strange(self, mote: int, told: KeyReport, is_recovery_flight: bool) -> bool:
+        """Check a mote's roster and key against the record. Return whether this is news that it is old.
+
+        A roster or a key that a recovery has yet to replace is no such news.
+        """
+        keys, staleness = self.keys, self.staleness
+        if is_proof := told.epoch > keys.named_epoch and told.epoch not in keys.key_epochs:
+            staleness.note_strange_key(min(told.epoch, EPOCH_MAX))
+        if not (has_made_roster := self.members.has_made_roster(told)):
+            is_proof |= not self._predates_recovery(told, is_recovery_flight)
+            staleness.note_strange_roster(told)
+        # Only a roll call puts a key to use.
+        is_proof |= told.epoch_in_use > keys.key_epoch and told.epoch_in_use >= keys.named_epoch
+        # A recovery that knew of too few motes would take a roster of the others to be closed.
+        # A mote that has the recovery's key was asked before, and may since have been told of later ids.
+        is_unasked = told.epoch < keys.recovered_epoch and not self.members.has_told_of_ids(told)
+        if told.roster_ids > staleness.known_ids and (is_unasked or not has_made_roster):
+            staleness.note_ids(told.roster_ids)
+            is_proof = True
+        return is_proof and self._note_outdated_by({mote})
+
+    def _note_outdated_by(self, motes: set[int]) -> bool:
+        """Nothing dates the fork, so any flight may have counted motes that a roster had left out."""
+        if is_news := self.staleness.note_outdated_by(motes):
+            self.deadline.void_since(0)
+        return is_news
+
+    def _predates_recovery(self, told: KeyReport, is_recovery_flight: bool) -> bool:
+        """Whether no later copy of this record can have made the mote's roster.
+
+        While the recovery's key is not in use, such a roster spreads to motes that lack that key.
+        No version is too high for a later copy, since that may have leapt over a forged one.
+        """
+        keys, staleness = self.keys, self.staleness
+        is_earlier = (
+            told.roster_version < staleness.recovered_version or told.roster_digest in staleness.too_high
+        )
+        is_key_in_use = keys.key_epoch == keys.recovered_epoch
+        return told.epoch < keys.recovered_epoch and (is_recovery_flight or is_earlier or is_key_in_use)
+
+    def may_be_overlooked(self, mote: int) -> bool:
+        """Whether the id is new since a recovery. It may be on a lost roster, even if it is shut out."""
+        is_new = mote >= self.staleness.known_ids and mote not in self.members.added
+        return self.keys.recovered_epoch > 0 and is_new
+
+    def recover(self, survey: Survey, named: Collection[int], clock_s: float = 0) -> None:
+        """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
+
+        It does so however sound the record looks, since only the operator may know that a newer one was lost.
+        The drone's clock only makes it likely that the key is above those of motes that it has yet to meet.
+        """
+        count = min(max(date_of(clock_s), 0), LAST_S) // _KEY_COUNT_S
+        motes = self._name(survey, named, count << RANDOM_BITS)
+        for mote in sorted(set(named) - motes):  # a lost flight may have reinstated it
+            self.note_speaking(survey, mote)
+        self.deadline.void_since(0)
+        version = max(self.members.standing.version, self.staleness.strange_version) + LEAP
+        self.staleness.note_recovery(version)
+        self.keys.note_recovery()
+        self.members.start_afresh(survey, version, motes)
+
+    def surpass(self, survey: Survey) -> bool:
+        """Keep a recovery's roster above all that it meets. Return whether that took a new roster.
+
+        Otherwise each mote would have to drop its own, and be in doubt until the drone came back.
+        """
+        staleness, standing = self.staleness, self.members.standing
+        is_outdone = staleness.strange_version >= standing.version
+        if is_due := self.keys.is_recovering and not staleness.is_old and is_outdone:
+            staleness.note_recovered_version(staleness.strange_version + LEAP)
+            self.members.move_to(survey, replace(standing, version=staleness.recovered_version), None)
+        return is_due
+
+    def surpass_key(self, told: KeyReport) -> bool:
+        """Keep a recovery's key above all that it meets. Return whether that took a new key."""
+        keys = self.keys
+        is_outdone = keys.next_key_epoch == keys.recovered_epoch < told.epoch <= EPOCH_MAX
+        if is_due := keys.is_recovering and not self.staleness.is_old and is_outdone:
+            self.staleness.note_strange_key(told.epoch)
+            keys.surpass(told.epoch)
+        return is_due
+
+    def change_key_for(self, survey: Survey, named: Collection[int]) -> None:
+        """Make a key for these motes, and retire all others. It will do if only retirements are in doubt."""
+        members = self.members
+        if retired := (members.retired - members.unnamed - members.newly_retired).intersection(named):
+            raise UserError(  # a missed flight may have reinstated them
+                f"this archive has motes {', '.join(map(str, sorted(retired)))} as retired; --reinstate those"
+                " that are yours, and leave the others out of --new-key-for"
+            )
+        self._name(survey, named)
+        members.presume_silent(survey, members.retired, None)
+
+    def _name(self, survey: Survey, named: Collection[int], least_epoch: int = 0) -> set[int]:
+        """Retire all the others, and make a key. Return the motes that may have it."""
+        _require_ids(survey, named, "keep")
+        if (ids := min(self.staleness.known_ids, ids_max(survey.deployed))) > survey.motes:
+            raise UserError(
+                f"motes have shown that ids run to {ids - 1}, so the survey's file is an old one; use the"
+                f" newest, or name each of motes {survey.motes}-{ids - 1} in --recover or in --retire"
+            )
+        self.staleness.note_ids(survey.motes)
+        self.reinstate(survey, self.members.unnamed.intersection(named))
+        motes = self.members.name(survey, named)
+        self.keys.change_for_named(max(self.staleness.strange_epoch, least_epoch))
+        self.retire_the_unnamed(survey)
+        self.members.confirm_retirements()
+        self.staleness.forget_missed_visits()
+        return motes
+
+
+def _require_ids(survey: Survey, motes: Iterable[int], purpose: str) -> None:
+    if unknown := [mote for mote in motes if not 0 <= mote < survey.motes]:
+        raise UserError(f"there is no mote {min(unknown)} to {purpose}; ids run to {survey.motes - 1}")
