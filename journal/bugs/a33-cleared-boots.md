@@ -10,6 +10,6 @@
 
 **What is left.** A mote that boots and misses its very next page [says what a rolled-back one says](../leads-flights.md#a33-why-it-stays).
 
-**Tests.** `tests/known/test_cleared_boots.py`, where a rollback since that flight must still show.
+**Tests.** `tests/drone/test_cleared_boots.py`, where a rollback since that flight must still show.
 
 **Cost.** None.

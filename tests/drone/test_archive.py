@@ -119,25 +119,36 @@ def test_a_verdict_lasts_once_a_flight_has_confirmed_it_three_hours_on(archive: 
     assert {one.complete_as_of_s for one in archive.judged()} == {13 * HOUR_S}
 
 
-def test_it_is_replaced_while_a_later_seal_of_its_hour_is_known_to_be_missing(archive: Archive) -> None:
+def undecodable(archive: Archive) -> list[int]:
+    return [hour for hour, one in enumerate(archive.judged()) if one.verdict == "undecodable"]
+
+
+def test_a_missing_batch_that_is_named_for_hours_long_confirmed_marks_those_since(archive: Archive) -> None:
+    """It cannot have sealed before the flight that confirmed them, so a slow clock gave it that name."""
     fly(archive, 10, 0)
     maybe = MissingBatch(NAME._replace(number=2), 3, 3, False, 3)
     fly(archive, 20, 15, MissingBatch(NAME, 1, 1, False, 3, due_in_flights=0), maybe)
-    assert [one.verdict for one in archive.judged()[:4]] == [
-        "complete",
-        "undecodable",
-        "complete",
-        "complete",
-    ]
+    assert archive.judged()[:7] == 7 * [HourVerdict("complete", 1, 0, 10 * HOUR_S)]
+    assert undecodable(archive) == list(range(7, 21))
     archive.add_batch(NAME, [])
-    assert archive.judged()[1] == HourVerdict("complete", 1, 0, 10 * HOUR_S)
+    assert not undecodable(archive)
 
 
-def test_also_if_only_a_flight_that_was_killed_has_heard_of_it(archive: Archive) -> None:
-    fly(archive, 10, 0)
+@pytest.mark.parametrize(("confirmed_at", "hours"), [(10, range(7, 21)), (4.5, range(1, 2))])
+def test_also_if_only_a_flight_that_was_killed_has_heard_of_it(
+    archive: Archive, confirmed_at: float, hours: range
+) -> None:
+    fly(archive, confirmed_at, 0)
     archive.begin_flight(SURVEY, PLACES, 20 * HOUR_S)
-    archive.note_lacking(NAME)
-    assert [one.verdict for one in archive.judged()[:3]] == ["undecodable", "undecodable", "complete"]
+    archive.note_lacking(NAME, NAME.hours())
+    assert undecodable(archive) == list(hours)
+
+
+def test_a_later_cover_that_lacks_a_sealed_batch_leaves_the_earlier_verdicts(archive: Archive) -> None:
+    fly(archive, 10, 0)
+    fly(archive, 20, 0, MissingBatch(NAME, 5, 12, False, 3, due_in_flights=0))
+    assert [one.complete_as_of_s for one in archive.judged()[4:7]] == [20 * HOUR_S, *2 * [10 * HOUR_S]]
+    assert undecodable(archive) == list(range(7, 13))
 
 
 def test_a_mote_that_falls_silent_keeps_its_last_health(archive: Archive) -> None:

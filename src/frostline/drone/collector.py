@@ -72,7 +72,7 @@ class _Read(NamedTuple):
     at_s: int
     is_from_birth: bool  # it is all that the mote has written, and the mote has booted only once
     is_partial: bool = False  # it begins a little before the mote's last visit
-    met_s: float = inf  # its present boot, by a visit that told it no time
+    met_s: float = inf  # when its present boot was met, by a visit that left no time on its flash
 
 
 class Collector:
@@ -91,7 +91,7 @@ class Collector:
         self._archive = archive
         self._flight = flight
         self._at_s = at_s
-        self._haul = Haul(survey, archive)
+        self._haul = Haul(survey, archive, self._hours_of)
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._indexes: dict[int, _Read] = {}
@@ -100,7 +100,6 @@ class Collector:
         self._whole: set[int] = set()  # of `reaching`: those whose last run reaches that far by itself
         self._listed_since_s: dict[int, float] = {}  # by mote: from when it last listed its own readings
         self._judged_at = 0  # so many motes that reach
-        self._stripes: list[Coverage] = []  # as of `cover`
         self._frontier: list[bytes] = []
         self._were_current = {row.mote for row in archive.motes() if row.state == "current"}
         self.plan()
@@ -141,7 +140,8 @@ class Collector:
                 index.items, read_s, is_from_birth, bool(tick), met_s if mark == client.mark else inf
             )
             self._indexes[mote], self._logs[mote] = read, log
-            if client.mark not in (b"", mark) and not client.was_told_time and log.runs[-1].since_s >= read_s:
+            has_stored_the_time = client.was_told_time and log.runs[-1].has_visit
+            if client.mark not in (b"", mark) and not has_stored_the_time and log.runs[-1].since_s >= read_s:
                 self.untold_boots[mote] = client.mark, read_s
             self._date_birth(mote)
         wanted: list[list[int]] = []
@@ -253,9 +253,10 @@ class Collector:
                 self._whole.add(mote)
 
     def is_unbroken(self, mote: int) -> bool:
-        """Then it needs no other mote's index to be current."""
+        """Whether the mote's log shows no loss, so that it needs no other mote's index to be current."""
         *earlier, _ = self._logs[mote].runs
-        return not any(run.pages for run in earlier)
+        has_lost_earlier = self._rosters.devices.behind_s.get(mote, 0) > self.window_start_s
+        return not (has_lost_earlier or any(run.pages for run in earlier))
 
     def finish_decoding(self) -> None:
         with self._archive.saving():
@@ -303,20 +304,19 @@ class Collector:
     def cover(self) -> Cover:
         """Later covers join it through its frontier, or at a time that is surely before that."""
         ends = {mote: end for mote, end in self.heard.items() if end}
-        frontiers = [
-            Frontier(page, one.horizon_s)
-            for one in earlier_frontiers(self._archive, self._flight)
-            for page in one.pages
-        ]
         on_rosters_s = {mote: end.horizon_s for mote, end in ends.items()}
-        self._stripes, since_s = self._judge(self._logs, on_rosters_s, frontiers)
-        by_stripe = [frontier_pages(one) if since_s < inf else [] for one in self._stripes]
+        stripes, since_s = self._judge(self._logs, on_rosters_s, self._frontiers())
+        by_stripe = [frontier_pages(one) if since_s < inf else [] for one in stripes]
         self._frontier = [page for pages in by_stripe for page in pages]
         visited_s = self._starts.visited_s
         until_s = min(
             assigned_after_s(pages[-1], self._logs, visited_s) if pages else 0 for pages in by_stripe
         )
         return Cover(self._at_s, since_s, max(date_of(self._at_s) - until_s, 0))
+
+    def _frontiers(self) -> list[Frontier]:
+        earlier = earlier_frontiers(self._archive, self._flight)
+        return [Frontier(page, one.horizon_s) for one in earlier for page in one.pages]
 
     def _judge(
         self, logs: dict[int, MoteLog], on_rosters_s: dict[int, float], frontiers: Sequence[Frontier]
@@ -359,22 +359,23 @@ class Collector:
         )
 
     def current(self) -> set[int]:
-        """As of `cover`: the motes that count for all of the window.
+        """The motes that count for all of the window.
 
+        Each is judged by its own log, with what earlier flights found of the part that was not read again.
         The record keeps the others' horizons, since the next flight may not read back as far as their losses.
         """
         kept, clocks = self._rosters.devices.behind_s, self._rosters.clocks.slow_clocks
-        on_rosters_s = {mote: 0.0 for mote, end in self.heard.items() if end}  # so that only losses count
-        stripes, _ = self._judge(
-            {mote: self._log_with_its_past(mote) for mote in on_rosters_s}, on_rosters_s, ()
-        )
-        for mote, at_s in (pair for one in stripes for pair in one.horizons_s().items()):
+        on_rosters_s = {mote: end.horizon_s for mote, end in self.heard.items() if end}
+        logs = {mote: self._log_with_its_past(mote) for mote in on_rosters_s}
+        by_losses, _ = self._judge(logs, dict.fromkeys(logs, 0.0), ())
+        for mote, at_s in (pair for one in by_losses for pair in one.horizons_s().items()):
             is_behind = (at_s := undated_s(at_s, clocks)) > self.window_start_s
             horizon_s = date_of(min(at_s, self._indexes[mote].at_s)) if is_behind else None
             self._rosters.devices.note_behind(mote, horizon_s)
+        with_rosters, _ = self._judge(logs, on_rosters_s, self._frontiers())
         return {
             mote
-            for one in self._stripes
+            for one in with_rosters
             for mote, at_s in one.horizons_s(True).items()
             if undated_s(max(at_s, self._rosters.vouches_from_s(mote)), clocks) <= self.window_start_s
             and mote not in kept

@@ -118,6 +118,17 @@ class CoverChain:
         """The last flight before which every seal of this hour is known to be archived, if there is one."""
         return self._confirmed_by.get(hour)
 
+    def confirmed_before(self, hour: int, flight: int) -> int | None:
+        """The last flight before this one that confirmed the hour, if there is one."""
+        for earlier in reversed(range(min(flight, len(self.covers)))):
+            if self.backs_s[earlier] <= hour * HOUR_S <= self.covers[earlier].at_s:
+                return earlier
+        return None
+
+    def lasts(self, hour: int, flight: int | None) -> bool:
+        """Whether that flight took off at least three hours after the hour's end."""
+        return flight is not None and self.covers[flight].at_s >= (hour + 1) * HOUR_S + SETTLES_WITHIN_S
+
     @cached_property
     def _confirmed_by(self) -> dict[int, int]:
         """By hour. Flights of one instant share their verdicts."""
@@ -136,10 +147,7 @@ class CoverChain:
 
     def stands(self, hour: int, flight: int | None) -> bool:
         """Whether the word of the flight that confirmed the hour is worth a verdict."""
-        return flight is not None and (
-            flight == len(self.covers) - 1
-            or self.covers[flight].at_s >= (hour + 1) * HOUR_S + SETTLES_WITHIN_S
-        )
+        return flight == len(self.covers) - 1 or self.lasts(hour, flight)
 
     def covered_until_s(self, from_s: float) -> float:
         """How far back another flight must cover, for the hours from this time on to be complete."""

@@ -6,7 +6,7 @@ Whatever writes to the archive is to be called inside `Archive.saving`.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
@@ -103,8 +103,13 @@ def head_in(raw: bytes) -> Head | None:
 
 
 class Haul:
-    def __init__(self, survey: Survey, archive: Archive) -> None:
+    """`hours_of` gives the hours whose readings a batch may hold, as far as the motes have shown."""
+
+    def __init__(
+        self, survey: Survey, archive: Archive, hours_of: Callable[[BatchName], range] = BatchName.hours
+    ) -> None:
         self.suspects: set[int] = set()
+        self._hours_of = hours_of
         self._survey = survey
         self._archive = archive
         self._copied: dict[bytes, set[int]] = {}  # by page: the owners of the copies that the archive has
@@ -355,7 +360,8 @@ class Haul:
             self._archive.seal_batch(page.name_of(number))
             page.marked_sealed |= 1 << number
         for number in _numbers_in(sealed & ~page.decoded & ~page.awaited):
-            self._archive.note_lacking(page.name_of(number))
+            name = page.name_of(number)
+            self._archive.note_lacking(name, self._hours_of(name))
             page.awaited |= 1 << number
 
 

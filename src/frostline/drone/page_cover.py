@@ -163,6 +163,8 @@ class Starts:
 
     That is before the last frontier that leaves nothing to confirm, and before the mote's last whole visit.
     So every share of every mote is offered to some flight, whether or not its page can seal.
+    A mote's standing rests on what earlier flights made of the part that is not read. So all is read of a
+    mote whose last visit was by a flight that judged nobody by a quorum, such as one that never landed.
     """
 
     def __init__(self, survey: Survey, archive: Archive, flight: int) -> None:
@@ -173,10 +175,12 @@ class Starts:
         self._tick = min(map(page_log.tick_in, self._pages), default=0)
         self._whole = Counter[int]()  # by stripe
         self.visited_s = _sound_visits_s(archive, flight)
+        covers, reports = archive.chain_if_upheld().covers, archive.last_health().values()
+        self._unjudged = {one.mote for one in reports if covers[one.flight].since_s == inf}
 
     def tick_for(self, mote: int) -> int:
         """0 for all that it has."""
-        if self._whole[self._survey.stripe_of(mote)] < _WHOLE_INDEXES:
+        if mote in self._unjudged or self._whole[self._survey.stripe_of(mote)] < _WHOLE_INDEXES:
             return 0
         return min(self._tick, tick_of(self.visited_s.get(mote, 0) - _ROOT_LEAD_S))
 

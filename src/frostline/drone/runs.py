@@ -34,6 +34,7 @@ class Run:
     since_s: float = inf  # the true time of its first visit, by which it had begun
     pages: list[bytes] = field(default_factory=list)  # of which it has the mote's whole share
     follows_a_boot: bool = False  # and no other sign of a loss
+    has_visit: bool = False  # the mote has stored the time of a visit in this run
 
 
 @dataclass(slots=True)
@@ -75,6 +76,7 @@ class MoteLog:
                 at_s = page_log.time_in(record) if record else visited_s
                 if (run := log.runs[-1]).since_s == inf or at_s < window_start_s:
                     run.since_s = min(run.since_s, at_s)
+                run.has_visit |= bool(record)
                 log.dates_s.update(dict.fromkeys(undated, max(at_s, run.since_s)))
                 undated = []
             elif kind == page_log.SHARE:

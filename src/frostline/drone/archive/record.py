@@ -15,7 +15,15 @@ from frostline.drone.archive.dates import Dates, StoredFlight
 from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, MissingBatch, MoteRow
 from frostline.drone.archive.series import period_of
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
-from frostline.drone.coverage import SURELY_LATER_S, Cover, CoverChain, date_of, name_spans, spans_of
+from frostline.drone.coverage import (
+    SETTLES_WITHIN_S,
+    SURELY_LATER_S,
+    Cover,
+    CoverChain,
+    date_of,
+    name_spans,
+    spans_of,
+)
 from frostline.drone.rival_boards import Moment
 from frostline.drone.state import SurveyState
 from frostline.drone.state.stored import from_json
@@ -199,28 +207,35 @@ class Record:
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()
         due: dict[int, int] = {}  # by hour: the first flight that lacked a batch which had sealed before it
-        hidden, sealed_by = set[int](), cache(self._last_hour_before)
+        sealed_by = cache(self._last_hour_before)
         query = "SELECT name, first_hour, last_hour, iif(spoils, 0, due_at_flight), rank FROM missing"
         for name, first_hour, last_hour, flight, rank in self._run(query).fetchall():
             if flight and last_hour > (by_hour := sealed_by(flight)) + 1:  # so its owner's clock was fast
                 first_hour, last_hour = first_hour - (last_hour - by_hour), by_hour
             was_rebuilt = self._is_batch_in_doubt(name)
+            if flight and not was_rebuilt and since.keys().isdisjoint(range(first_hour, last_hour + 1)):
+                # An earlier flight fetched all that had sealed until three hours after the time in its name.
+                # So its leader's clock was slow, and it sealed after that flight.
+                earlier = chain.confirmed_before(last_hour, flight)
+                if earlier is not None and chain.lasts(last_hour, earlier):
+                    first_hour = int((chain.covers[earlier].at_s - SETTLES_WITHIN_S) // HOUR_S)
+                    last_hour = max(sealed_by(flight), first_hour)
             for hour in range(max(first_hour, 0), min(last_hour + 1, chain.hours.stop)):
                 if hour in since or not was_rebuilt:  # or else its readings of this hour are still here
                     ranks[hour] += rank
                     if flight is not None:
                         due[hour] = min(flight, due.get(hour, flight))
-                        hidden.update([hour] * chain.is_complete(last_hour))
         judged = []
         complete = cache(lambda until: HourVerdict("complete", until, 0, chain.covers[until].at_s))
         for hour in chain.hours:
-            until = (chains[since[hour]] if hour in since else chain).complete_until(hour)
+            its_chain = chains[since[hour]] if hour in since else chain
+            until = its_chain.complete_until(hour)
             if until is not None and until >= due.get(hour, inf):
-                until = None
+                until = its_chain.confirmed_before(hour, due[hour])
             # What sealed in mid-flight is the next flight's to fetch, and no loss yet.
             is_lacking = hour in due and until != last
             stands = chain.stands(hour, until)
-            if stands and not (is_lacking and self._is_known_to_lack(hour, hour in hidden)):
+            if stands and not (is_lacking and hour in self.hours_with_holes()):
                 judged.append(complete(until))
             elif ranks[hour] or is_lacking:  # a flight that was killed has noted no rank
                 judged.append(HourVerdict("undecodable", until, ranks[hour]))
@@ -241,16 +256,12 @@ class Record:
         at_s = max(landings_s.get(one, inf) for one in range(flight + 1))
         return int(at_s // HOUR_S) if at_s < inf else LAST_HOUR
 
-    def _is_known_to_lack(self, hour: int, is_hidden: bool) -> bool:
-        """A later seal leaves a verdict true, and a batch that does not decode shows only its span of hours.
+    def hours_with_holes(self) -> set[int]:
+        """The hours that surely lack a reading, by the numbers that their sources gave the readings.
 
-        It `is_hidden` if all of those have verdicts that last, so that no gap would tell of its loss.
+        A batch that does not decode shows only its span of hours, and a later seal leaves a dated verdict
+        true. So only these hours lose a verdict for such a batch.
         """
-        whole, lacking = self.hours_by_sources()
-        return hour in lacking or (is_hidden and hour not in whole)
-
-    def hours_by_sources(self) -> tuple[set[int], set[int]]:
-        """Those of which the sources have given every reading, and those that surely lack one."""
         raise NotImplementedError
 
     def gaps(self) -> list[tuple[int, int]]:

@@ -57,18 +57,11 @@ class Archive(Queries):
         self._has_new_rosters = False
 
     @remembered()
-    def hours_by_sources(self) -> tuple[set[int], set[int]]:
-        from frostline.drone.sources import accounts_of, doubts_by_hour  # which stands on the archive
+    def hours_with_holes(self) -> set[int]:
+        from frostline.drone.sources import accounts_of  # which stands on the archive
 
-        accounts = accounts_of(self)
-        holes = (hole for one in accounts.values() for hole in one.holes)
-        lacking = {
-            int(one.from_s // HOUR_S) for one in holes if one.from_s // HOUR_S == one.until_s // HOUR_S
-        }
-        if not accounts or any(row.mote not in accounts for row in self.motes()):
-            return set(), lacking
-        doubts = enumerate(doubts_by_hour(accounts, len(self.chain().hours)))
-        return {hour for hour, one in doubts if not one.silent_sources + one.lacking_sources}, lacking
+        holes = (hole for one in accounts_of(self).values() for hole in one.holes)
+        return {int(one.from_s // HOUR_S) for one in holes if one.from_s // HOUR_S == one.until_s // HOUR_S}
 
     @contextmanager
     def saving(self) -> Iterator[None]:
@@ -247,9 +240,9 @@ class Archive(Queries):
     def drop_codewords(self, name: BatchName) -> None:
         self._run("DELETE FROM codewords WHERE name = ?", (name.pack(),))
 
-    def note_lacking(self, name: BatchName) -> None:
-        """It has sealed, so no later flight is complete without it. `end_flight` may say more."""
-        packed, hours = name.pack(), name.hours()
+    def note_lacking(self, name: BatchName, hours: range) -> None:
+        """Record that a batch of these hours has sealed and is not here. `end_flight` may say more of it."""
+        packed = name.pack()
         self._run("DELETE FROM missing WHERE name = ? AND NOT spoils AND due_at_flight IS NULL", (packed,))
         if not self._run("SELECT 1 FROM missing WHERE name = ?", (packed,)).fetchone():
             row = packed, hours.start, hours.stop - 1, False, 0, self._flight + 1

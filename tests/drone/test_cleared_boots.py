@@ -4,7 +4,6 @@ import pytest
 
 from frostline.csv_files import rows_of
 from tests.support.desk import Desk
-from tests.support.known import known_bug, promised
 
 REBOOTED = 0
 
@@ -41,12 +40,11 @@ def test_after_it_has_missed_a_later_page(desk):
     assert state_in_a_flight(desk) == "current"
 
 
-@known_bug("A33")
-def test_after_it_has_missed_the_first_page_since_its_boot(desk):
+def test_but_not_if_it_has_missed_the_first_page_since_its_boot(desk):
+    """A mote that voted for that page and was then rolled back has the same flash."""
     assert state_in_a_flight(desk) == "current"
     miss_a_page(desk)
-    with promised():
-        assert state_in_a_flight(desk) == "current"
+    assert state_in_a_flight(desk) == "behind"
 
 
 def test_after_the_motes_that_cleared_it_have_died(desk):
@@ -74,7 +72,6 @@ def test_but_not_if_it_has_lost_pages_since(desk, lost):
         assert state_in_a_flight(desk) == "behind"
 
 
-@known_bug("A33")
 def test_a_window_after_a_visit_that_its_flash_did_not_take(desk, monkeypatch):
     def fail(*_):
         raise OSError("the flash takes no writes")
@@ -88,6 +85,4 @@ def test_a_window_after_a_visit_that_its_flash_did_not_take(desk, monkeypatch):
     desk.wait(6 * 3600)
     assert state_in_a_flight(desk) == "behind"
     desk.wait(44 * 3600)
-    state = state_in_a_flight(desk)
-    with promised():
-        assert state == "current"
+    assert state_in_a_flight(desk) == "current"
