@@ -38,10 +38,10 @@ from frostline.exports.profiles import Profiles, profiles_of
 from frostline.formats.dates import checked_start
 from frostline.formats.probe import ProbeLayout, own_time_s, probe_at
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.sites.earlier import NO_VISITS, Visits
 from frostline.sites.history import Holdings
 from frostline.sites.site_file import site_at
 from frostline.sites.stations import Site
-from frostline.sites.turns import NO_VISITS, Visits
 
 try:
     import pandas as pd

@@ -77,13 +77,14 @@ def test_rows_that_outlive_damage_are_not_taken_twice(tmp_path) -> None:
         assert "(0 new)" in program("submit", mesh.run, 0, "--csv", path).stdout
 
 
-def test_rows_that_a_correction_would_withdraw_at_once_are_refused(tmp_path) -> None:
+def test_a_correction_reaches_no_row_that_goes_in_after_it(tmp_path) -> None:
     (path := tmp_path / "logger.csv").write_text("time,0\n2026-08-01T00:00Z,1\n")
     (site := tmp_path / "site.toml").write_text(
         '[[borehole]]\nname = "A"\nevery = "1h"\ndeployment = [{ mote = 0, depths_m = [0] }]\n'
         'correction = [{ name = "unit", discard = true, taken_until = 2090-01-01 }]\n'
     )
     with live_mesh(tmp_path, hour_seconds=60) as mesh:
-        assert (
-            "withdraws these rows too" in program("submit", mesh.run, 0, "--csv", path, "--site", site).stderr
-        )
+        program("submit", mesh.run, 0, "--csv", path, "--site", site)
+        program("fly", mesh.run)
+    program("export", mesh.run, "--site", site, "--out", tmp_path / "out")
+    assert (tmp_path / "out/site/boreholes/A.csv").read_text().endswith("2026-08-01T00:00:00Z,1.0\n")

@@ -17,6 +17,7 @@ from frostline.formats.health import Battery, Vitals
 from frostline.formats.reading import describe_reading, sign_reading
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import pack_survey
+from frostline.sites.stations import UNNAMED, Origin, Station
 from tests.support.commands import frostline
 
 START = datetime(2025, 8, 1, tzinfo=UTC)
@@ -78,7 +79,7 @@ class Camp:
             depths_m=depths_m,
         )
         (folder / "survey.toml").write_bytes(pack_survey(self.survey))
-        self.hour = 0.0
+        self.hour, self._patch = 0.0, patch
         self.taken: list[Recovered] = []
         self.killed_after: int | None = None  # so many readings. The last is taken, but gets no reply
         self.has_refused = False
@@ -91,6 +92,19 @@ class Camp:
             Sensor, "submit", lambda client, payload, *_, **__: self.take(int(client.socket.name), payload)
         )
         patch.setattr(Sensor, "wait", lambda *_: "sealed")
+
+    def pack_as_0_5_0(self) -> None:
+        """From now on, records name no logger and no revision."""
+
+        def layout(station, deployment):
+            origin = Origin(deployment.channels, None, UNNAMED)
+            return next(layout for layout, one in station.origins.items() if one == origin)
+
+        self._patch.setattr(Station, "layout", layout)
+
+    def restart(self, mote: int, step: int = 1 << 20) -> None:
+        """Its next readings have numbers that do not follow the last."""
+        self._counts[mote] += step
 
     def take(self, mote: int, payload: bytes) -> str:
         salt = numbers.salt_of(numbers.BASE_STEP + self._counts[mote], self.has_refused)

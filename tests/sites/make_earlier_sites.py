@@ -1,6 +1,6 @@
-"""Makes tests/upgrade/earlier/0.5.0-sites.tar.xz. Run it from a checkout of 0.5.0, with that release's Python:
+"""Makes `0.5.0-sites.tar.xz`. Run it from the root of a checkout of that release, with its Python:
 
-    python PATH/make_earlier_sites.py FOLDER && tar -cJf 0.5.0-sites.tar.xz -C FOLDER .
+    PYTHONPATH=. python THIS_FILE FOLDER && tar -cJf 0.5.0-sites.tar.xz -C FOLDER .
 
 Each case is a survey's folder with a site file and an archive, and in `exported` what 0.5.0 exported of them.
 """
@@ -14,8 +14,6 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-
-sys.path[0] = "."
 
 from tests.sites.camp import ONE, Camp, iso, table
 

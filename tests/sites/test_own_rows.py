@@ -1,12 +1,9 @@
 """A series has only its own rows, as they were given, and a mean has all its values."""
 
 import random
-from types import SimpleNamespace
 
 import pytest
 
-from frostline.cli import logger_file
-from frostline.device.sensor import Sensor
 from frostline.errors import UserError
 from frostline.sites.site_file import read_site
 from tests.sites.camp import ONE, START, Camp, iso, table
@@ -45,24 +42,14 @@ def test_whatever_the_jitter_a_day_has_a_mean_only_with_a_value_for_each_slot(ca
     assert not {(time - START).days for time in site.gaps["from"]} & set(days)
 
 
-@pytest.mark.parametrize("slow_s", [0, 300])
-def test_a_file_that_is_given_again_at_once_is_not_withdrawn_with_the_wrong_one(camp, monkeypatch, slow_s):
-    def pass_a_second(_seconds):
-        camp.hour += 1 / 3_600
-
-    status = {"mote": 0, "start_unix_s": START.timestamp()}
-    monkeypatch.setattr(Sensor, "status", lambda *_: status | {"hour": camp.hour})
-    monkeypatch.setattr(logger_file, "time", SimpleNamespace(sleep=pass_a_second, monotonic=lambda: 0))
-    camp.site.write_text(ONE)
-    camp.submit(0, table("0", {0: 41}), hour=24)
-    mend = ONE + '[[borehole.correction]]\nname = "unit"\ndiscard = true\ntaken_until = '
-    camp.site.write_text(mend + iso(48))
-    with pytest.raises(UserError, match=r"withdraws these rows too. If the mote's clock is behind, keep"):
-        camp.submit(0, table("0", {0: 41}), "--unit", "F", "--again")
-    camp.site.write_text(mend + iso(24 + (slow_s + 3) / 3_600))
-    camp.submit(0, table("0", {0: 41}), "--unit", "F", "--again", hour=24 + 5 / 3_600)
+@pytest.mark.parametrize("taken_until", [24.001, 24.1, 48])
+def test_a_file_that_is_given_again_at_once_is_not_withdrawn_with_the_wrong_one(camp, taken_until):
+    camp.submit(0, table("0", {0: 14}), hour=24)
+    mend = '[[borehole.correction]]\nname = "unit"\ndiscard = true\ntaken_until = '
+    camp.site.write_text(ONE + mend + iso(taken_until))
+    camp.submit(0, table("0", {0: 14}), "--unit", "F", "--again", hour=24)
     camp.fly()
-    assert camp.series() == {0: [5, None, None]}
+    assert camp.series() == {0: [-10, None, None]}
 
 
 def test_a_value_that_a_record_cannot_hold_is_named(camp):
@@ -137,9 +124,9 @@ def test_a_new_name_makes_no_row_new(camp):
 
 def test_a_gap_of_withdrawn_records_is_not_put_down_to_the_logger(camp):
     camp.submit(0, table("0", {1: 9}), hour=2)
+    camp.site.write_text(f'{ONE}[[borehole.correction]]\nname = "a"\ndiscard = true\nup_to_revision = 1')
     camp.submit(0, table("0", {0: 1, 2: 1}), hour=3)
     camp.fly()
-    camp.site.write_text(f'{ONE}[[borehole.correction]]\nname = "a"\ndiscard = true\ntaken_until = {iso(3)}')
     assert camp.gaps()[0] == (1, 2, 1, "flagged")
 
 

@@ -12,6 +12,7 @@ from tests.support.commands import frostline, told_in_json
 
 NEXT = "[[borehole.deployment]]\nmote = 7\n"
 CORRECTION = '[[borehole.correction]]\nname = "bath"\n'
+SWAP = "until = 2026-01-01\n[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\nfrom = 2026-01-01\n"
 MISTAKES = {
     "it declares nothing": "",
     "not valid TOML": ONE.replace("65.41", "65,41"),
@@ -37,6 +38,10 @@ MISTAKES = {
     "with no quotes": ONE + 'from = "01/02/2026"',
     "`until` is not after `from`": ONE + "from = 2026-01-01\nuntil = 2026-01-01",
     "give an offset or a place": ONE + 'zone = "AKST"',
+    "give `up_to_revision = 2`": ONE + 2 * (CORRECTION + "up_to_revision = 1\n"),
+    "leave `taken_until` out": ONE + CORRECTION + "up_to_revision = 1\ntaken_until = 2026-01-01",
+    "another logger was `formerly` 'a'": ONE + f'logger = "a"\n{SWAP}logger = "b"\nformerly = ["a"]',
+    "two loggers on mote 0 were `formerly` ''": ONE + f'formerly = [""]\n{SWAP}logger = "b"\nformerly = [""]',
     "3 is not declared": ONE + CORRECTION + "depths_m = [3]",
     "`offset` has 3 numbers and `depths_m` has 0": ONE + CORRECTION + "offset = [1, 2, 3]",
 }
@@ -55,7 +60,7 @@ def test_another_editor_changes_no_layout(tmp_path):
         ONE.replace("Ridge", "Murte\u0300l\u00a02 ").replace("[0,", "[-0.0,"), "utf-8-sig", newline="\r\n"
     )
     first, second = (read_site(tmp_path / name)["Murtèl 2"] for name in "ab")
-    assert first.layouts(first.deployments[0]) == second.layouts(second.deployments[0])
+    assert first.origins == second.origins
 
 
 def test_traffic_is_that_of_the_busiest_time(tmp_path):

@@ -252,12 +252,6 @@ def _submit_profiles(
 ) -> None:
     from frostline.cli.logger_file import Source
     from frostline.cli.logger_follow import Follower
-    from frostline.formats.reading import TICK_S, tick_of
-    from frostline.formats.survey import HOUR_S
-
-    def stamp_s() -> float | None:
-        start_s = mesh.survey().hour_0_unix_s
-        return start_s + TICK_S * tick_of(mesh.status().hour * HOUR_S) if start_s else None
 
     def wait(reading_id: str, left_s: float) -> str:
         try:
@@ -272,9 +266,7 @@ def _submit_profiles(
 
     file = logger_file(path, mesh.survey().depths_m, (str(mesh.run.resolve()), mote), of_csv)
     failures = NotAccepted, MeshIsDown
-    source = Source(
-        mote, lambda payload, left_s: mesh.submit(mote, payload, left_s).id, wait, failures, stamp_s=stamp_s
-    )
+    source = Source(mote, lambda payload, left_s: mesh.submit(mote, payload, left_s).id, wait, failures)
     follower = Follower(file, source, as_json) if of_csv["follow"] else None
     describe = follower.describe if follower else file.describe_taken
     try:

@@ -2,9 +2,9 @@
 
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import UTC
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +25,6 @@ _TELL_EVERY_S = 60.0  # of a wait, where no terminal shows the progress
 _CHECK_S_MIN = 30.0  # to ask after earlier rows, however short the timeout
 _DRAW_EVERY_ROWS = 50
 _FAULTS_NAMED = 5  # with their causes
-_LAG_S_MAX = 600  # of a mote's clock, that is waited out
 _KEEP_FLYING = "keep flying meanwhile: a row is kept for the survey's window after its mote took it"
 
 
@@ -36,7 +35,6 @@ class Source(NamedTuple):
     submit: Callable[[bytes, float], str]
     wait: Callable[[str, float], str]  # for a reading's fate
     failures: tuple[type[Exception], ...]  # of those two, which may pass
-    stamp_s: Callable[[], float | None] = lambda: None  # that a reading would get now, since 1970
     require_the_same: Callable[[], None] = lambda: None  # mote as at first
 
 
@@ -77,8 +75,7 @@ class Offers:
 
 class LoggerFile:
     """The whole file is checked before any row is offered. `depths_m` are the survey's, if it has any.
-    A site file has its own way to `read` it, and may have corrections for what was `taken_until` some times,
-    with whether each discards. `note` is for a file that is followed.
+    A site file has its own way to `read` it. `note` is for a file that is followed.
 
     Rows are offered from the earliest on, whatever their order, so that one time tells which are left.
     """
@@ -93,10 +90,9 @@ class LoggerFile:
         follow: bool = False,
         read: Callable[[Path, list[str]], Logged] | None = None,
         again: bool = False,
-        taken_until: Iterable[tuple[float, bool]] = (),
         note: Path | None = None,
     ) -> None:
-        self.path, self.note, self._taken_until = path, note, sorted(taken_until)
+        self.path, self.note = path, note
         self._read = read or (lambda path, lines: read_logged(path, depths_m, told, lines))
         self.taken = taken or Taken()
         self._new = 0
@@ -151,7 +147,6 @@ class LoggerFile:
 
         in_order = sorted(self._logged.rows, key=lambda row: row.time.timestamp())  # as its mote has them
         self.taken.check((payload for row in in_order for payload in row.payloads), fate)
-        self.await_corrections(source, give_up_s)
         self._offer(source, give_up_s)
         if timeout_s is None:  # the rows are on flash, so a daemon that stops now must not make this fail
             return [state for _, state in self._known()]
@@ -163,30 +158,6 @@ class LoggerFile:
                 else source.wait(reading, give_up_s - time.monotonic())
                 for reading, state in self._known()
             ]
-
-    def await_corrections(self, source: Source, give_up_s: float, may_refuse: bool = True) -> None:
-        """Until the mote's stamps pass each `taken_until`. It rounds down, and its clock may be slow."""
-        for until_s, discards in self._taken_until:
-            has_told = False
-            while (stamp_s := source.stamp_s()) is not None and stamp_s < until_s:
-                now, until = (f"{datetime.fromtimestamp(one, UTC):%FT%TZ}" for one in (stamp_s, until_s))
-                early = (
-                    f"mote {source.mote} dates readings {now}, and a correction is for all taken until"
-                    f" {until}"
-                )
-                if until_s - stamp_s > _LAG_S_MAX or time.monotonic() >= give_up_s:
-                    words = (
-                        f"{early}, so it withdraws these rows too. If the mote's clock is behind, keep"
-                        " `taken_until`, and submit them after the next flight, which may correct its stamps."
-                        " Otherwise mend `taken_until`, or submit them after that"
-                    )
-                    if discards and may_refuse:
-                        raise UserError(words)
-                    tell(words if discards else f"{early}, so it applies to these rows too")
-                    break
-                tell("" if has_told else f"{early}, so this waits")
-                has_told = True
-                time.sleep(_LOOK_EVERY_S)
 
     def describe_taken(self) -> str:
         if not (due := self._due()):

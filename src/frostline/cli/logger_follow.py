@@ -45,7 +45,6 @@ class Follower:
 
     def run(self) -> NoReturn:
         followed = Followed(self._path, self._file.read, tell, self._file.note)
-        self._file.await_corrections(self._source, inf, may_refuse=False)
         with closing(followed):
             for look in count():
                 self._read(followed)

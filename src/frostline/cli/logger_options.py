@@ -113,7 +113,9 @@ def logger_file(
         from frostline.sites.logger_rows import SiteLogger
         from frostline.sites.site_file import read_site
 
-        logger = SiteLogger(read_site(of_csv["site"]), mote[-1], of_csv["station"], told, taken.get)
+        logger = SiteLogger(
+            read_site(of_csv["site"]), mote[-1], of_csv["station"], told, taken, of_csv["again"]
+        )
     return LoggerFile(
         given_or_shipped(path),
         depths_m,
@@ -123,7 +125,6 @@ def logger_file(
         of_csv["follow"],
         logger.read if logger else None,
         of_csv["again"],
-        logger.taken_until() if logger else (),
         record_for(mote[0], str(Path(path).absolute()), of_csv["station"], kind="followed"),
     )
 

@@ -103,8 +103,6 @@ def _submit_profiles(
     from frostline.cli.logger_file import Source
     from frostline.cli.logger_follow import Follower
     from frostline.cli.logger_turns import Turns
-    from frostline.formats.reading import TICK_S, tick_of
-    from frostline.formats.survey import HOUR_S
     from frostline.inputs.loggers.taken import record_for
 
     def identity(found: dict[str, Any]) -> tuple[Any, ...]:
@@ -126,19 +124,13 @@ def _submit_profiles(
                     raise
         return "unknown"
 
-    def stamp_s() -> float | None:
-        now = client.status(limit_s(timeout_s))
-        return (
-            now["start_unix_s"] + TICK_S * tick_of(now["hour"] * HOUR_S) if now.get("start_unix_s") else None
-        )
-
     with _asking():
         found = client.status(limit_s(timeout_s))
     mote = identity(found)
     file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
     turns = Turns(record_for(mote[0], kind="turn"), partial(client.submit, will_retry=True))
     click.get_current_context().call_on_close(turns.close)
-    source = Source(found["mote"], turns.submit, wait, (NotAccepted, NoReply), stamp_s, require_the_same)
+    source = Source(found["mote"], turns.submit, wait, (NotAccepted, NoReply), require_the_same)
     if of_csv["follow"]:
         follower = Follower(file, source, as_json)
         with _asking(lambda: f"; {follower.describe()}"):

@@ -44,5 +44,8 @@ def _lines_of(station: Station) -> Iterator[str]:
             what = f"{len(one.channels)} depths, {one.channels[0]:g} to {one.channels[-1]:g} m"
         else:
             what = ", ".join(f"{name} ({station.fields[name].unit})" for name in one.channels)
-        yield f"  mote {one.mote}{tables.name_span(one)}, every {name_interval(one.every_s)}: {what}"
+        logger = f" with logger {one.logger!r}" if one.logger else ""
+        yield f"  mote {one.mote}{logger}{tables.name_span(one)}, every {name_interval(one.every_s)}: {what}"
     yield from (f"  corrected by {tables.name_correction(one)}" for one in station.corrections)
+    if station.revision > 1:
+        yield f"  rows now go in as revision {station.revision}"

@@ -73,8 +73,9 @@ def write_raw(history: History, _: About, path: Path) -> None:
             yield [_FLAG_WORDS.take(flags)] if flags.max() > Flag.missing else []
         taken_s = raw.taken_s[chosen]
         yield cells.unless(np.isnan(taken_s), cells.in_iso(np.nan_to_num(taken_s)))
+        yield cells.numbers(raw.revisions[chosen].tolist())
 
-    headings = ["time", "mote", *names, *(f"flag_{name}" for name in names), "taken"]
+    headings = ["time", "mote", *names, *(f"flag_{name}" for name in names), "taken", "site_revision"]
     _write(path, headings, len(order), columns)
 
 

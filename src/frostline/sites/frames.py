@@ -21,7 +21,10 @@ if TYPE_CHECKING:
 
 CELLS_MAX = 1 << 27  # of a dataset, so 1 GB. Sources that measure at different times multiply its size
 _TIME = "datetime64[s, UTC]"
-_TYPES = dict.fromkeys(["from", "until", "first", "last"], _TIME) | {"mote": "Int64"}
+_TYPES = dict.fromkeys(["from", "until", "first", "last"], _TIME) | {
+    "mote": "Int64",
+    "up_to_revision": "Int64",
+}
 
 
 class SiteData:

@@ -22,19 +22,13 @@ from frostline.exports.profiles import PLAINLY_POSSIBLE_S
 from frostline.formats.probe import ProbeLayout, Profile
 from frostline.formats.reading import is_clamped
 from frostline.sites import records
+from frostline.sites.doubts import doubts_of_origins
+from frostline.sites.earlier import NO_VISITS, Visits, doubts_of_earlier_rows, taken_by_s
 from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
-from frostline.sites.series import (
-    Flag,
-    Raw,
-    Series,
-    are_crowded,
-    doubts_of_codes,
-    has_a_slot,
-    series_of,
-    sides_in,
-)
-from frostline.sites.stations import Channel, Deployment, Site, Station
-from frostline.sites.turns import NO_VISITS, Visits, taken_by_s, turns_of
+from frostline.sites.order import order_of
+from frostline.sites.raw import SEVERAL_RUNS, Raw
+from frostline.sites.series import Flag, Series, doubts_of_codes, has_a_slot, has_a_value, series_of
+from frostline.sites.stations import UNNAMED, Deployment, Origin, Site, Station
 
 
 class Holdings(NamedTuple):
@@ -107,8 +101,9 @@ class Unread(NamedTuple):
         if self.station:
             return f"{said} are of {self.station}, which has no deployment on that mote; put that back"
         return (
-            f"{said} fit nothing in the site file; if a name, depth, field or unit was edited, put it back."
-            " If they went in without --site, submit them with it"
+            f"{said} fit nothing in the site file; if a name, `logger` label, depth, field or unit was"
+            " edited, or a correction was removed, put it back. If they went in without --site, submit them"
+            " with it, or add `unnamed_rows = true` to their deployment"
         )
 
 
@@ -130,30 +125,41 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     readings = Readings._make(reduce(iadd, parts, []) for parts in zip(*each, strict=True))
     ats_s, by_s = np.array(readings.at_s, float), taken_by_s(readings, holdings.visits)
     found = np.concatenate(list(map(holdings.layouts_of, station.motes, each)))
-    layouts = {layout: one for one in station.deployments for layout in station.layouts(one)}
-    others = np.flatnonzero(~np.isin(found, list(layouts)))
+    layouts: dict[Origin, list[int]] = {}  # one for each name that the station has had
+    revisions = np.full(len(found), UNNAMED)
+    for layout in np.intersect1d(found, list(station.origins)).tolist():
+        layouts.setdefault(origin := station.origins[layout], []).append(layout)
+        revisions[found == layout] = origin.revision
+    order = order_of(readings, revisions, by_s, holdings.visits)
+    others = np.flatnonzero(~np.isin(found, list(station.origins)))
     others = others if holdings.metadata.probe else others[np.isin(found[others], list(site.probes))]
     disowned = [mote for mote in station.motes if _is_anothers(site, mote, holdings)]
     others = others[~np.isin(np.array(readings.mote, int)[others], disowned)] if disowned else others
-    blocks = [_survey_profiles(site, station, readings, found, others, holdings.metadata)]
-    for channels in dict.fromkeys(one.channels for one in station.deployments):  # under any of its names
-        places = np.flatnonzero(
-            np.isin(found, [its for its, one in layouts.items() if one.channels == channels])
-        )
-        places = places[np.argsort(ats_s[places], kind="stable")]
-        blocks.append(_records(station, channels, readings, places, holdings.metadata))
+    blocks = [_survey_profiles(site, station, readings, found, others, holdings)]
+    for origin, its_layouts in layouts.items():
+        places = np.flatnonzero(np.isin(found, its_layouts))
+        in_turn = ats_s if origin.revision == UNNAMED else order.turns
+        places = places[np.argsort(in_turn[places], kind="stable")]
+        blocks.append(_records(station, origin, readings, places, holdings.metadata))
     arrivals, values = map(np.concatenate, zip(*blocks, strict=True))
     whole = np.flatnonzero(arrivals["fault"] == 0)
-    every_turn = turns_of(readings, by_s)
-    order = np.argsort(every_turn[arrivals["first"][whole]])
-    whole, values = whole[order], values[order]
+    by_turn = np.argsort(order.turns[arrivals["first"][whole]])
+    whole, values = whole[by_turn], values[by_turn]
     times_s, deployments, in_doubt, firsts, lasts = (
         arrivals[key][whole] for key in ("time_s", "deployment", "in_doubt", "first", "last")
     )
-    turns = np.argsort(np.argsort(every_turn[lasts]))
-    taken_s, latest_s = (one[lasts] + _start_s(holdings.metadata) for one in (ats_s, by_s))
     raw = Raw(
-        times_s, np.array(readings.mote, int)[firsts], deployments, in_doubt, taken_s, latest_s, turns, values
+        times_s,
+        np.array(readings.mote, int)[firsts],
+        deployments,
+        revisions[firsts],
+        in_doubt,
+        taken_s=ats_s[lasts] + _start_s(holdings.metadata),
+        taken_by_s=by_s[lasts] + _start_s(holdings.metadata),
+        last_turns=np.argsort(np.argsort(order.turns[lasts])),
+        stages=order.stages[np.stack([firsts, lasts], axis=1)],
+        runs=np.where(order.runs[firsts] == order.runs[lasts], order.runs[firsts], SEVERAL_RUNS),
+        values=values,
     )
     series, flags = series_of(station, raw)
     arrivals["fault"][whole[(flags != Flag.good).all(axis=1)]] = FAULTS.index("flagged")
@@ -168,35 +174,8 @@ def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
     """What the site file has yet to settle."""
     station, raw, start_s = history.station, history.raw, _start_s(holdings.metadata)
     yield from doubts_of_codes(station, raw)
-    if len(crowded_s := raw.times_s[are_crowded(station, raw, history.raw_flags)]):
-        first, last = (datetime.fromtimestamp(one, UTC) for one in (crowded_s.min(), crowded_s.max()))
-        yield (
-            f"{station.name}: {len(crowded_s):,} records from {first:%FT%TZ} to {last:%FT%TZ} are closer than"
-            " `every` allows. Some may be of another logger, so all are conflicts; mend `every`, or"
-            " `discard` the wrong file's rows there by `taken_until`"
-        )
-    for one in station.corrections:
-        if (until_s := one.taken_until_s) == np.inf:
-            continue
-        until = f"the `taken_until` of {one.name!r}"
-        if count := int(sides_in(raw, one).is_open.sum()):
-            mend = "add `written`, the true time at which you read it off a clock"
-            yield (
-                f"{station.name}: a clock went back, so {count:,} records may be from before or after"
-                f" {until}, and are withdrawn; {mend if one.written_s is None else 'submit them --again'}"
-            )
-            continue
-        for mote in station.motes if one.written_s is None else ():
-            rows = (raw.motes == mote) & (one.from_s <= raw.times_s) & (raw.times_s < one.until_s)
-            for since_s, found_s, lead_s in holdings.visits.jumps.get(mote, ()):
-                meant_s = until_s + abs(lead_s)  # a visit may correct a slow clock's stamps
-                are_spared = rows & (until_s <= raw.taken_s) & (raw.taken_s < meant_s)
-                if since_s + min(lead_s, 0) < until_s - start_s < found_s + lead_s and are_spared.any():
-                    yield (
-                        f"{station.name}: mote {mote}'s clock may have been {abs(lead_s):,} s out at {until}."
-                        f" If that misses rows, make it {datetime.fromtimestamp(meant_s, UTC):%FT%TZ}."
-                        " Either way add `written`, the true time at which you made the correction"
-                    )
+    yield from doubts_of_earlier_rows(station, raw, has_a_value(history.raw_flags), holdings.visits, start_s)
+    yield from doubts_of_origins(station, raw, history.raw_flags, history.series)
 
 
 def _with_flagged(gap: Gap, set_aside_s: NDArray[np.int64]) -> Gap:
@@ -210,12 +189,12 @@ def _with_flagged(gap: Gap, set_aside_s: NDArray[np.int64]) -> Gap:
 
 def _records(
     station: Station,
-    channels: tuple[Channel, ...],
+    origin: Origin,
     readings: Readings,
     places: NDArray[np.intp],
     metadata: SurveyMetadata,
 ) -> _Found:
-    """From the readings at these places, which have these channels."""
+    """From the readings at these places, which have this origin."""
     times_s, bodies, firsts, lasts = records.join([readings.payload[place] for place in places.tolist()])
     found = np.zeros(len(times_s), ARRIVAL)
     found["time_s"], found["first"], found["last"], found["deployment"] = (
@@ -227,7 +206,7 @@ def _records(
     found["fault"][[body is None for body in bodies]] = FAULTS.index("incomplete")
     motes = np.array(readings.mote, int)[np.stack([found["first"], found["last"]])]
     for place, one in enumerate(station.deployments):
-        if one.channels == channels:  # and on its mote: an earlier one may run on, out of the ground
+        if one.may_have_given(origin):
             found["deployment"][one.covers(times_s) & (motes == one.mote).any(axis=0)] = place
     leads_s = times_s - _start_s(metadata) - np.array(readings.at_s)[found["first"]]
     for row in np.flatnonzero(~(np.abs(leads_s) < PLAINLY_POSSIBLE_S)):
@@ -236,7 +215,7 @@ def _records(
     whole = [body for body in bodies if body is not None]
     unpack = records.unpack_profiles if station.kind == "borehole" else records.unpack_fields
     values = np.full((len(whole), len(station.fields)), np.nan)
-    values[:, list(map(list(station.fields).index, channels))] = unpack(whole, len(channels))
+    values[:, list(map(list(station.fields).index, origin.channels))] = unpack(whole, len(origin.channels))
     return found, values
 
 
@@ -269,12 +248,12 @@ def _survey_profiles(
     readings: Readings,
     layouts: NDArray[np.uint32],
     places: NDArray[np.intp],
-    metadata: SurveyMetadata,
+    holdings: Holdings,
 ) -> _Found:
     """Those that were packed with no site file: for the survey's depths, or else for their file's."""
     found, rows = [], []
     for place in places.tolist():
-        placed = _as_a_survey_profile(site, _reading_at(readings, place), int(layouts[place]), metadata)
+        placed = _as_a_survey_profile(site, readings, place, int(layouts[place]), holdings)
         if placed and placed.deployment in station.deployments:
             deployment = station.deployments.index(placed.deployment)
             found.append((placed.time_s, deployment, placed.is_in_doubt, 0, place, place))
@@ -287,15 +266,20 @@ def _is_anothers(site: Site, mote: int, holdings: Holdings) -> bool:
 
     Then the file may have the wrong mote, and cannot say whose its profiles at the survey's depths are.
     """
-    owners = [site.by_layout.get(layout) for layout in np.unique(holdings.layouts_of(mote)).tolist()]
+    owners = [site.station_of(mote, layout) for layout in np.unique(holdings.layouts_of(mote)).tolist()]
     owners.append(site.stations.get(holdings.metadata.geography.name_of(mote) or ""))
     return any(one and one.kind == "borehole" and mote not in one.motes for one in owners)
 
 
 def _as_a_survey_profile(
-    site: Site, reading: Recovered, layout: int, metadata: SurveyMetadata
+    site: Site, readings: Readings, place: int, layout: int, holdings: Holdings
 ) -> _Placed | None:
-    """It names no borehole, so it counts only where just one deployment has its mote, time and depths."""
+    """A row without a site file names no borehole, so it joins one only by that deployment's `unnamed_rows`.
+
+    A row that a flight of 0.5.0 or earlier brought home needs no such order, since those asked for none.
+    Either way, just one deployment may have its mote, time and depths.
+    """
+    reading, metadata = _reading_at(readings, place), holdings.metadata
     probe = site.probes.get(layout, metadata.probe)
     if not (probe and (profile := _profile_in(reading, probe))):
         return None
@@ -306,7 +290,11 @@ def _as_a_survey_profile(
     deployed = (one for station, one in site.by_mote[reading.mote] if station.kind == "borehole")
     depths_m = set(values if probe == metadata.probe else probe.depths_m)
     fits = [one for one in deployed if one.covers(time_s) and depths_m <= set(one.channels)]
-    if probe != metadata.probe and any(one.says_how_to_read for one in fits):
+    if ordered := [one for one in fits if one.has_unnamed_rows]:
+        fits = ordered
+    elif readings.flight[place] not in holdings.visits.earlier_flights:
+        return None
+    elif probe != metadata.probe and any(one.says_how_to_read for one in fits):
         return None  # the command was not told
     if profile.time:
         is_in_doubt = not is_possible_for(time, reading, metadata)
@@ -325,16 +313,16 @@ def unread_in(site: Site, holdings: Holdings) -> Iterator[Unread]:
     """A mote that the site file does not name may have a series of its own, at the survey's depths."""
     for mote in holdings.motes:
         layouts, metadata = holdings.layouts_of(mote).tolist(), holdings.metadata
-        owners = list(map(site.by_layout.get, layouts))
+        owners = list(map({one: site.station_of(mote, one) for one in set(layouts)}.get, layouts))
         counts = Counter(owners)
         is_open = mote in site.by_mote and _is_anothers(site, mote, holdings)
         if counts[None] and not is_open and (metadata.probe or not site.probes.keys().isdisjoint(layouts)):
-            rows = zip(holdings.columns_of(mote).rows(), layouts, strict=True)
-            for one, layout in compress(rows, (owner is None for owner in owners)):
+            readings = holdings.columns_of(mote)
+            for place, layout in compress(enumerate(layouts), (owner is None for owner in owners)):
                 if mote in site.by_mote:
-                    counts[None] -= bool(_as_a_survey_profile(site, one, layout, metadata))
+                    counts[None] -= bool(_as_a_survey_profile(site, readings, place, layout, holdings))
                 else:
-                    counts[None] -= bool(_profile_in(one, metadata.probe))
+                    counts[None] -= bool(_profile_in(_reading_at(readings, place), metadata.probe))
         for owner, count in counts.items():
             if count and (not owner or mote not in owner.motes):
                 yield Unread(mote, count, owner.name if owner else "")

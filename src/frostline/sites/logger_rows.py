@@ -23,7 +23,8 @@ from frostline.inputs.loggers.profiles import (
     read_values,
 )
 from frostline.inputs.loggers.table import lines_in
-from frostline.sites import records
+from frostline.inputs.loggers.taken import Taken
+from frostline.sites import records, serials
 from frostline.sites.stations import Channel, Deployment, Site, name_channel
 
 _ROWS_AT_ONCE = 512
@@ -32,7 +33,10 @@ _Option = TypeVar("_Option")
 
 
 class SiteLogger:
-    """Reads the files of one logger. `names` are its own or its station's, where the mote has several."""
+    """Reads the files of one logger. `names` are its own or its station's, where the mote has several.
+
+    A row that the mote has `taken` under an earlier name, label or revision is new only with `again`.
+    """
 
     def __init__(
         self,
@@ -40,9 +44,10 @@ class SiteLogger:
         mote: int,
         names: Sequence[str],
         told: Told,
-        is_taken: Callable[[bytes], object] = lambda _: False,
+        taken: Taken | None = None,
+        again: bool = False,
     ) -> None:
-        self._is_taken = is_taken
+        self._taken, self._is_again = taken or Taken(), again
         deployed = site.by_mote.get(mote, [])
         chosen = [(station, one) for station, one in deployed if {station.name, one.logger} >= set(names)]
         if not chosen:
@@ -67,14 +72,6 @@ class SiteLogger:
                 f"mote {mote} has several loggers in {self._station.name}; give each deployment a"
                 " `logger` of its own, and name this file's with --for"
             )
-
-    def taken_until(self) -> list[tuple[float, bool]]:
-        """Of each correction that goes by when a row was taken, with whether it discards."""
-        return [
-            (one.taken_until_s, one.discard)
-            for one in self._station.corrections
-            if one.taken_until_s < np.inf
-        ]
 
     def read(self, path: Path, text: list[str] | None = None) -> Logged:
         """Each row goes by the deployment of its time. One that has no row need not fit the file."""
@@ -107,7 +104,9 @@ class SiteLogger:
                 )
             rows |= its_own
             times |= {line: time for time, line, _ in values.rows}
-            used += [values] if its_own else []
+            if its_own:
+                used.append(values)
+                self._require_its_logger(path, text, one, min(its_own.items())[1].payload)
         every_time = dict(times)
         for told, values in ways if failures else ():
             with suppress(UserError):  # lines that are empty for one deployment may be another's
@@ -145,6 +144,15 @@ class SiteLogger:
             notes,
             notes[-1] if left_out else "",
         )
+
+    def _require_its_logger(self, path: Path, text: list[str], one: Deployment, first: bytes) -> None:
+        if not (found := serials.serials_in(text)):
+            return
+        named = f"{self._station.name} on mote {one.mote}" + f" ({one.logger})" * bool(one.logger)
+        if one.serial:
+            serials.require_declared(path, found, one.serial, named)
+        elif note := self._taken.note_beside(f"serial-{self._station.layout(one):08x}"):
+            serials.require_as_before(path, found, named, note, first, self._taken.get)
 
     def _name_left_out(self, path: Path, times: Sequence[datetime]) -> str:
         return (
@@ -185,7 +193,9 @@ class SiteLogger:
 
     def _packed(self, path: Path, one: Deployment, values: Values) -> dict[int, LoggedRow]:
         """By line. A row that cannot be packed joins the faults."""
-        (layout, *former), rows = self._station.layouts(one), {}
+        layout, rows = self._station.layout(one), {}
+        origins = self._station.origins.items()
+        former = [its for its, origin in origins if its != layout and one.may_have_given(origin)]
         its_own = [row for row in values.rows if one.covers(row[0].timestamp())]
         its_own = [
             (time, line, self._without_vast_codes(values.channels, cells)) for time, line, cells in its_own
@@ -202,15 +212,23 @@ class SiteLogger:
                     body = body or self._station.body_of(
                         one, dict(zip(values.channels, map(_without_noise, cells, median), strict=True))
                     )
-                    as_before = (records.split(its, time, body) for its in former)  # under an earlier name
-                    taken = next((parts for parts in as_before if any(map(self._is_taken, parts))), None)
-                    payload, *further = taken or records.split(layout, time, body)
+                    payload, *further = self._payloads_of(time, body, layout, former)
                     rows[line] = LoggedRow(time, payload, further)
                 except ValueError as error:
                     values.faults.append(f"{path}: line {line}: {error}; mend it")
         decimals = records.PROFILE_DECIMALS_MAX if self._station.kind == "borehole" else records.DIGITS_MAX
         values.notes.extend(note_of_rounding((row for row in its_own if row[1] in rows), decimals))
         return rows
+
+    def _payloads_of(self, time: datetime, body: bytes, layout: int, former: list[int]) -> list[bytes]:
+        """Those that the mote has already taken of this row, if any, or else those of today's `layout`."""
+        payloads = records.split(layout, time, body)
+        for before in (records.relabelled(payloads, layout, its) for its in former):
+            if self._is_again:
+                self._taken.withdraw(before)
+            elif any(map(self._taken.get, before)) and not any(map(self._taken.get, payloads)):
+                return before
+        return payloads
 
     def _without_vast_codes(self, channels: list[Channel], cells: list[float | None]) -> list[float | None]:
         """An error code that no record can hold is missing, and costs no other value."""

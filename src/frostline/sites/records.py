@@ -1,7 +1,8 @@
 """A record as payloads, and back (docs/formats.md).
 
-A payload says by itself how its numbers are scaled, and its check has the *layout* in it: the station's name
-and what each value is. So no edit of a site file can make it read as other values. At worst it is not read.
+A payload says by itself how its numbers are scaled, and its check has the *layout* in it: the station's name,
+what each value is, the logger's label and the station's revision. So no edit of a site file can make it read
+as other values, or as another logger's. At worst it is not read.
 The same record always gives the same parts, so those of a second attempt complete those of the first.
 """
 
@@ -65,6 +66,13 @@ def split(layout: int, time: datetime, body: bytes) -> list[bytes]:
     parts = map(seconds_of(time).to_bytes(4).__add__, _parts_of(body))
     padded = (part.ljust(PAYLOAD_BYTES - _CHECK.stop, b"\0") for part in parts)
     return [(crc32(part) ^ layout).to_bytes(_CHECK.stop) + part for part in padded]
+
+
+def relabelled(payloads: Iterable[bytes], layout: int, other: int) -> list[bytes]:
+    """The payloads of one layout, as another layout would have them."""
+    return [
+        (int.from_bytes(one[_CHECK]) ^ layout ^ other).to_bytes(4) + one[_CHECK.stop :] for one in payloads
+    ]
 
 
 def _parts_of(body: bytes) -> list[bytes]:

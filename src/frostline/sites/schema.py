@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, field
 from frostline.formats.survey import SOURCES_MAX
 
 CHANNELS_MAX = 200
+REVISIONS_MAX = 100
 _ONE_LINE = r"\A[^\x00-\x1f\x7f-\x9f\u2028\u2029]*\Z"
 
 _Number = Annotated[float, Meta(gt=-1e15, lt=1e15)]
@@ -48,6 +49,10 @@ Depths = Annotated[
     ),
 ]
 Numbers = Annotated[_Number | list[_Number], Meta(description="a number, or a list with one for each")]
+Labels = Annotated[list[Line], Meta(max_length=10, description="a list of up to 10 labels")]
+Revision = Annotated[
+    int, Meta(ge=0, le=REVISIONS_MAX, description="the revision that `frostline site` shows, such as 1")
+]
 Switch = Annotated[bool, Meta(description="true or false")]
 DepthColumns = Annotated[
     list[_Depth | Literal["-"]] | dict[str, _Depth],
@@ -68,6 +73,8 @@ class DeploymentTable(Struct, kw_only=True):
     until: Time | None = None
     every: Interval | None = None
     logger: Line = ""
+    formerly: Labels = []
+    serial: Name | None = None
     zone: Line | None = None
     dates: Annotated[Literal["ymd", "dmy", "mdy"], Meta(description='"ymd", "dmy" or "mdy"')] | None = None
     time_column: Line | None = None
@@ -80,6 +87,7 @@ class StringTable(DeploymentTable, kw_only=True):
     depths_m: Depths | None = None
     columns: DepthColumns | None = None
     unit: Annotated[Literal["C", "F", "K"], Meta(description='"C", "F" or "K"')] | None = None
+    unnamed_rows: Switch = False
 
 
 class InstrumentTable(DeploymentTable, kw_only=True):
@@ -95,7 +103,8 @@ class CorrectionTable(Struct, kw_only=True):
     name: Name
     start: Time | None = field(default=None, name="from")
     until: Time | None = None
-    taken_until: Time | None = None
+    up_to_revision: Revision | None = None
+    taken_until: Time | None = None  # this and `written` are in files of 0.5.0 and before (earlier.py)
     written: Time | None = None
     gain: Numbers = 1.0
     offset: Numbers = 0.0

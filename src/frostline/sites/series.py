@@ -9,14 +9,13 @@ from numpy.typing import NDArray
 
 from frostline.formats.probe import MEASURED_C_MAX, STEPS_PER_DEGREE
 from frostline.inputs.loggers.columns import CONVERTED_DECIMALS, celsius
-from frostline.sites.gaps import LATE
-from frostline.sites.stations import Channel, Correction, Station
-from frostline.sites.turns import Sides, sides_of
+from frostline.sites.earlier import Sides, may_be_of_two_loggers, sides_in
+from frostline.sites.raw import SEVERAL_RUNS, Raw
+from frostline.sites.stations import UNNAMED, Channel, Correction, Station
 
 _CORRECTED_DECIMALS = 10  # of values from 1 up, and more of smaller ones. It hides the arithmetic's noise
 # A profile at the survey's depths is rounded more than a record, so one row can differ from itself by this.
 _ROUNDING_C = 0.51 / STEPS_PER_DEGREE
-_JITTER_MAX = LATE - 1  # of an interval
 
 
 class Flag(IntEnum):
@@ -30,20 +29,7 @@ class Flag(IntEnum):
     not_deployed = 5
     out_of_range = 6
     conflict = 7
-    withdrawn = 8  # discarded by when it was taken, or that is open. This outweighs all but `missing`
-
-
-class Raw(NamedTuple):
-    """A row for each whole record, as its sensor gave it, in the order in which motes took them."""
-
-    times_s: NDArray[np.int64]
-    motes: NDArray[np.int64]
-    deployments: NDArray[np.int64]  # its place among the station's, or -1 if none has that time
-    in_doubt: NDArray[np.bool_]
-    taken_s: NDArray[np.float64]  # when a mote last took it. NaN in a survey without dates
-    taken_by_s: NDArray[np.float64]  # the same, unless visits show that stamp to be wrong
-    last_turns: NDArray[np.intp]  # its place in the order in which they were last taken
-    values: NDArray[np.float64]  # a column for each of the station's fields
+    withdrawn = 8  # discarded with its revision. This outweighs all but `missing`
 
 
 class Series(NamedTuple):
@@ -70,9 +56,8 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     moved_to = {change.moved_to for one in station.corrections for change in one.changes.values()}
     channels = sorted({*station.fields, *moved_to}) if station.kind == "borehole" else list(station.fields)
     judged = _judged(station, raw, channels)
-    judged.flags[are_crowded(station, raw, judged.flags)[:, None] & (judged.flags == Flag.good)] = (
-        Flag.conflict
-    )
+    is_mixed = may_be_of_two_loggers(station, raw, has_a_value(judged.flags))
+    judged.flags[is_mixed[:, None] & (judged.flags == Flag.good)] = Flag.conflict
     rows = np.flatnonzero(has_a_slot(raw, judged.flags))
     times_s, at_time = np.unique(raw.times_s[rows], return_inverse=True)
     cells = np.full(raw.values.shape, -1)  # of the series, where each raw value belongs
@@ -80,10 +65,9 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
     cells[judged.flags == Flag.missing] = -1
     chosen = _chosen(
         cells.ravel(),
-        raw.values.ravel(),
+        raw,
         judged.flags.ravel(),
         judged.keeps.ravel(),
-        raw.last_turns,
         _ROUNDING_C * (station.kind == "borehole"),
     )
     shape, at = (len(times_s), len(channels)), cells.ravel()[chosen]
@@ -107,36 +91,11 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
 def has_a_slot(raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
     """By record. The time of one that is in doubt or withdrawn may be wrong, so it makes no empty row."""
     is_suspect = raw.in_doubt | (flags == Flag.withdrawn).any(axis=1)
-    return np.asarray((raw.deployments >= 0) & (_has_a_value(flags) | ~is_suspect))
+    return np.asarray((raw.deployments >= 0) & (has_a_value(flags) | ~is_suspect))
 
 
-def _has_a_value(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
+def has_a_value(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
     return np.asarray(((flags == Flag.good) | (flags == Flag.conflict)).any(axis=1))
-
-
-def are_crowded(station: Station, raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
-    """By record, whether it is among more than one logger gives, where another's could pass for its own.
-
-    A record does not name its logger, so nothing says which of them are whose. A spell of them passes for one
-    file's only if it was taken in order, and does not reach the swap.
-    """
-    found = np.zeros(len(raw.times_s), bool)
-    for place, one in enumerate(station.deployments):
-        if not (others := [other for other in station.deployments if other.may_pass_for(one)]):
-            continue
-        rows = (raw.deployments == place) & _has_a_value(flags)
-        times_s, turns, at_time = np.unique(raw.times_s[rows], return_index=True, return_inverse=True)
-        is_crowded = np.zeros(len(times_s), bool)
-        for steps in 1, 2:  # each step between two loggers that are half an interval apart passes for jitter
-            firsts = np.flatnonzero(times_s[steps:] - times_s[:-steps] < (steps - _JITTER_MAX) * one.every_s)
-            is_crowded[firsts[:, None] + np.arange(steps + 1)] = True
-        is_suspect = np.diff(turns, prepend=0) < 0
-        is_suspect[1:] &= is_crowded[:-1]
-        is_suspect[:1] |= others[0].from_s < one.from_s
-        is_suspect[-1:] |= others[-1].from_s > one.from_s
-        spells = np.cumsum(~is_crowded)
-        found[rows] = (is_crowded & np.isin(spells, spells[is_crowded & is_suspect]))[at_time]
-    return found
 
 
 def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
@@ -144,12 +103,11 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     judged = _Judged(
         np.empty(shape), np.empty(shape, np.int8), np.empty(shape, np.int16), np.zeros(shape, np.int8)
     )
-    spans = [(one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for one in station.corrections]
-    are_open = np.zeros(shape, bool)
-    for one, rows in zip(station.corrections, spans, strict=True):
-        if one.taken_until_s < np.inf:
-            rows[:], is_open = sides_in(raw, one)
-            are_open[is_open] |= [channel in one.changes for channel in station.fields]
+    spans, are_open = [], np.zeros(shape, bool)
+    for one in station.corrections:
+        rows, is_open = reach_of(one, raw)
+        spans.append(rows)
+        are_open[is_open] |= [channel in one.changes for channel in station.fields]
     for column, (channel, field) in enumerate(station.fields.items()):
         given = raw.values[:, column].copy()
         values, in_doubt = given.copy(), raw.in_doubt.copy()
@@ -165,7 +123,7 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
             if correction.keep:
                 judged.keeps[rows, column] = 1 if correction.keep == "first" else -1
             if correction.discard:
-                (discarded if correction.taken_until_s == np.inf else withdrawn)[rows] = True
+                (discarded if correction.up_to_revision is None else withdrawn)[rows] = True
             in_doubt &= ~(rows & correction.trust_times)
         is_code = np.isin(given, field.error_codes)
         for place, deployment in enumerate(station.deployments):
@@ -191,15 +149,16 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     return judged
 
 
-def sides_in(raw: Raw, one: Correction) -> Sides:
-    """Records outside its times are on neither."""
-    sides = Sides(*np.zeros((2, len(raw.times_s)), bool))
-    for mote in np.unique(raw.motes):
-        rows = raw.motes == mote
-        sides.is_before[rows], sides.is_open[rows] = sides_of(
-            raw.taken_s[rows], raw.taken_by_s[rows], raw.last_turns[rows], one.taken_until_s, one.written_s
-        )
-    return Sides._make(side & (one.from_s <= raw.times_s) & (raw.times_s < one.until_s) for side in sides)
+def reach_of(one: Correction, raw: Raw) -> Sides:
+    """The records to which a correction applies, and those that are withdrawn because it may apply."""
+    rows = one.covers(raw.times_s)
+    if one.up_to_revision is not None:
+        rows &= raw.revisions <= one.up_to_revision
+    if one.taken_until_s == np.inf:
+        return Sides(rows, np.zeros_like(rows))
+    # Only a mote's clock could say whether a later record was taken before that time.
+    is_before, is_open = sides_in(raw, one)
+    return Sides(is_before, is_open | (rows & (raw.revisions != UNNAMED)))
 
 
 def _corrected(values: NDArray[np.float64], gain: float, offset: float) -> NDArray[np.float64]:
@@ -242,22 +201,24 @@ def doubts_of_codes(station: Station, raw: Raw) -> list[str]:
 
 def _chosen(
     cells: NDArray[np.int64],
-    given: NDArray[np.float64],
+    raw: Raw,
     flags: NDArray[np.int8],
     keeps: NDArray[np.int8],
-    last_turns: NDArray[np.intp],
     rounding: float,
 ) -> NDArray[np.intp]:
     """The raw value that stands for each cell that has any. It flags good ones that differ as conflicts."""
-    found = np.flatnonzero(cells >= 0)
+    found, given, width = np.flatnonzero(cells >= 0), raw.values.ravel(), raw.values.shape[1]
     has_rivals = np.bincount(cells[found])[cells[found]] > 1
     rivals = found[has_rivals]
-    rows = rivals * len(last_turns) // len(cells)
-    in_turn = np.where(keeps[rivals] < 0, -1 - last_turns[rows], rivals)
+    in_turn = np.where(keeps[rivals] < 0, -1 - raw.last_turns[rivals // width], rivals)
     rivals = rivals[np.lexsort((in_turn, flags[rivals] != Flag.good, cells[rivals]))]
     _, firsts, of_cell = np.unique(cells[rivals], return_index=True, return_inverse=True)
     best, is_good = rivals[firsts][of_cell], flags[rivals] == Flag.good
     differs = is_good & (np.abs(given[rivals] - given[best]) > rounding)
-    is_open = np.isin(of_cell, of_cell[differs]) & (keeps[best] == 0)
+    row, best_row, end = rivals // width, best // width, (keeps[best] < 0).astype(int)
+    is_ordered = raw.stages[row, end] != raw.stages[best_row, end]
+    is_ordered &= (raw.motes[row] == raw.motes[best_row]) | (raw.revisions[row] != raw.revisions[best_row])
+    is_ordered |= (raw.runs[row] == raw.runs[best_row]) & (raw.runs[row] != SEVERAL_RUNS)
+    is_open = np.isin(of_cell, of_cell[differs & ~(is_ordered & (keeps[best] != 0))])
     flags[rivals[differs | (is_open & is_good)]] = Flag.conflict
     return np.concatenate([found[~has_rivals], rivals[firsts]])

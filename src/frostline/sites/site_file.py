@@ -4,6 +4,7 @@ import re
 import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from datetime import UTC, date, datetime, time
 from itertools import combinations, pairwise
 from math import inf
@@ -94,10 +95,9 @@ def _station(table: schema.BoreholeTable | schema.SensorTable, where: str) -> St
     if isinstance(table, schema.BoreholeTable):
         depths_m = sorted({depth for one in deployments for depth in one.channels})
         fields = dict.fromkeys(depths_m, _field("°C", table.range_c, table.error_codes, where))
-    corrections = [
-        _correction(one, list(fields), f"{where}correction {number}: ")
-        for number, one in enumerate(table.correction, 1)
-    ]
+    corrections: list[Correction] = []
+    for number, one in enumerate(table.correction, 1):
+        corrections.append(_correction(one, list(fields), corrections, f"{where}correction {number}: "))
     moved_to = {change.moved_to for one in corrections for change in one.changes.values()}
     _refuse_too_many(len(moved_to | set(fields)), where)
     return Station(
@@ -107,9 +107,32 @@ def _station(table: schema.BoreholeTable | schema.SensorTable, where: str) -> St
         place,
         table.elevation_m,
         fields,
-        tuple(sorted(deployments, key=lambda one: one.from_s)),
+        _with_every_label(sorted(deployments, key=lambda one: one.from_s), where),
         tuple(corrections),
     )
+
+
+def _with_every_label(deployments: Sequence[Deployment], where: str) -> tuple[Deployment, ...]:
+    """Give each deployment all the earlier labels of its logger.
+
+    A logger needs no label until it is replaced. So the rows without one belong to the first logger that
+    had their mote and channels, unless another has "" in `formerly`.
+    """
+    owners: dict[tuple[int, tuple[Channel, ...], str], str] = {}
+    for one in deployments:
+        for label in one.formerly:
+            if owners.setdefault((one.mote, one.channels, label), one.logger) != one.logger:
+                raise UserError(f"{where}two loggers on mote {one.mote} were `formerly` {label!r}; mend one")
+    for one in deployments:
+        owners.setdefault((one.mote, one.channels, ""), one.logger)
+        if one.logger and owners.get((one.mote, one.channels, one.logger), one.logger) != one.logger:
+            raise UserError(f"{where}another logger was `formerly` {one.logger!r}; give this one a new label")
+
+    def labels_of(one: Deployment) -> tuple[str, ...]:
+        own = one.mote, one.channels, one.logger
+        return tuple(label for (*place, label), owner in owners.items() if (*place, owner) == own)
+
+    return tuple(replace(one, formerly=labels_of(one)) for one in deployments)
 
 
 def _plain(name: str) -> str:
@@ -158,7 +181,7 @@ def _deployment(
         *span,
         every_s,
         tuple(sorted(channels)),
-        table.logger,
+        _plain(table.logger),
         columns,
         zone,
         table.dates,
@@ -166,6 +189,9 @@ def _deployment(
         isinstance(table, schema.InstrumentTable) and table.trust_units,
         table.time_column,
         tuple(table.ignore or ()),
+        formerly=tuple(map(_plain, table.formerly)),
+        serial=table.serial,
+        has_unnamed_rows=isinstance(table, schema.StringTable) and table.unnamed_rows,
     )
 
 
@@ -193,7 +219,9 @@ def _depths(depths_m: Iterable[float]) -> list[Channel]:
     return [round(depth, DEPTH_DECIMALS) + 0.0 for depth in depths_m]
 
 
-def _correction(table: schema.CorrectionTable, declared: list[Channel], where: str) -> Correction:
+def _correction(
+    table: schema.CorrectionTable, declared: list[Channel], earlier: Sequence[Correction], where: str
+) -> Correction:
     if isinstance(table, schema.DepthCorrectionTable):
         # A list that went by all the depths would slip when a later string added one.
         named, moved_to = _depths(table.depths_m or ()), _depths(table.true_depths_m or ()) or None
@@ -227,10 +255,25 @@ def _correction(table: schema.CorrectionTable, declared: list[Channel], where: s
         table.discard,
         table.keep,
         table.trust_times,
-        taken_until_s,
+        _up_to_revision(table, earlier, where),
         bool(moved_to),
+        taken_until_s,
         written_s,
     )
+
+
+def _up_to_revision(table: schema.CorrectionTable, earlier: Sequence[Correction], where: str) -> int | None:
+    """A correction of 0.5.0 with `taken_until` ends a revision too: the first that no earlier one ends."""
+    ended = [one.up_to_revision for one in earlier if one.up_to_revision]
+    current = 1 + max(ended, default=0)
+    if table.taken_until is not None and table.up_to_revision is not None:
+        raise UserError(f"{where}it has both `up_to_revision` and `taken_until`; leave `taken_until` out")
+    if table.up_to_revision in ended:  # as in a copy of the last correction, which would miss the new rows
+        raise UserError(
+            f"{where}an earlier correction has ended revision {table.up_to_revision}; give `up_to_revision ="
+            f" {current}` to reach the rows that went in since"
+        )
+    return table.up_to_revision if table.taken_until is None else current
 
 
 def _span(start: object, until: object, where: str) -> tuple[float, float]:

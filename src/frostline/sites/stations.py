@@ -19,6 +19,7 @@ from frostline.sites import records
 
 Channel = Any  # a borehole's depth in metres, or the name of another sensor's field
 DEPTH_DECIMALS = 4
+UNNAMED = 0  # the revision of rows that went in without a site file, or with 0.5.0 or earlier
 INTERVAL_UNITS_S = {"d": 24 * int(HOUR_S), "h": int(HOUR_S), "min": 60, "s": 1}
 
 
@@ -49,6 +50,9 @@ class Deployment:
     trust_units: bool = False  # that its columns are in their fields' units, where a file leaves a doubt
     time_column: str | None = None
     ignored: tuple[str, ...] = ()
+    formerly: tuple[str, ...] = ()  # its logger's earlier labels. "" stands for a time when it had none
+    serial: str | None = None  # its logger's serial number
+    has_unnamed_rows: bool = False  # the user says that its mote's rows without a site file are its own
 
     @property
     def says_how_to_read(self) -> bool:
@@ -60,11 +64,17 @@ class Deployment:
     def meets(self, other: "Deployment") -> bool:
         return self.from_s < other.until_s and other.from_s < self.until_s
 
-    def may_pass_for(self, other: "Deployment") -> bool:
-        """As its rows from out of the ground do, if they went in before the site file had both loggers."""
-        return (
-            self.logger != other.logger and self.mote == other.mote and {*self.channels} <= {*other.channels}
-        )
+    def may_have_given(self, origin: "Origin") -> bool:
+        """Whether a record of this origin is its own, if it has this deployment's mote and time."""
+        return origin.channels == self.channels and origin.logger in (None, self.logger, *self.formerly)
+
+
+class Origin(NamedTuple):
+    """What a record's check says of it, besides its station's name."""
+
+    channels: tuple[Channel, ...]
+    logger: str | None  # the label that its deployment had. None in a record of 0.5.0 or earlier
+    revision: int  # that its station had when it was packed
 
 
 class Change(NamedTuple):
@@ -85,9 +95,14 @@ class Correction(NamedTuple):
     discard: bool
     keep: Literal["first", "last"] | None  # of values in conflict
     trust_times: bool
-    taken_until_s: float  # it is only for records that their mote took before then
+    up_to_revision: int | None  # it is only for records of this revision and earlier ones
     gives_depths: bool  # so that a depth which it leaves as declared undoes an earlier move
-    written_s: float | None  # the true time at which `taken_until_s` was read off a clock
+    # In a correction of 0.5.0, these two choose among the records of revision 0 (earlier.py).
+    taken_until_s: float = math.inf
+    written_s: float | None = None
+
+    def covers(self, times_s: Any) -> Any:
+        return (self.from_s <= times_s) & (times_s < self.until_s)
 
 
 @dataclass(frozen=True, eq=False)
@@ -112,13 +127,46 @@ class Station:
     def motes(self) -> list[int]:
         return list(dict.fromkeys(one.mote for one in self.deployments))
 
-    def layouts(self, deployment: Deployment) -> list[int]:
-        """Under its name, and then under each earlier one."""
+    @property
+    def revision(self) -> int:
+        """The revision of the rows that go in now. No correction with `up_to_revision` reaches it."""
+        return 1 + max((one.up_to_revision or 0 for one in self.corrections), default=0)
+
+    @cached_property
+    def origins(self) -> dict[int, Origin]:
+        """All that its records may have, by layout.
+
+        The next revision is among them, since a board may have a newer site file than the office.
+        """
+        origins = [Origin(one.channels, None, UNNAMED) for one in self.deployments]
+        origins += (
+            Origin(one.channels, label, revision)
+            for one in self.deployments
+            for label in (one.logger, *one.formerly)
+            for revision in range(1, self.revision + 2)
+        )
+        names = self.name, *self.formerly
+        return {self._layout_of(name, one): one for one in dict.fromkeys(origins) for name in names}
+
+    def layout(self, deployment: Deployment) -> int:
+        """The layout of the records that this deployment gives now."""
+        others = (one for one in self.deployments if one.logger != deployment.logger)
+        origin = Origin(deployment.channels, deployment.logger, self.revision)
+        if any(one.mote == deployment.mote and one.may_have_given(origin) for one in others):
+            raise UserError(
+                f"mote {deployment.mote} has several loggers in {self.name}; give each deployment a `logger`"
+                " label that no other has had"
+            )
+        return self._layout_of(self.name, origin)
+
+    def _layout_of(self, name: str, origin: Origin) -> int:
         words = [
             f"{one:.{DEPTH_DECIMALS}f}" if self.kind == "borehole" else f"{one} {self.fields[one].unit}"
-            for one in deployment.channels
+            for one in origin.channels
         ]
-        return [records.layout_of(name, words) for name in (self.name, *self.formerly)]
+        if origin.logger is not None:
+            words += "", origin.logger, str(origin.revision)
+        return records.layout_of(name, words)
 
     def lengths(self, deployment: Deployment) -> list[int]:
         lengths = records.profile_lengths if self.kind == "borehole" else records.field_lengths
@@ -134,7 +182,7 @@ class Station:
         time_s = seconds_of(time)
         for one in self.deployments:
             if one.covers(time_s) and values.keys() <= set(one.channels):
-                return records.split(self.layouts(one)[0], time, self.body_of(one, values))
+                return records.split(self.layout(one), time, self.body_of(one, values))
         raise UserError(
             f"{self.name} has no deployment with {list(values)} at {time}; add one to the site file"
         )
@@ -180,8 +228,12 @@ class Site:
 
     @cached_property
     def by_layout(self) -> dict[int, Station]:
-        deployed = ((station, one) for station in self.stations.values() for one in station.deployments)
-        return {layout: station for station, one in deployed for layout in station.layouts(one)}
+        return {layout: station for station in self.stations.values() for layout in station.origins}
+
+    def station_of(self, mote: int, layout: int) -> Station | None:
+        """That mote's own stations are asked first, since two layouts of a large site may be equal."""
+        own = (station for station, _ in self.by_mote.get(mote, []) if layout in station.origins)
+        return next(own, self.by_layout.get(layout))
 
     @cached_property
     def by_mote(self) -> dict[int, list[tuple[Station, Deployment]]]:
@@ -228,14 +280,12 @@ class Site:
         return [f"`{key}`" for key in lacking]
 
     def corrections_of(self, mote: int, time_s: float, taken_s: float) -> list[Correction]:
-        """Those that apply to what this mote took then, as of that time."""
+        """Those that apply to a row without a site file, which has this time and which the mote took then."""
         return [
             one
             for station, deployment in self.by_mote.get(mote, [])
             for one in station.corrections
-            if deployment.covers(time_s)
-            and one.from_s <= time_s < one.until_s
-            and taken_s < one.taken_until_s
+            if deployment.covers(time_s) and one.covers(time_s) and taken_s < one.taken_until_s
         ]
 
     def traffic(self) -> Traffic:

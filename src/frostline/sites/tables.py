@@ -19,7 +19,8 @@ GAPS = "name,from,until,records,cause,mote,logger"
 DEPLOYMENTS = "name,mote,from,until,every,logger,channels"
 FIELDS = "name,field,unit,least,most"
 CORRECTIONS = (
-    "name,correction,from,until,channel,gain,offset,true_depth_m,discard,keep,trust_times,taken_until"
+    "name,correction,from,until,channel,gain,offset,true_depth_m,discard,keep,trust_times,taken_until,"
+    "up_to_revision"
 )
 _NAMED_MAX = 8
 
@@ -70,20 +71,22 @@ def field_rows(station: Station) -> Iterator[Row]:
 
 
 def correction_rows(station: Station) -> Iterator[Row]:
-    for name, from_s, until_s, changes, *rest, taken_until_s, gives_depths, _ in station.corrections:
-        for channel, (gain, offset, moved_to) in changes.items():
-            true_depth_m = moved_to if gives_depths else None
+    for one in station.corrections:
+        for channel, (gain, offset, moved_to) in one.changes.items():
             yield [
                 station.name,
-                name,
-                time_of(from_s),
-                time_of(until_s),
+                one.name,
+                time_of(one.from_s),
+                time_of(one.until_s),
                 channel,
                 gain,
                 offset,
-                true_depth_m,
-                *rest,
-                time_of(taken_until_s),
+                moved_to if one.gives_depths else None,
+                one.discard,
+                one.keep,
+                one.trust_times,
+                time_of(one.taken_until_s),
+                one.up_to_revision,
             ]
 
 
@@ -112,6 +115,8 @@ def name_correction(correction: Correction) -> str:
     taken = f" as taken until {iso(time)}" if (time := time_of(correction.taken_until_s)) else ""
     if correction.written_s is not None and (time := time_of(correction.written_s)):
         taken += f" (written {iso(time)})"
+    if correction.up_to_revision is not None and not taken:
+        taken = f" up to revision {correction.up_to_revision}"
     return f"{correction.name}{name_span(correction)}{taken}: {each}"
 
 

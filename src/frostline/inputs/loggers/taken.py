@@ -36,6 +36,10 @@ class Taken:
                     self._known.pop(words[0], None)
                     self._known[words[0]] = words[1], words[2]
 
+    def note_beside(self, name: str) -> Path | None:
+        """Where to keep another note on the same mote, if this record is kept in a file."""
+        return self._path and self._path.with_suffix(f".{name}.txt")
+
     def get(self, payload: bytes) -> tuple[str, str] | None:
         """Its reading's id, and its state when that was last asked. None if it is known to be lost."""
         known = self._known.get(_digest(payload))

@@ -1,4 +1,8 @@
-"""A mend finds the rows that it is meant for, though a mote's clock was ahead or the site file came late."""
+"""Records of 0.5.0 and before, which name no logger and no revision, keep their meaning."""
+
+import random
+import tarfile
+from pathlib import Path
 
 import pytest
 
@@ -7,8 +11,9 @@ from frostline.drone.archive import open_archive
 from frostline.formats import numbers
 from frostline.formats.reading import IN_DOUBT
 from tests.sites.camp import ONE, Camp, iso, table
-from tests.support.known import known_bug, promised
+from tests.support.commands import frostline
 
+EARLIER = Path(__file__).parents[1] / "upgrade/earlier"
 LEADS = [0, 2, 240]
 
 
@@ -16,6 +21,7 @@ LEADS = [0, 2, 240]
 def camp(tmp_path, monkeypatch) -> Camp:
     camp = Camp(tmp_path, monkeypatch)
     camp.site.write_text(ONE)
+    camp.pack_as_0_5_0()
     return camp
 
 
@@ -129,14 +135,6 @@ def test_a_lead_that_a_later_visit_finds_is_told_with_the_time_to_give(camp) -> 
     assert values(camp) == [2] * 3 and "taken_until" not in camp.export()
 
 
-@known_bug("T57")
-def test_a_mend_by_the_true_time_finds_its_rows_though_the_clock_was_still_ahead(camp) -> None:
-    mend_by_the_true_time_while_the_clock_is_ahead(camp)
-    found = values(camp)
-    with promised():
-        assert found == [2] * 3
-
-
 @pytest.mark.parametrize("unit", ["", 'unit = "F"'])
 @pytest.mark.parametrize("code", [0, -17.7778])
 def test_a_code_in_fahrenheit_that_is_declared_later_is_never_good(camp, unit, code) -> None:
@@ -212,18 +210,6 @@ def test_an_export_that_is_submitted_again_has_no_value_corrected_twice(camp) ->
     assert values(camp) == [None] * 3 and set(camp.load().site.flags("Ridge")[0]) == {"conflict"}
 
 
-@known_bug("T57")
-def test_keep_is_right_though_no_flight_saw_the_fast_clock(camp) -> None:
-    give(camp, 1, hour=27)
-    camp._counts[0] -= 256
-    give(camp, 2, hour=25)
-    camp.fly(30)
-    correct(camp, 'keep = "last"')
-    found = values(camp)
-    with promised():
-        assert found == [2] * 3
-
-
 def mend_by_a_slow_clock_whose_stamps_are_corrected(camp) -> None:
     give(camp, 1, hour=24, rows=range(9, 12))
     correct(camp, f"discard = true\ntaken_until = {iso(20)}")
@@ -237,9 +223,115 @@ def test_a_lag_that_a_later_visit_finds_is_told_with_the_time_to_give(camp) -> N
     assert f"make it {iso(25)}" in camp.export()
 
 
-@known_bug("T57")
-def test_a_mend_by_a_slow_clock_finds_its_rows_though_their_stamps_were_corrected(camp) -> None:
-    mend_by_a_slow_clock_whose_stamps_are_corrected(camp)
-    found = values(camp)
-    with promised():
-        assert found == [2] * 3
+OLD = f'{ONE}logger = "old"\n'
+NEW = f"until = {iso(24)}\n[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\nfrom = {iso(24)}\n"
+NEW += 'logger = "new"\n'
+IN_CAMP, IN_GROUND = 18, -1.5
+
+
+def swap(camp, in_camp, new, before=OLD):
+    """The old logger's file goes in before the site file says that it came out at hour 24."""
+    camp.site.write_text(before)
+    camp.submit(0, table("0", dict.fromkeys(range(24), IN_GROUND) | dict.fromkeys(in_camp, IN_CAMP)), hour=80)
+    camp.site.write_text(before + NEW)
+    camp.submit(0, table("0", dict.fromkeys(new, IN_GROUND)), "--for", "new", hour=82)
+    camp.fly(83)
+
+
+@pytest.mark.parametrize("minutes", [0, 1, 20, 30, 40, 59])
+@pytest.mark.parametrize("hours_in_camp", [2, 23])
+def test_two_loggers_rows_of_one_time_are_conflicts_whatever_their_minutes(camp, minutes, hours_in_camp):
+    swap(camp, range(24, 24 + hours_in_camp), [hour + minutes / 60 for hour in range(24, 72)])
+    site = camp.load().site
+    assert set(site.series("Ridge")[0].dropna()) == {IN_GROUND}
+    assert site.means("Ridge", "1D")[0].fillna(0).tolist() == [IN_GROUND, 0, IN_GROUND]
+    assert set(site.flags("Ridge")[0]) == {"good", "conflict"}
+    assert ("may be of another logger" in camp.export()) == bool(minutes)
+
+
+def test_so_are_a_new_loggers_rows_from_before_it_went_in(camp):
+    camp.site.write_text(OLD)
+    camp.submit(0, table("0", dict.fromkeys(range(24), IN_GROUND)), hour=30)
+    camp.submit(0, table("0", {21.2: IN_CAMP, 22.2: IN_CAMP, 23.2: IN_CAMP, 24.2: IN_GROUND}), hour=30)
+    camp.fly(31)
+    camp.site.write_text(OLD + NEW)
+    assert {row[0] for row in camp.series().values()} == {IN_GROUND, None}
+
+
+def test_to_withdraw_the_old_loggers_rows_gives_the_new_ones_back(camp):
+    swap(camp, range(24, 48), [hour + 0.25 for hour in range(24, 72)])
+    mend = (
+        f'[[borehole.correction]]\nname = "camp"\ndiscard = true\nfrom = {iso(24)}\ntaken_until = {iso(81)}'
+    )
+    camp.site.write_text(OLD + NEW + mend)
+    assert camp.load().site.means("Ridge", "1D")[0].tolist() == [IN_GROUND] * 3
+    assert "another logger" not in camp.export()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_quick_swap_and_clocks_that_jitter_are_no_conflict(camp, seed):
+    rng = random.Random(seed)
+    camp.site.write_text(OLD + NEW)
+    for name, hours in ("old", [hour + 0.8 for hour in range(24)]), ("new", range(24, 72)):
+        rows = {hour + rng.uniform(0, 0.19): IN_GROUND for hour in hours}
+        camp.submit(0, table("0", rows), "--for", name, hour=80)
+        camp.submit(0, table("0", rows), "--for", name, "--again", hour=80)
+    camp.fly(81)
+    assert [row[0] for row in camp.series().values()] == [IN_GROUND] * 72
+
+
+@pytest.mark.parametrize("quick", [range(4), range(8, 12), range(30, 34), range(44, 48)])
+def test_nor_is_one_files_quicker_spell_away_from_the_swap(camp, quick):
+    camp.site.write_text(OLD + NEW)
+    hours = sorted([*range(48), *(hour + 0.5 for hour in quick)])
+    for name in "new", "old":
+        camp.submit(0, table("0", dict.fromkeys(hours, IN_GROUND)), "--for", name, hour=50)
+    camp.fly(51)
+    assert [row[0] for row in camp.series().values()] == [IN_GROUND] * 52
+
+
+def test_two_files_that_overlap_only_away_from_the_swap_are(camp):
+    swap(camp, range(30, 36), [hour + 0.25 for hour in range(24, 72)])
+    assert {row[0] for row in camp.series().values()} == {IN_GROUND, None}
+
+
+CASES = ["swapped", "swapped_late", "without_a_site_file", "renamed", *(f"corrected-{n}" for n in range(40))]
+
+
+@pytest.fixture(scope="module")
+def made_by_0_5_0(tmp_path_factory) -> Path:
+    with tarfile.open(EARLIER / "0.5.0-sites.tar.xz") as packed:
+        packed.extractall(folder := tmp_path_factory.mktemp("earlier"), filter="data")
+    return folder
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_an_archive_and_site_file_of_0_5_0_give_what_that_release_exported(made_by_0_5_0, tmp_path, case):
+    frostline("export", made_by_0_5_0 / case, "--out", tmp_path)
+    then = made_by_0_5_0 / case / "exported"
+    for path in *then.glob("raw/*"), *then.glob("boreholes/*"):
+        lines = (tmp_path / "site" / path.relative_to(then)).read_text().splitlines()
+        if path.parent.name == "raw":
+            assert {line.rpartition(",")[2] for line in lines} == {"site_revision", "0"}
+            lines = [line.rpartition(",")[0] for line in lines]
+        assert lines == path.read_text().splitlines()
+
+
+def test_after_an_upgrade_the_rows_that_a_mote_took_are_not_new_and_old_mends_spare_the_next(tmp_path):
+    def submit(rows, hour, is_upgraded):
+        with pytest.MonkeyPatch.context() as patch:
+            camp = Camp(tmp_path, patch)
+            camp.taken = taken
+            if not is_upgraded:
+                camp.pack_as_0_5_0()
+            said = camp.submit(0, table("0", rows), hour=hour).stdout
+            camp.fly(40 + len(taken))
+            return said, camp.series()
+
+    taken, site = [], tmp_path / "site.toml"
+    site.write_text(ONE)
+    submit({0: 9}, 20, False)
+    site.write_text(f'{ONE}[[borehole.correction]]\nname = "a"\ndiscard = true\ntaken_until = {iso(24)}')
+    submit({1: 1}, 25, False)
+    said, series = submit({0: 9, 1: 1, 2: 2}, 21, True)  # by a clock that has been set back
+    assert "(1 new)" in said and series == {1: [1, None, None], 2: [2, None, None]}

@@ -1,0 +1,64 @@
+"""Serial numbers in loggers' files, by which a new logger's file is refused under the old logger's label."""
+
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from frostline.errors import UserError
+
+_HEAD_LINES = 10
+_SERIAL = re.compile(
+    r"""\A\W{0,2}TOA5"?,(?:"[^"]*"|[^",]*),[^,]*,"?(\w+)  # Campbell: after the station's name and the model
+    | \bLGR\ S/N:\ (\w+)  # HOBO
+    | \A\W{0,2}(?i:logger):\ [\#$](\w+)  # GeoPrecision
+    | \A\W{0,2}RBR\ \S+\ +[\d.]+\ +(\d+)  # RBR: after the model and its firmware
+    """,
+    re.VERBOSE,
+)
+
+
+def serials_in(lines: Sequence[str]) -> set[str]:
+    """Most files state one or none. A table that joins several HOBO loggers has the number of each."""
+    matches = (match for line in lines[:_HEAD_LINES] for match in _SERIAL.finditer(line))
+    return {_plain("".join(match.groups(""))) for match in matches} - {""}
+
+
+def _plain(serial: str) -> str:
+    return serial.upper().lstrip("0")
+
+
+def require_declared(path: Path, found: set[str], declared: str, deployment: str) -> None:
+    if _plain(declared) not in found:
+        raise UserError(
+            f"{path} is from the logger with serial number {min(found)}, and the site file has"
+            f" {declared} for {deployment}; check --for, or add a deployment for this logger"
+        )
+
+
+def require_as_before(
+    path: Path,
+    found: set[str],
+    deployment: str,
+    note: Path,
+    first: bytes,
+    is_taken: Callable[[bytes], object],
+) -> None:
+    """Compare with the last file that went in for this deployment, or else note this file in `note`.
+
+    The note has the file's `first` payload, so that a file which the mote never took does not count.
+    """
+    with suppress(OSError, ValueError):
+        payload, *before = note.read_text("utf-8").split()
+        if before and is_taken(bytes.fromhex(payload)):
+            if found.isdisjoint(before):
+                raise UserError(
+                    f"{path} is from the logger with serial number {min(found)}, and earlier files for"
+                    f" {deployment} were from {before[0]}. If the logger was replaced, end that deployment"
+                    " with `until`, add another, and give each a `logger` label. If this is the right"
+                    f' logger, add `serial = "{min(found)}"` to the deployment'
+                )
+            return
+    with suppress(OSError):  # `Taken` reports a folder that cannot be written
+        note.parent.mkdir(parents=True, exist_ok=True)
+        note.write_text(" ".join([first.hex(), *sorted(found)]), "utf-8")
