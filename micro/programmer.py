@@ -11,7 +11,7 @@ from typing import NoReturn
 from frostline.device.coprocessor.line import BITS_PER_BYTE, DEFAULT_BAUD
 from frostline.device.coprocessor.messages import VERSION
 from frostline.device.coprocessor.port import LINK_LAYER
-from frostline.device.eui64 import pack_eui64
+from frostline.device.eui64 import emulated_eui64, pack_eui64
 from frostline.device.files import open_locked, write_private
 from frostline.device.first_image import owner_record, prepare_flash
 from frostline.device.flash import open_flash
@@ -39,7 +39,7 @@ def run(path: Path, radio: Path, heap_kb: int) -> NoReturn:
     interpreter.build(rom)
     values = asdict(settings) | {
         "fingerprint": owner_record(config).fingerprint,
-        "eui64": pack_eui64(settings.eui64),
+        "eui64": pack_eui64(settings.eui64 or emulated_eui64(config.mote)),
         "flash": str(folder.flash),
         "radio": str(radio),
         "version": VERSION,

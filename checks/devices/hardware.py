@@ -49,6 +49,9 @@ class Air:
         _batch("tc", [f"qdisc add dev {name} ingress\nfilter add dev {name} {lossy}" for name in names])
         _batch("ip", [f"link set {name} up" for name in names])
 
+    def eui64(self, radio):
+        return Path(f"/sys/class/net/wpan{radio}/address").read_text().strip()
+
     def link(self, one, other):
         self._both_ways(_NEW_EDGE, one, other)
 

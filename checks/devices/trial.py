@@ -70,7 +70,9 @@ class Trial:
         self._daemons = Daemons(WORK / "motes", flashes, WORK / "logs")
         options = "--motes", MOTES, "--readings-per-hour", READINGS_PER_HOUR, "--speed", speed
         call("survey", "new", self._survey.parent, *options)
-        call("provision", self._survey, "--out", WORK / "motes")
+        rows = "".join(f"{mote},{self._air.eui64(mote)}\n" for mote in range(MOTES))
+        (WORK / "radios.csv").write_text(f"mote,eui64\n{rows}")
+        call("provision", self._survey, "--eui64s", WORK / "radios.csv", "--out", WORK / "motes")
         self._start_unix_s = tomllib.loads(self._survey.read_text())["start_unix_s"]
 
     def play(self):

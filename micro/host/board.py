@@ -22,7 +22,7 @@ _REPEAT_MS = 100  # of a `Hello` or an `Ask`
 
 
 def boot(rom: dict[str, Any], report: list[Any]) -> Mote:
-    if rom["eui64"] and bytes.fromhex(rom["eui64"]) != report[-1]:
+    if bytes.fromhex(rom["eui64"]) != report[-1]:
         raise OSError("this mote is bound to another radio")
     keys = {name: bytes.fromhex(rom["config"][name]) for name in ("mesh_key", "own_key")}
     config, rng = MoteConfig(**rom["config"] | keys), TrueRandom()

@@ -1,114 +1,107 @@
-"""An id runs on one radio only, until the operator says that it has moved."""
+"""An id has one board. A folder that is copied to another, at any moment, does not act as its mote."""
 
+import random
 import re
 import shutil
-import struct
-import subprocess
 import tarfile
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from frostline.device import binding, daemon, radio
-from frostline.device.clock import uptime_s
-from frostline.device.eui64 import parse_eui64
+from frostline.device import binding, radio
 from frostline.device.radio import RadioDown
+from frostline.device.sensor import NotAccepted
 from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
-from frostline.formats.visit import EMPTIED
-from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio, wait_until
-from tests.support.commands import PROGRAM, frostline
+from tests.support.bench import SIX, Bench, wait_until
+from tests.support.boards import FIRST, SECOND, THIRD, bind
+from tests.support.commands import frostline
+from tests.support.daemon_boots import MISSING, boot, plug_in, submit, trouble_of
 from tests.support.sleeping_bench import SleepingBench
 from tests.support.small_mesh import fail
 
-FIRST, SECOND = "00:12:4b:00:00:00:00:01", "00:12:4b:00:00:00:00:02"
 EARLIER = Path(__file__).with_name("earlier")
+LOCAL = "6a:01:02:03:04:05:06:07"
 
 
-class Booted(Exception):
-    """The daemon has booted, and would now run."""
-
-
-@pytest.fixture
-def start(monkeypatch: pytest.MonkeyPatch):
-    """Returns what a start of the daemon is refused with, or nothing."""
-
-    def run(made: daemon.Daemon) -> None:
-        raise Booted
-
-    def start(folder: Path, spec: str, *options: str) -> str:
-        with pytest.raises((Booted, UserError)) as end:
-            daemon.run_daemon(folder, spec, None, None, None, *options)
-        return str(end.value)
-
-    monkeypatch.setattr(daemon.Daemon, "run", run)
-    monkeypatch.setattr("signal.signal", lambda *_: None)
-    return start
-
-
-def on(eui64: str) -> str:
-    return f"{free_radio()}@{eui64}"
-
-
-def contents(folder: Path) -> dict[str, bytes]:
-    return {path.name: path.read_bytes() for path in folder.iterdir() if path.is_file()}
-
-
-def bound(folder: Path) -> str:
-    return read_settings(folder / "mote.toml").eui64
-
-
-def test_a_copy_on_another_board_stores_nothing_until_it_is_said_to_have_moved(tmp_path: Path) -> None:
-    with Bench(tmp_path, radio=on(FIRST)) as bench:
-        bench.start(0)
-        reading = bench.sensor(0).submit(b"before the move")
-        bench.kill(0)
-        before, bench.radio = contents(bench.folder(0)), on(SECOND)
-        command = [PROGRAM, "mote", bench.folder(0), "--radio", bench.radio]
-        for options in [], ["--moved-to", FIRST]:
-            done = subprocess.run([*command, *options], capture_output=True, text=True, timeout=PATIENCE_S)
-            assert done.returncode == 2 and f"bound to the radio {FIRST}" in done.stderr
-            assert f"--moved-to {SECOND}" in done.stderr and contents(bench.folder(0)) == before
-        with subprocess.Popen([*command, "--moved-to", SECOND.upper()]) as moved:
-            try:
-                wait_until(lambda: bound(bench.folder(0)) == SECOND, "it is bound anew")
-            finally:
-                moved.kill()
-        bench.start(0)
-        assert bench.sensor(0).fate(reading) == "pending"
-
-
-def test_a_wipe_does_not_free_the_id_and_nor_does_a_radio_with_no_address(tmp_path: Path, start) -> None:
-    folder = Bench(tmp_path).folder(0)
-    assert not start(folder, on(FIRST))
-    (folder / "flash").unlink()
-    assert "another board" in start(folder, on(SECOND)) and "has no EUI-64" in start(folder, free_radio())
-    assert not (folder / "flash").exists() and not start(folder, on(FIRST))
-
-
-def test_the_old_board_is_another_once_the_mote_has_moved(tmp_path: Path, start) -> None:
-    folder = Bench(tmp_path).folder(0)
-    assert not start(folder, on(FIRST)) and not start(folder, on(SECOND), SECOND)
-    assert "another board" in start(folder, on(FIRST), SECOND)
-
-
-def provision(folder: Path, table: str, *options: object):
+def provision(folder, table, *options, out="m"):
     if not (folder / "survey").exists():
         frostline("survey", "new", folder / "survey", *SIX)
-    (folder / "radios.csv").write_text(table)
-    return frostline(
-        "provision", folder / "survey", "--eui64s", folder / "radios.csv", "--out", folder / "m", *options
-    )
+    if table:
+        (folder / "radios.csv").write_text(table)
+        options += "--eui64s", folder / "radios.csv"
+    return frostline("provision", folder / "survey", "--out", folder / out, *options).stdout
 
 
-def test_of_two_boards_from_one_first_image_only_the_provisioned_one_runs(tmp_path: Path, start) -> None:
-    provision(tmp_path, "EUI64;Mote\n00-12-4B-00-00-00-00-01;0\n00124b0000000002;6\n", "--motes", 0)
-    copy = shutil.copytree(tmp_path / "m/0", tmp_path / "copy")
-    assert "another board" in start(copy, on(SECOND)) and contents(copy) == contents(tmp_path / "m/0")
-    assert not start(tmp_path / "m/0", on(FIRST))
-    provision(tmp_path, (tmp_path / "radios.csv").read_text(), "--add", 1)
-    assert bound(tmp_path / "m/6") == SECOND
+def mote_on(tmp_path, eui64, *options, out="m"):
+    provision(tmp_path, eui64 and f"mote,eui64\n0,{eui64}\n", "--motes", 0, *options, out=out)
+    return tmp_path / out / "0"
+
+
+def copy_of(folder, name="copy"):
+    return shutil.copytree(folder, folder.with_name(name), ignore=shutil.ignore_patterns("*.sock"))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_copy_acts_as_its_mote_whenever_it_was_made_and_whatever_befalls_it(tmp_path, seed):
+    """Half of the folders are a bench's, which are provisioned with no address."""
+
+    def take_copy(_=None):
+        copies.append(copy_of(original, f"copy{len(copies)}"))
+
+    def befall(folder):
+        match rng.choice(["nothing", "wipe", "new settings", "first image", "lost files"]):
+            case "wipe":
+                (folder / "flash").unlink(missing_ok=True)
+            case "new settings":
+                shutil.copy(new / "mote.toml", folder)
+            case "first image":
+                shutil.copy(first_image, folder)
+            case "lost files" if folder != original:
+                for name in rng.sample(["bound.toml", "stamp", "stamp.txt"], 2):
+                    (folder / name).unlink(missing_ok=True)
+
+    rng, copies, on = random.Random(seed), [], ["wpan", "udp"][seed % 2]
+    original, new = mote_on(tmp_path, FIRST * (on == "wpan")), mote_on(tmp_path, "", "--again", out="new")
+    first_image = shutil.copy(original / "first-flash.img", tmp_path)
+    for _ in range(2):
+        take_copy()
+        assert boot(original, FIRST, take_copy, on=on)
+        befall(original)
+    for copy in [*copies, copy_of(new, "again")]:
+        for _ in range(3):
+            assert not boot(copy, rng.choice([SECOND, LOCAL, *[MISSING] * (on == "wpan")]), on=on)
+            befall(copy)
+    assert boot(original, FIRST, on=on)
+
+
+def test_a_folder_runs_on_its_own_board_after_a_start_on_another(tmp_path):
+    folder, said = copy_of(mote_on(tmp_path, FIRST)), []
+    assert not boot(folder, SECOND, lambda made: said.append(trouble_of(made)))
+    assert f"bound to the radio {FIRST}, and this one is {SECOND}" in said[0] and "--add" in said[0]
+    assert not boot(folder, "", on="udp") and boot(folder, FIRST)
+
+
+def test_a_benchs_folder_runs_on_no_device_until_it_is_given_an_address(tmp_path):
+    assert "only for a bench: 0" in provision(tmp_path, "", "--motes", 0)
+    folder, said = tmp_path / "m/0", []
+    assert not boot(folder, FIRST, lambda made: said.append(trouble_of(made)))
+    assert "--motes 0 --again --eui64s" in said[0] and f"0,{FIRST}" in said[0]
+    shutil.copy(mote_on(tmp_path, FIRST, "--again", out="new") / "mote.toml", folder)
+    assert boot(folder, FIRST) and not boot(folder, SECOND)
+
+
+def test_a_run_with_no_address_does_not_make_a_copy_the_original(tmp_path):
+    copy = copy_of(folder := mote_on(tmp_path, ""))
+    assert boot(copy, "", on="udp") and not boot(copy, SECOND, on="udp")
+    assert boot(folder.rename(tmp_path / "renamed"), FIRST, on="udp")
+
+
+def test_the_table_may_come_from_a_spreadsheet_and_serves_for_added_motes(tmp_path):
+    table = "EUI64;Mote\n00-12-4B-00-00-00-00-01;0\n00124b0000000002;6\n"
+    assert "bench" not in provision(tmp_path, table, "--motes", 0) + provision(tmp_path, table, "--add", 1)
+    assert boot(tmp_path / "m/0", FIRST) and boot(tmp_path / "m/6", SECOND)
 
 
 @pytest.mark.parametrize(
@@ -120,141 +113,106 @@ def test_of_two_boards_from_one_first_image_only_the_provisioned_one_runs(tmp_pa
         (f"0,{FIRST}\n1,1.24E+13\n", "line 3: '1.24E+13' is no EUI-64"),
     ],
 )
-def test_a_bad_table_provisions_nothing(tmp_path: Path, rows: str, cause: str) -> None:
+def test_a_bad_table_provisions_nothing(tmp_path, rows, cause):
     with pytest.raises(UserError, match=re.escape(cause)):
         provision(tmp_path, f"mote,eui64\n{rows}", "--motes", "0-1")
     assert not (tmp_path / "m").exists()
 
 
+def test_an_id_is_not_provisioned_for_a_second_radio(tmp_path):
+    mote_on(tmp_path, FIRST)
+    with pytest.raises(UserError, match=r"never moves.*--add"):
+        mote_on(tmp_path, SECOND, "--again", out="new")
+    folder = mote_on(tmp_path, "", "--again", out="new")
+    assert not boot(folder, SECOND) and boot(folder, FIRST)
+
+
+@pytest.mark.parametrize("from_a_backup", [False, True])
+@pytest.mark.parametrize("named", ["", FIRST, SECOND])
+def test_a_binding_outlasts_new_settings(tmp_path, from_a_backup, named):
+    """A backup, like a survey of 0.4.0, has no record of the radios. Nor has a bench."""
+    folder = mote_on(tmp_path, FIRST * from_a_backup)
+    assert boot(folder, FIRST, on="udp")
+    frostline("survey", "change", tmp_path / "survey", "-k", 12)
+    if from_a_backup:
+        (tmp_path / "survey/provisioned.txt").unlink()
+    shutil.copy(mote_on(tmp_path, named, "--again", out="new") / "mote.toml", folder)
+    assert not boot(folder, SECOND) and not boot(folder, "", on="udp") and boot(folder, FIRST)
+    assert read_settings(folder / "mote.toml").config.readings_per_hour == 12
+
+
+def test_a_disk_that_takes_no_settings_stops_no_mote(tmp_path, monkeypatch):
+    folder = mote_on(tmp_path, FIRST)
+    monkeypatch.setattr(binding, "write_settings", fail)
+    assert boot(folder, FIRST) and not boot(folder, SECOND)
+
+
 @pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
-def test_a_mote_of_an_earlier_release_is_bound_at_its_first_start(tmp_path_factory, start, release) -> None:
+def test_a_mote_of_an_earlier_release_runs_once_it_is_given_its_address(tmp_path_factory, release):
     with tarfile.open(EARLIER / f"{release}{'-mote' * (release == '0.3.0')}.tar.gz") as kept:
         kept.extractall(site := tmp_path_factory.mktemp("up"), filter="tar")
-    folder = site / "motes/0"
+    folder, pending = site / "motes/0", []
     before = read_settings(folder / "mote.toml")
-    assert not start(folder, on(FIRST))
+    assert not boot(folder, FIRST, lambda made: pending.append(made._status()["pending"]))
+    bind(folder, FIRST)
+    assert boot(folder, FIRST, lambda made: pending.append(made._status()["pending"]))
+    assert pending[0] == pending[1] and not boot(folder, SECOND)
     assert read_settings(folder / "mote.toml") == replace(before, eui64=FIRST)
-    assert "another board" in start(folder, on(SECOND))
 
 
-def test_a_disk_that_will_not_take_the_binding_stops_no_mote(
-    tmp_path: Path, start, monkeypatch, caplog
-) -> None:
-    folder = Bench(tmp_path).folder(0)
-    monkeypatch.setattr(binding, "write_settings", fail)
-    assert not start(folder, on(FIRST)) and "a copy of it could run" in caplog.text
-
-
-class Kernel:
-    """Stands for one whose only interface is wpan0, which is down."""
-
-    def __init__(self, patch: pytest.MonkeyPatch, eui64: str) -> None:
-        self.eui64 = eui64
-        patch.setattr(radio, "_ask_interface", self._ask)
-        patch.setattr(radio, "WpanRadio", self._open)
-
-    def _ask(self, _link: object, _interface: str, request: int) -> bytes:
-        if not self.eui64:
-            raise OSError("No such device")
-        assert request == 0x8927
-        return struct.pack("H22s", 804, bytes.fromhex(self.eui64.replace(":", "")))
-
-    def _open(self, *_: object) -> None:
-        raise RadioDown("wpan0 is down")
-
-
-def test_a_kernels_radio_is_known_even_while_it_is_down(tmp_path: Path, start, monkeypatch) -> None:
-    folder, kernel = Bench(tmp_path).folder(0), Kernel(monkeypatch, FIRST)
-    assert not start(folder, "wpan:wpan0") and bound(folder) == FIRST
-    kernel.eui64 = SECOND
-    assert "another board" in start(folder, "wpan:wpan0")
-
-
-def test_one_that_is_missing_at_the_start_is_checked_when_it_comes(
-    tmp_path: Path, start, monkeypatch
-) -> None:
-    def run(made: daemon.Daemon) -> None:
-        assert "no interface wpan0" in made._status()["troubles"][0]
-        kernel.eui64 = SECOND
-        made._radio._check()
-
-    folder, kernel = Bench(tmp_path).folder(0), Kernel(monkeypatch, FIRST)
-    start(folder, "wpan:wpan0")
-    kernel.eui64 = ""
-    monkeypatch.setattr(daemon.Daemon, "run", run)
-    assert "another board" in start(folder, "wpan:wpan0")
+def test_a_mote_whose_radio_has_died_logs_through_restarts(tmp_path):
+    folder = copy_of(mote_on(tmp_path, FIRST))  # as it gets to its device
+    assert not boot(folder, MISSING), "a copy on another board would look the same"
+    assert boot(folder, MISSING, plug_in(FIRST), plug_in(MISSING))
+    assert boot(folder, MISSING) and boot(folder, MISSING) and not boot(copy_of(folder, "other"), MISSING)
 
 
 @pytest.mark.parametrize("found", [FIRST, SECOND])
-@pytest.mark.parametrize("comes", ["while it runs", "before a restart"])
-def test_a_mote_logs_with_no_radio_and_no_radio_strands_what_it_took(
-    tmp_path: Path, start, monkeypatch, found: str, comes: str
-) -> None:
-    def submit(made: daemon.Daemon) -> dict[str, str]:
-        return made._answer_sensor({"do": "submit", "payload": "00", "uptime_s": uptime_s()})
+@pytest.mark.parametrize("comes", ["while it runs", "after a restart"])
+def test_a_disk_that_is_moved_to_a_board_with_no_radio_keeps_what_it_took(tmp_path, found, comes):
+    """Nothing tells it from the mote with a dead radio, until it has one."""
 
-    def log(made: daemon.Daemon) -> None:
+    def log(made):
         taken.append(submit(made)["reading"])
-        raise Booted
 
-    def find_radio(made: daemon.Daemon) -> None:
-        kernel.eui64 = found
-        made._radio._check()
-        assert [made._fate(one)["state"] for one in taken] == ["pending"] * 2
-        assert made._mote.state.is_disowned == ("refused" in submit(made)) == (found == SECOND)
-        assert not made._binding.may_leave
-        made._binding.answer_drone(EMPTIED)
-        assert made._binding.may_leave == (found == SECOND)
-        raise Booted
+    def has_them(made):
+        assert [made._fate(one)["state"] for one in taken] == ["pending"] * len(taken)
 
-    folder, kernel, taken = Bench(tmp_path).folder(0), Kernel(monkeypatch, FIRST), []
-    start(folder, "wpan:wpan0")
-    kernel.eui64 = ""
-    monkeypatch.setattr(daemon.Daemon, "run", log)
-    assert not start(folder, "wpan:wpan0") and not start(folder, "wpan:wpan0")
-    kernel.eui64 = "" if comes == "while it runs" else found
-    monkeypatch.setattr(daemon.Daemon, "run", find_radio)
-    assert not start(folder, "wpan:wpan0")
+    folder, taken = mote_on(tmp_path, FIRST), []
+    assert boot(folder, FIRST, log) and boot(folder, MISSING, log)
+    start = (MISSING, log, plug_in(found)) if comes == "while it runs" else (found,)
+    assert boot(folder, *start, has_them) == boot(folder, MISSING, has_them) == (found == FIRST)
 
 
-def test_a_radio_that_fails_once_it_has_been_seen_stops_no_reading(tmp_path, start, monkeypatch) -> None:
-    def run(made: daemon.Daemon) -> None:
-        for kernel.eui64 in FIRST, "":
-            made._radio._check()
-        submit = {"do": "submit", "payload": "00", "uptime_s": uptime_s()}
-        assert "reading" in made._answer_sensor(submit)
-        raise Booted
-
-    folder, kernel = Bench(tmp_path).folder(0), Kernel(monkeypatch, FIRST)
-    start(folder, "wpan:wpan0")
-    kernel.eui64 = ""
-    monkeypatch.setattr(daemon.Daemon, "run", run)
-    assert not start(folder, "wpan:wpan0")
+def test_a_radio_that_is_swapped_under_a_running_daemon_is_noticed(tmp_path):
+    folder = mote_on(tmp_path, FIRST)
+    assert not boot(folder, FIRST, plug_in(THIRD)) and boot(folder, THIRD, plug_in(FIRST))
 
 
-def test_an_address_that_the_kernel_draws_at_each_boot_binds_nothing(
-    tmp_path, start, monkeypatch, caplog
-) -> None:
-    folder, kernel = Bench(tmp_path).folder(0), Kernel(monkeypatch, "")
-    for kernel.eui64 in "6a:01:02:03:04:05:06:07", "de:11:12:13:14:15:16:17":
-        assert not start(folder, "wpan:wpan0")
-    assert not bound(folder) and "a copy of it could run" in caplog.text
-
-
-def test_an_interface_of_another_kind_gives_no_address() -> None:
+def test_an_interface_of_another_kind_gives_no_address():
     with pytest.raises(RadioDown, match=r"lo is no 802\.15\.4 interface"):
         radio.eui64_of("wpan:lo")
 
 
-def test_a_daemon_stops_when_its_coprocessor_is_another(tmp_path: Path) -> None:
+def test_a_malformed_address_is_refused_before_anything_is_written(tmp_path):
+    folder = Bench(tmp_path).folder(0)
+    with pytest.raises(UserError, match="is no EUI-64"):
+        boot(folder, "00:12", on="udp")
+    assert not (folder / "flash").exists()
+
+
+def test_a_daemon_stops_acting_as_its_mote_when_its_coprocessor_is_another(tmp_path):
+    def is_refused():
+        return any("board: mote 2" in one for one in bench.sensor(2).status()["troubles"])
+
     with SleepingBench(tmp_path) as bench:
         bench.start(2)
-        assert bound(bench.folder(2)) == parse_eui64("0000000100000002")
+        reading = bench.sensor(2).submit(b"on its own radio")
         bench.kill_radios()
         bench.start_radios("--batch", "2")
-        assert bench.daemons[2].wait(PATIENCE_S) == 2
-        bench.wait_for_log(2, "--moved-to 00:00:00:02:00:00:00:02")
-        flash = (bench.folder(2) / "flash").read_bytes()
-        command = [PROGRAM, "mote", bench.folder(2), "--radio", bench.radio]
-        assert "another board" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
-        assert (bench.folder(2) / "flash").read_bytes() == flash
+        wait_until(is_refused, "it has seen the other radio")
+        with pytest.raises(NotAccepted, match="00:00:00:02:00:00:00:02"):
+            bench.sensor(2).submit(b"on another")
+        bench.kill(2)
+        bench.start(2)
+        assert is_refused() and bench.sensor(2).fate(reading) == "pending"

@@ -8,10 +8,10 @@ import pytest
 from frostline.drone.archive import open_archive
 from frostline.drone.collector import Collector
 from frostline.drone.visit_client import VisitFailed
-from tests.device.test_other_boards import FIRST, SECOND, THIRD, started
 from tests.drone.teams import Teams
 from tests.drone.test_own_readings import misread
 from tests.support import desk
+from tests.support.boards import FIRST, SECOND, THIRD, started
 from tests.support.statements import Field
 
 CALLS_AT_A_STOP = 8
@@ -66,8 +66,7 @@ class Doubled(Field):
         return self.calls >= CALLS_AT_A_STOP * len(self.stops)
 
     def in_reach(self):
-        boards = self.stops[min(self.calls // CALLS_AT_A_STOP, len(self.stops) - 1)]
-        return [board for board in boards if not self.bindings[board].may_leave]
+        return self.stops[min(self.calls // CALLS_AT_A_STOP, len(self.stops) - 1)]
 
     def fly_over(self, *stops, orders=()):
         """Each stop has some boards, the quickest first. The other motes come into reach after the last."""
@@ -128,7 +127,7 @@ def test_whatever_the_boards_and_the_route(tmp_path, monkeypatch, seed):
 def test_a_copy_costs_its_original_neither_its_place_nor_the_new_key(tmp_path, monkeypatch, stops):
     field = Doubled(tmp_path, monkeypatch, (FIRST, SECOND))
     facts = field.fly_over(*stops, orders=["--roll-call", "--new-key"])
-    assert [one["eui64"] for one in facts["other_boards"]] == [SECOND] and field.bindings[1].may_leave
+    assert [one["eui64"] for one in facts["other_boards"]] == [SECOND] and field.bindings[1].trouble
     assert (
         facts["roster"]["motes"] == 6
         and field.record().keys.given_epochs[0] == field.record().keys.newest_key_epoch > 0
@@ -162,7 +161,7 @@ def test_a_copy_that_restarts_costs_its_original_no_more(tmp_path, monkeypatch, 
         monkeypatch.setattr(field.boards[1].mote._view, trouble, lambda: True)
         field.fly_over(*stops)
         since_s.append(field.record().vouches_from_s(0))
-        assert field.bindings[1].may_leave == (len(since_s) == 2 and trouble != "has_failed")
+        assert field.bindings[1].is_another_board
     field.fly_over([0])
     assert since_s == [field.record().vouches_from_s(0)] * 2
 
@@ -172,8 +171,9 @@ def test_but_one_that_has_run_as_the_mote_again_does(tmp_path, monkeypatch):
     shutil.copytree(tmp_path / "board1", tmp_path / "backup")
     field.fly_over([1], [0])
     shutil.copytree(tmp_path / "backup", tmp_path / "board1", dirs_exist_ok=True)
+    del field.boards[1]  # so its flash goes back too
     field.boot(1)
     restored_s = field.now_s
-    assert not field.bindings[1].is_dismissed
+    assert not field.bindings[1].is_another_board
     field.fly_over([0], [1])
     assert field.record().members.doubted_until_s(0) > restored_s

@@ -4,18 +4,16 @@ import shutil
 
 import pytest
 
-from tests.device.test_other_boards import FIRST, SECOND, started
 from tests.support import desk
+from tests.support.boards import FIRST, SECOND, started
 from tests.support.statements import Field
 
 
 @pytest.mark.parametrize("quicker", ["original", "copy"])
-@pytest.mark.parametrize("stays", [False, True], ids=["it leaves", "damage keeps it"])
 @pytest.mark.parametrize("flights", [1, 2])
-def test_the_readings_of_both_come_home(tmp_path, monkeypatch, quicker, stays, flights):
+def test_the_readings_of_both_come_home(tmp_path, monkeypatch, quicker, flights):
     def running():
-        names = sorted(hosts, key=lambda name: name != quicker)
-        return [name for name in names if not bindings[name].may_leave]
+        return sorted(hosts, key=lambda name: name != quicker)
 
     def ask_both(link, mote, frame, ask=desk._Link.ask):
         for host in hosts.values():
@@ -31,11 +29,9 @@ def test_the_readings_of_both_come_home(tmp_path, monkeypatch, quicker, stays, f
     shutil.copytree(tmp_path / "motes/0", tmp_path / "copy/0")
     for name, out, eui64 in ("original", "motes", FIRST), ("copy", "copy", SECOND):
         field.start(0, out=out)
-        hosts[name], bindings[name] = field.hosts[0], started(tmp_path / out / "0", eui64)
-        hosts[name].mote.attach_board(bindings[name].answer_drone)
+        hosts[name], bindings[name] = field.hosts[0], started(tmp_path / out / "0", eui64, field.hosts[0])
         if name == "original":
             field.fly("--trust-clock")
-    monkeypatch.setattr(hosts["copy"].mote._view, "may_have_withheld", lambda: stays)
     monkeypatch.setattr(desk._Link, "ask", ask_both)
     monkeypatch.setattr(desk._Link, "call", call_both)
     field.apart, field.frozen = {0}, {5}  # so the drone goes on calling

@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from tests.device.test_other_boards import FIRST, SECOND, started
 from tests.device.test_rival_boards import Boards, with_two_lives
 from tests.drone.archives import spoil
+from tests.support.boards import FIRST, SECOND, started
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_at_commit
 

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from frostline.drone.collector import Collector
-from tests.device.test_other_boards import FIRST, SECOND, break_off, started
+from tests.support.boards import FIRST, SECOND, break_off, started
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_at_commit
 
@@ -14,19 +14,17 @@ from tests.support.statements import Field, killed_at_commit
 class Boards(Field):
     """Mote 0's folder is copied at hour 1. One of the two boards is in the mesh and in the drone's reach."""
 
-    def __init__(self, folder, patch, radios=("", ""), is_said_to_move=False) -> None:
+    def __init__(self, folder, patch, radios=("", "")) -> None:
         super().__init__(folder, patch)
         copy = shutil.copytree(folder / "motes/0", folder / "copy/0")
-        self.hosts[0].mote.attach_board(started(folder / "motes/0", radios[0]).answer_drone)
+        started(folder / "motes/0", radios[0], self.hosts[0])
         self.log(1, 0)
         self.fly("--trust-clock")
         self.away = self.hosts[0]
         self.misleading.add(0)
         (copy / "flash").write_bytes(self.away.flash.image)
         self.start(0, out="copy")
-        binding = started(copy, radios[1], radios[1] if is_said_to_move else None)
-        binding.attach(self.hosts[0].mote.state)
-        self.hosts[0].mote.attach_board(binding.answer_drone)
+        started(copy, radios[1], self.hosts[0])
 
     def swap(self) -> None:
         self.hosts[0], self.away = self.away, self.hosts[0]
@@ -48,18 +46,14 @@ class Boards(Field):
         return {row[0] for row in self.accounts()[0].rows() if row[1] < self.now_s - 60 and from_s < row[2]}
 
 
-@pytest.mark.parametrize("is_said_to_move", [False, True])
-def test_the_readings_of_a_board_with_another_radio_are_named(tmp_path, monkeypatch, is_said_to_move):
-    boards = Boards(tmp_path, monkeypatch, (FIRST, SECOND), is_said_to_move)
+def test_the_readings_of_a_board_with_another_radio_are_named(tmp_path, monkeypatch):
+    boards = Boards(tmp_path, monkeypatch, (FIRST, SECOND))
     boards.log_on_both()
-    assert ("had a second board" in boards.fly("--trust-clock").stdout) != is_said_to_move
+    assert "had a second board" in boards.fly("--trust-clock").stdout
     boards.hold()
     assert boards.taken_s.keys() - boards.home
     boards.swap()
     boards.fly("--trust-clock")
-    if is_said_to_move:
-        boards.swap()
-        boards.fly("--trust-clock")
     assert not boards.kinds_from_now()
 
 

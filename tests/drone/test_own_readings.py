@@ -8,8 +8,8 @@ import pytest
 
 from frostline.formats.reading import salt_of, sign_reading, stamp_s_of
 from frostline.formats.survey import BLOCK_BYTES
-from tests.device.test_other_boards import FIRST, SECOND, started
 from tests.drone.teams import Teams
+from tests.support.boards import FIRST, SECOND, started
 from tests.support.desk import Desk
 from tests.support.stored import blocks_of
 
@@ -141,13 +141,13 @@ def test_nor_does_a_dismissed_board_pass_for_emptied_after_one(tmp_path, monkeyp
     with monkeypatch.context() as patch:
         misread(patch, desk.hosts[0], how, 512, 512)
         teams.fly("a")
-    assert binding.is_dismissed and not binding.may_leave
+    assert binding.is_another_board
     assert teams.told("a")["rosters"].devices.boards_of(0).is_awaited
     if lasts:
         misread(monkeypatch, desk.hosts[0], how, 512, 512)
     monkeypatch.setattr("frostline.drone.visit_client._SORTIE", b"next")
     teams.fly("a")
-    assert (taken == home(teams, "a")) != lasts and binding.may_leave
+    assert (taken == home(teams, "a")) != lasts
     assert not teams.told("a")["rosters"].devices.boards_of(0).is_awaited
 
 

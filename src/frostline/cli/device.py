@@ -31,7 +31,10 @@ from frostline.formats.survey import Survey
     help="For ids that were given before: your word that no other device will ever run under them.",
 )
 @click.option(
-    "--eui64s", type=Path, metavar="FILE", help="A table of mote,eui64. Each id then runs only on that radio."
+    "--eui64s",
+    type=Path,
+    metavar="FILE",
+    help="A table of mote,eui64: the address of each mote's radio. Only a bench can do without it.",
 )
 @click.option("--out", type=Path, required=True, metavar="DIR", help="Each mote gets a folder in here.")
 def provision(
@@ -45,11 +48,11 @@ def provision(
 ) -> None:
     """Make each mote's settings and first flash image, from the survey's file.
 
-    A mote's first image is made only once, and only in the folder that `survey new` made. Move each mote's
-    folder to its device, and keep no copy. With --add the survey's file changes, and the drone needs the new
-    one.
+    A mote's first image is made only once, and only in the folder that `survey new` made. Each id is
+    bound for good to the radio that --eui64s names, so a new board needs a new id from --add. With --add the
+    survey's file changes, and the drone needs the new one.
 
-    For example: frostline provision bench/survey.toml --out motes
+    For example: frostline provision glacier/survey.toml --eui64s radios.csv --out motes
     """
     from frostline.cli.flight_report import some
     from frostline.device.provision import SURVEY_FILE, add_motes, provision_motes
@@ -73,8 +76,11 @@ def provision(
         met = [mote for mote, was_met in known.items() if was_met]
         made = provision_motes(path, motes and sorted(set(motes)), out, again, radios, met)
     click.echo(f"{out}: folders for {len(made.motes):,} of the survey's motes. Move each to its device.")
-    if len(made.without_image) < len(made.motes):
-        click.echo("Keep no copy: a second board that is set up from one can hide sealed readings.")
+    if made.unbound:
+        click.echo(
+            f"With no radio's address, and so only for a bench: {some(made.unbound)}. For devices, give"
+            " --eui64s."
+        )
     if add:
         click.echo(
             f"New motes: {', '.join(map(str, made.motes))}. Give the drone the new {path.name}."
@@ -138,19 +144,7 @@ def _read_eui64s(path: Path) -> dict[int, str]:
 @click.option("--flash", type=Path, metavar="PATH", help="An MTD device or a file; FOLDER/flash by default.")
 @click.option("--socket", type=Path, metavar="PATH", help="For the sensor; FOLDER/sensor.sock by default.")
 @click.option("--battery", type=Path, metavar="DIR", help="For the drone: as /sys/class/power_supply/BAT0.")
-@click.option(
-    "--moved-to",
-    metavar="EUI64",
-    help="This board's radio: your word that the mote has moved here, and will never run on its old board.",
-)
-def mote(
-    folder: Path,
-    radio: str,
-    flash: Path | None,
-    socket: Path | None,
-    battery: Path | None,
-    moved_to: str | None,
-) -> None:
+def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None, battery: Path | None) -> None:
     """Run one mote on this device, from its provisioned FOLDER, until it is stopped.
 
     Its radio is of the kind that `survey new` chose. It logs to the standard error, and may be killed at
@@ -159,10 +153,8 @@ def mote(
     For example: frostline mote /var/lib/frostline --radio wpan:wpan0 --flash /dev/mtd0
     """
     from frostline.device.daemon import run_daemon
-    from frostline.device.eui64 import parse_eui64
 
     logging.basicConfig(format="%(levelname)s: %(message)s", level=logging.INFO)
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda *_: sys.exit())
-    own = parse_eui64(moved_to, "--moved-to: ") if moved_to else None
-    run_daemon(folder, radio, flash, socket, battery, own)
+    run_daemon(folder, radio, flash, socket, battery)

@@ -172,10 +172,10 @@ def _of_the_devices(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
     for board in facts.get("other_boards", ()):
         yield FlightWarning(
             MOTES,
-            f"mote {name([board['mote']])} has the radio {board['own_eui64']}, and"
-            f" {board['eui64'] or 'one with no EUI-64'} answered for it. That board does not count, and has"
-            " been stopped",
-            "if the mote has moved to it, start it with --moved-to",
+            f"mote {name([board['mote']])} has the radio {board['own_eui64'] or 'in its settings'}, and"
+            f" {board['eui64'] or 'one with no EUI-64'} answered for it. That board does not count, and"
+            " takes no readings",
+            "switch it off, or give it a new id with `frostline provision --add`",
         )
     if motes := name(facts.get("twins", ())):
         yield FlightWarning(

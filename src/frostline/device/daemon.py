@@ -21,13 +21,12 @@ from frostline.device.fates import KEPT, Fates
 from frostline.device.files import open_locked
 from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
-from frostline.device.flash_contents import register_in
 from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
 from frostline.device.outage import OutageWatch
 from frostline.device.own_index import OwnIndex
-from frostline.device.radio import DRONE, Radio, RadioDown, eui64_of, radio_opener
+from frostline.device.radio import DRONE, Radio, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
 from frostline.device.sensor_server import SensorServer, Undatable, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
@@ -50,7 +49,7 @@ from frostline.mote.events import (
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.retry import succeeds
-from frostline.mote.store.registers import DISMISSED, FATES
+from frostline.mote.store.registers import FATES
 from frostline.mote.time.clock import LAST_S
 
 # A neighbour's daemon needs so long, however fast a bench's clock runs. Earlier repeats would only delay it.
@@ -59,7 +58,6 @@ _ANSWER_MS_MAX = 1_000  # by that clock, or each lost frame would cost too long
 _WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
 _TEND_EVERY_REAL_S = 10.0
 _SAVE_EVERY_S = HOUR_S // 2
-_LEAVE_AFTER_REAL_S = 10.0  # the drone's last frame, so that an emptied board can repeat its last reply
 _SET_BACK_REAL_S_MAX = 10.0  # that leaves a reading's time good to a minute
 
 _log = logging.getLogger("frostline.mote")
@@ -71,13 +69,11 @@ def run_daemon(
     flash_path: Path | None,
     socket_path: Path | None,
     battery: Path | None = None,
-    moved_to: str | None = None,
 ) -> NoReturn:
     """Nothing is written until this process has the folder, the flash and the socket to itself."""
     folder = MoteFolder(path)
     settings = read_settings(folder.settings)
-    binding = Binding(folder.settings, settings, moved_to)
-    open_radio = _opener_for(settings, radio, binding)
+    open_radio = _opener_for(settings, radio)
     if battery:
         check_battery(battery)
     socket_path = socket_path or folder.socket
@@ -88,8 +84,6 @@ def run_daemon(
         )
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
-        if not (has_flash := (flash_path or folder.flash).exists()):
-            _check_radio(settings, radio, binding)
         flash = open_flash(flash_path or folder.flash, settings.config.flash_bytes)
         stack.callback(flash.close)
         listening_s = uptime_s()
@@ -97,12 +91,9 @@ def run_daemon(
         stack.callback(socket_path.unlink, missing_ok=True)
         try:
             flash.skip_bad_blocks(is_new=folder.first_image.exists() or folder.upgrade.exists())
-            if has_flash:
-                binding.recall(register_in(flash.contents(), DISMISSED))
-                _check_radio(settings, radio, binding)
             prepare_flash(flash, settings.config, folder.first_image)
             flash.check()
-            daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, binding)
+            daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, radio)
         except OSError as error:
             if not flash.last_error:
                 raise
@@ -113,30 +104,17 @@ def run_daemon(
         daemon.run()
 
 
-def _check_radio(settings: MoteSettings, spec: str, binding: Binding) -> None:
-    if settings.config.link_layer == DIRECT:
-        with suppress(RadioDown):  # then it is checked when it comes up
-            binding.check(eui64_of(spec))
-
-
-def _opener_for(
-    settings: MoteSettings, spec: str, binding: Binding
-) -> Callable[[], Radio] | Callable[[], Line]:
+def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Callable[[], Line]:
     if settings.config.link_layer != DIRECT:
         return line_opener(spec)
-    open_radio = radio_opener(spec, settings.config.mote)
-
-    def open_own_radio() -> Radio:
-        binding.check(eui64_of(spec))
-        return open_radio()
-
-    return open_own_radio
+    return radio_opener(spec, settings.config.mote)
 
 
 class Daemon:
     """Boots the mote when it is made, and is its host's `Outputs`.
 
     `open_radio` gives the `Line` to a co-processor, unless the survey's radios are always on.
+    `radio` is its name on the command line, by which an always-on radio's address is found.
     `listening_s` is the uptime since which requests may have been waiting at `listener`.
     """
 
@@ -149,10 +127,10 @@ class Daemon:
         folder: MoteFolder,
         battery: Path | None = None,
         listening_s: float | None = None,
-        binding: Binding | None = None,
+        radio: str = "",
     ) -> None:
         self._battery = battery
-        self._binding = binding = binding or Binding(folder.settings, settings)
+        self._binding = binding = Binding(folder, settings, is_on_udp=radio.startswith("udp:"))
         self._settings = settings
         self._flash = flash
         self._take_in_unread = partial(take_in_unread, folder, settings.config, flash)
@@ -195,11 +173,17 @@ class Daemon:
         self._standstill = None if sleeps else Standstill(settings.clock)
         if coprocessor:
             coprocessor.attach(self._host, self._take_frame, self._setting.note)
-        self._radio = coprocessor or RadioPort(self._host, open_radio, self._take_frame)
+        self._radio = coprocessor or RadioPort(
+            self._host, partial(self._open_checked, open_radio, radio), self._take_frame
+        )
         self._sensors = SensorServer(
             self._host, listener, self._answer_sensor, listening_s or uptime_s(), settings.clock.speed
         )
         self._tend()
+
+    def _open_checked(self, open_radio: Callable[[], Radio], spec: str) -> Radio:
+        self._binding.check(eui64_of(spec))
+        return open_radio()
 
     def _has_lost_time(self) -> bool:
         """At the boot. A clock with no battery starts again from 1970, or from a time that was saved.
@@ -214,8 +198,11 @@ class Daemon:
         self._host.run(self)
 
     def broadcast(self, frames: list[bytes]) -> None:
-        if not self._is_clock_stopped():
+        if not self._keeps_out():
             self._radio.send(frames)
+
+    def _keeps_out(self) -> bool:
+        return self._is_clock_stopped() or self._mote.state.is_on_another_board
 
     def _is_clock_stopped(self) -> bool:
         """Then it keeps out of the mesh. It would answer but never report, and all would wait for it."""
@@ -280,9 +267,7 @@ class Daemon:
             self._outages.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
-            if self._binding.may_leave:
-                self._host.later(_LEAVE_AFTER_REAL_S, self._binding.leave)
-        elif not self._is_clock_stopped():
+        elif not self._keeps_out():
             opened = mote.radio.opened
             mote.receive_frame(sender, frame, self._clock.now_s())
             self._keys.note_frame(sender, frame, mote.radio.opened > opened)
@@ -308,7 +293,6 @@ class Daemon:
             return {"error": f"a reading has {PAYLOAD_BYTES} bytes at most, and this has {len(payload)}"}
         if isinstance(told_uptime_s, bool) or not isinstance(told_uptime_s, int | float | None):
             return {"error": "uptime_s is not a number"}
-        self._binding.note_reading()
         clock_s = self._checked_s(self._fresh_s)
         if why := self._binding.trouble:
             self._mote.handle_timer(clock_s)
@@ -376,7 +360,7 @@ class Daemon:
         fates = list(self._fates.states.values())
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
         troubles.append(self._binding.trouble)
-        if mote.state.is_disowned and not self._binding.is_dismissed:
+        if mote.state.is_disowned and not self._binding.is_another_board:
             troubles.append(
                 "another device has its id, so it only relays; fly over each while the other is off, then"
                 " switch that off, and erase this flash"

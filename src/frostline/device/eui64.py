@@ -3,7 +3,6 @@
 from frostline.errors import UserError
 
 EUI64_BYTES = 8
-_LOCAL_OR_GROUP = 0x03  # bits of the first byte
 
 
 def name_eui64(raw: bytes) -> str:
@@ -25,7 +24,6 @@ def parse_eui64(text: str, where: str = "") -> str:
     return name_eui64(raw)
 
 
-def is_from_a_maker(eui64: str) -> bool:
-    """Linux gives a radio that has none a random address at each boot, which it marks as local."""
-    raw = pack_eui64(eui64)
-    return any(raw) and not raw[0] & _LOCAL_OR_GROUP
+def emulated_eui64(address: int, batch: int = 1) -> str:
+    """The EUI-64 that `frostline radios` gives the co-processor with that short address."""
+    return name_eui64(batch.to_bytes(4) + address.to_bytes(4))

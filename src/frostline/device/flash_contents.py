@@ -12,7 +12,6 @@ from frostline.formats.records import RECORDS, OwnerRecord
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store import registers
 from frostline.mote.store.chip import Chip
-from frostline.mote.store.store import streams_on
 from frostline.mote.store.stream import REGISTERS, Stream
 
 
@@ -34,11 +33,6 @@ def owner_of(image: bytes) -> OwnerRecord | None:
                 if raw[0] == registers.OWNER and isinstance(record := RECORDS.unpack(raw[1:]), OwnerRecord):
                     return record._replace(life=0)
     return None
-
-
-def register_in(image: bytes, kind: int) -> bytes:
-    chip = Chip(ImageFlash(image), len(image), lambda _: None)
-    return registers.Registers(chip, streams_on(chip)[REGISTERS]).get(kind)
 
 
 def records_in(block: bytes, index: int) -> set[bytes]:

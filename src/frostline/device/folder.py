@@ -9,7 +9,9 @@ class MoteFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.settings = path / "mote.toml"
-        self.bound_settings = path / "bound.toml"  # as they were last bound to a radio
+        self.bound_settings = path / "bound.toml"  # a copy, so that new settings cannot change the radio
+        self.stamp = path / "stamp"  # an empty file, whose inode and change time no copy has
+        self.stamp_identity = path / "stamp.txt"  # that inode and change time
         self.first_image = path / "first-flash.img"  # the first start moves it onto the flash
         self.flash = path / "flash"  # unless the daemon is given another
         self.upgrade = path / "upgrade.img"  # only while a former release's flash is being rewritten

@@ -15,6 +15,7 @@ from frostline.device.folder import MoteFolder
 from frostline.device.ledger import Ledger, sole_provisioner
 from frostline.device.radio import DRONE
 from frostline.device.settings_file import MoteSettings, write_settings
+from frostline.device.stamp import stamp
 from frostline.errors import UserError, writing
 from frostline.formats.survey import Survey, ids_max
 from frostline.formats.survey_file import pack_survey, read_survey
@@ -106,6 +107,7 @@ class Provisioned(NamedTuple):
     motes: Sequence[int]
     without_image: list[int]  # since they have had theirs, or may have
     is_from_a_copy: bool
+    unbound: list[int]  # whose settings name no radio
 
 
 def provision_motes(
@@ -120,8 +122,8 @@ def provision_motes(
 
     With `again`, "all" includes those that have been added.
     `again` is the operator's word that no other device will ever run under one of these ids.
-    `eui64s` are those of the motes' radios, to which their ids are then bound. Without them an id is bound as
-    it was last provisioned. Those that the drone has `met` were given, even if the ledger was rolled back.
+    `eui64s` are those of the motes' radios, to which their ids are then bound. An id that is bound already
+    keeps its radio. Those that the drone has `met` were given, even if the ledger was rolled back.
     """
     with sole_provisioner(home := path.resolve().parent):
         survey = read_survey(path)
@@ -148,18 +150,32 @@ def provision_motes(
                 " give a new board a new id with --add, or give --again if no other will ever run under it"
             )
         radios = {mote: eui64s[mote] for mote in motes if eui64s and eui64s[mote] != ledger.eui64s.get(mote)}
+        _refuse_moves(ledger, radios)
         ledger.eui64s |= radios
         try:
             with writing(out), atomic_writes() as draft:
-                _draft_folders(survey, motes, new, out, draft, ledger.eui64s, is_recalled=not eui64s)
+                _draft_folders(survey, motes, new, out, draft, ledger.eui64s)
                 if new or radios:
                     ledger.write(ledger.motes | new)
         except (UserError, KeyboardInterrupt):
             with suppress(UserError, OSError):
                 _take_back(Ledger(home, survey), new, out)
             raise
-        _sync_folders(motes, out)
-    return Provisioned(motes, given, not ledger.is_original)
+        _finish_folders(motes, new, out)
+    return Provisioned(motes, given, not ledger.is_original, _unbound(ledger, motes))
+
+
+def _refuse_moves(ledger: Ledger, eui64s: Mapping[int, str]) -> None:
+    if moved := eui64s.keys() & ledger.eui64s.keys():
+        mote = min(moved)
+        raise UserError(
+            f"mote {mote} is bound to the radio {ledger.eui64s[mote]}, and an id never moves to another;"
+            " give the new board a new id with --add, and retire this one"
+        )
+
+
+def _unbound(ledger: Ledger, motes: Sequence[int]) -> list[int]:
+    return [mote for mote in motes if mote not in ledger.eui64s]
 
 
 def _take_back(ledger: Ledger, new: set[int], out: Path) -> None:
@@ -189,8 +205,8 @@ def add_motes(
             _draft_folders(survey, motes, motes, out, draft, ledger.eui64s)
             ledger.write(ledger.motes.union(motes) if ledger.is_original else range(motes.stop))
         sync_folder(path.parent)
-        _sync_folders(motes, out)
-    return Provisioned(motes, [], not ledger.is_original)
+        _finish_folders(motes, motes, out)
+    return Provisioned(motes, [], not ledger.is_original, _unbound(ledger, motes))
 
 
 def _new_ids(survey: Survey, ledger: Ledger, count: int, first: int | None) -> range:
@@ -227,7 +243,6 @@ def _draft_folders(
     out: Path,
     draft: Callable[[Path], Path],
     eui64s: Mapping[int, str],
-    is_recalled: bool = False,
 ) -> None:
     """All that takes room is written before the ledger, and no file has its name until after it.
 
@@ -242,13 +257,14 @@ def _draft_folders(
         if mote in new:
             write_private(draft(folder.first_image), first_image(config))
         eui64 = eui64s.get(mote, "")
-        settings = MoteSettings(
-            survey.name, survey.protocol, *clock, config, survey.depths_m, eui64, is_recalled and bool(eui64)
-        )
+        settings = MoteSettings(survey.name, survey.protocol, *clock, config, survey.depths_m, eui64)
         write_settings(draft(folder.settings), settings)
 
 
-def _sync_folders(motes: Sequence[int], out: Path) -> None:
+def _finish_folders(motes: Sequence[int], new: Collection[int], out: Path) -> None:
+    """Only the first folder of an id is stamped, so that no two can pass for the original."""
     for mote in motes:
+        if mote in new:
+            stamp(MoteFolder(out / str(mote)))
         sync_folder(out / str(mote))
     sync_folder(out)

@@ -73,6 +73,7 @@ def radio_opener(spec: str, address: int) -> Callable[[], Radio]:
         return partial(WpanRadio, rest, address)
     network, _, port = rest.partition("@")[0].rpartition(":")
     if kind == "udp" and port.isdecimal() and 0 < int(port) < 1 << 16:
+        eui64_of(spec)
         try:
             return partial(UdpRadio, str(IPv4Address(network or _LOOPBACK_BROADCAST)), int(port), address)
         except ValueError:
@@ -88,7 +89,7 @@ def radio_opener(spec: str, address: int) -> Callable[[], Radio]:
 def eui64_of(spec: str) -> str:
     """Of a radio that `radio_opener` takes, even while it is down. UDP has only one that follows an @."""
     kind, _, rest = spec.partition(":")
-    if kind == "udp":
+    if kind != "wpan":
         return parse_eui64(rest.partition("@")[2], "--radio: ") if "@" in rest else ""
     try:
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as link:

@@ -4,7 +4,7 @@ import json
 from dataclasses import dataclass, replace
 from hashlib import blake2s
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
@@ -29,14 +29,9 @@ class MoteSettings:
     clock_speed: float
     config: MoteConfig
     depths_m: tuple[float, ...] = ()  # only for its sensor to ask: to a mote a payload is just bytes
-    eui64: str = ""  # of the radio that its id is bound to, if any (binding.py)
-    is_recalled: bool = False  # from an earlier provisioning, so the mote may know better
-    moved_between: tuple[str, ...] = ()  # the radios that the operator's word has moved it from and to
-    # That word is given until a drone has heard it, and stale if a drone has dismissed the board despite it.
-    word: Literal["none", "given", "stale"] = "none"
-    owes_drone: bool = False  # it was dismissed, and no drone has yet fetched all that its flash holds
-    dismissal: str = ""  # drawn at random for each, so that a drone knows one that it has already met
-    has_logged_blind: bool = False  # it took readings with no radio, and has seen none since
+    eui64: str = ""  # of the radio that its id is bound to; a bench's mote may have none (binding.py)
+    moved_between: tuple[str, ...] = ()  # the radios that `--moved-to` of 0.4.0 or 0.5.0 moved it from and to
+    dismissal: str = ""  # drawn at random when a drone dismisses the board, so that drones can recognise it
 
     @property
     def clock(self) -> SurveyClock:

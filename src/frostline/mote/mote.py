@@ -182,6 +182,8 @@ class Mote:
 
     def _take_frame(self, sender: int, frame: bytes) -> bool:
         """Return whether it held a message."""
+        if self.state.is_on_another_board:
+            return False
         if sender == self.config.mote:
             self._twins.take_frame(frame)
             return True

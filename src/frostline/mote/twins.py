@@ -39,10 +39,10 @@ class Twins:
         self._answers = TokenBucket(_FRAMES_AT_ONCE, 1 / _FRAME_EVERY_S)
 
     def take_frame(self, frame: bytes) -> None:
-        """One that came under the mote's own id. A board that the drone has dismissed claims no id."""
+        """Take a frame that came under the mote's own id."""
         radio, now_s = self._radio, self._state.now_s
         opened = open_frame(radio.layer.mesh_key, radio.mote, frame)
-        if not opened or self._state.is_on_another_board:
+        if not opened:
             return
         self._nonce = self._nonce or 1 + int.from_bytes(self._rng.randbytes(_NONCE_BYTES), "big")
         said = opened[0] if isinstance(opened[0], WhoElse) else WhoElse(0, 0)

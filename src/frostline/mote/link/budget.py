@@ -1,7 +1,7 @@
 """The transmit budget (promise 6): how many frames a mote may send in any hour.
 
 Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent.
-While the flash takes no reservation, the budget counts as spent.
+While the flash takes no reservation, the budget counts as spent. So it does on a board that is not the mote.
 *Bulk* frames carry readings or codewords, and may not take the last of the budget. *Unproven* frames
 answer what may be the drone or a recording of it (mote/visit.py), and have a few kept for them.
 Only time earns the replies to calls and recordings, so these take a fifth of the budget at most, and they
@@ -109,7 +109,7 @@ class TxBudget:
             while self._slots and self._slots[0][0] <= slot - _SLOTS:
                 self._spent -= self._slots.pop(0)[1]
         if self._unsaved_from is None:
-            return self._spent
+            return max(self._spent, _BUDGET) if self._store.is_on_another_board else self._spent
         return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
 
     def frames_left(self) -> int:

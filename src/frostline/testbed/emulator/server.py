@@ -16,6 +16,7 @@ from typing import NamedTuple
 from frostline.device.clock import SurveyClock, uptime_s
 from frostline.device.coprocessor.line import Line
 from frostline.device.coprocessor.messages import VERSION, Ask, Hello, Message, NoSession, Reply
+from frostline.device.eui64 import emulated_eui64, pack_eui64
 from frostline.device.radio import DRONE, RadioDown
 from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.orders import Result
@@ -138,7 +139,7 @@ class Server:
             )
         else:
             self.radios.set_clock_once(address, hello.tick / TICKS_PER_S - self._clock.now_s())
-            eui64 = self._settings.batch.to_bytes(4) + address.to_bytes(4)
+            eui64 = pack_eui64(emulated_eui64(address, self._settings.batch))
             session = Session(
                 line,
                 hello,
