@@ -6,7 +6,7 @@
 every Nth mote does so before the last three weeks, which makes ten years of flights quick to build. The
 borehole that is timed is always among them. A survey that FOLDER already has is used again.
 
-It runs on release 0.3.0 too, where it writes the archive as flights do. So it does with `--by-flights`.
+With `--by-flights` it writes the archive as flights do, and not as a merge does.
 """
 
 import argparse
@@ -31,10 +31,11 @@ from frostline.atomic_write import sync
 from frostline.cli.main import frostline
 from frostline.drone import archive as archives
 from frostline.drone.archive import Health, HealthRow, open_archive
+from frostline.drone.archive.saves import TWINS, Saved, Saves, text_of
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.drone.state import SurveyState
-from frostline.drone.state.stored import to_json
+from frostline.drone.state.visit_names import SORTIE_BYTES
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.probe import ProbeLayout
@@ -44,6 +45,7 @@ from frostline.formats.survey_file import read_survey
 MOTES, PER_HOUR, PER_BATCH, BOREHOLE = 3_000, 800, 50, 17
 FLIGHT_S, PER_FLIGHT, WINDOW_S = 12 * 3_600, 12 * PER_HOUR, 48 * 3_600
 FULL_FLIGHTS = 42
+SAVES = 100  # that are measured
 PROBE = ProbeLayout([0, 0.1, 0.2, 0.5, 1])
 PROGRAM = [sys.executable, "-m", "frostline"]
 
@@ -97,6 +99,11 @@ class Season:
         rosters.facts.numbered_s, rosters.facts.window_s = 0, WINDOW_S
         return rosters
 
+    def saves(self) -> Saves:
+        """Each flight is one sortie, which has saved the state at every visit."""
+        take_offs_s = (cover_of(flight).at_s for flight in range(self.flights))
+        return {self._rng.randbytes(SORTIE_BYTES).hex(): Saved(at_s, MOTES) for at_s in take_offs_s}
+
     def fill(self, path: Path, flights: int) -> None:
         """So many, one mote at a time, as a merge writes them."""
 
@@ -117,7 +124,7 @@ class Season:
                 (one, *batch_of(one * PER_FLIGHT + 50 * n)[:2]) for one in range(flights) for n in range(4)
             ],
             "batches": [(name, 1, 0, name[0]) for name in names],
-            "rosters": [(to_json(self.rosters()).decode(),)],
+            "rosters": [(text_of(self.rosters(), self.saves()),)],
         }
         with new_archive(path) as archive:
             fill(archive, Contents(tables, list(range(MOTES)), rows_of))
@@ -149,14 +156,16 @@ def build(home: Path, days: int, thin: int, by_flights: bool) -> None:
     frostline(list(map(str, provision)), standalone_mode=False)
     season, path = Season(home, days, thin), home / "drone" / "archive.sqlite"
     path.parent.mkdir()
-    filled = 0 if by_flights or not hasattr(archives, "__path__") else season.flights - 2
+    filled = 0 if by_flights else season.flights - 2
     if filled:
         season.fill(path, filled)
     with open_archive(path, create=True, scratch=True) as archive:
         archive._run("PRAGMA cache_size = -1000000")
-        archive.keep_rosters(season.rosters())
         for flight in range(filled, season.flights):
             season.fly(archive, flight)
+        with archive.saving():
+            for table in TWINS:
+                archive.tables.replace(table, [(text_of(season.rosters(), season.saves()),)])
         readings = sum(archive.reading_counts().values())
     (home / "readings").write_text(str(readings))
 
@@ -240,6 +249,26 @@ def fly(home: Path) -> None:
         print(f"{'fly, until it listens':22} {heard_s - began_s:8.2f} s", flush=True)
 
 
+def saving(home: Path) -> None:
+    """What a flight's saves of the survey state write: the one of each visit, and the one of its landing."""
+
+    def written() -> int:
+        return int(Path("/proc/self/io").read_text().split("wchar:")[1].split()[0])
+
+    shutil.rmtree(copy := home.with_name(f"{home.name}-flown"), ignore_errors=True)
+    with open_archive(shutil.copytree(home, copy) / "drone/archive.sqlite", create=True) as archive:
+        state = archive.rosters()
+        archive.keep_rosters(state)
+        before, began_s = written(), time.process_time()
+        for mote in range(SAVES):
+            state.clocks.note_set(mote, max(state.clocks.in_the_air_s) + FLIGHT_S + mote, 0)
+            archive.keep_rosters(state, may_stay_in_log=True)
+        each_ms, landing = 1_000 * (time.process_time() - began_s) / SAVES, written()
+        print(f"{'bytes saved a visit':22} {(landing - before) // SAVES:8,}    processor {each_ms:.0f} ms")
+    print(f"{'bytes saved at landing':22} {written() - landing:8,}", flush=True)
+    shutil.rmtree(copy)
+
+
 def size(home: Path) -> None:
     total, readings = (home / "drone/archive.sqlite").stat().st_size, int((home / "readings").read_text())
     print(f"{'bytes a reading':22} {total / readings:8.1f}    of {readings:,}", flush=True)
@@ -252,6 +281,7 @@ def free_port() -> int:
 
 ROWS = {
     "fly": fly,
+    "saving": saving,
     "health": lambda home: run("health", *PROGRAM, "health", home),
     "load-one": partial(load, "load, one borehole", motes=[BOREHOLE], table=f"borehole({BOREHOLE})"),
     "watch": watch,

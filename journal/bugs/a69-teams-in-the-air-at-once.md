@@ -35,5 +35,5 @@ At first each such save also began SQLite's log anew, as other saves of the reco
 
 A visit that 0.4.0 made and did not record, because it lost the reply, now passes for a missed flight. So does one whose fast time a later flight with 0.4.0 struck from the record. And so does the rest of a sortie for a copy made in the middle of it. A flight over all motes ends the doubt of the verdicts ([A83](a83-own-visit-passes-for-missed.md)).
 
-**What is left.** A mote knows its last visit only by the second. Another team's passes for the record's own if it told the very same second, or one within 20 s of a visit by 0.4.0 or a minute of the end of its sortie.
-If its clock was so slow that the time falls within an earlier sortie over that mote, the mote passes for one that was rolled back. `tests/known/test_teams_at_once.py` shows each.
+**What 0.5.0 left.** A mote knew its last visit only by the second. Another team's passed for the record's own if it told the very same second, or one within 20 s of a visit by 0.4.0 or a minute of the end of its sortie.
+If its clock was so slow that the time fell within an earlier sortie over that mote, the mote passed for one that was rolled back. [Visits now have names](../visit-names.md), and all the rules above are gone.

@@ -11,7 +11,7 @@ To leave the damage on record instead would have withdrawn every verdict, even w
 
 An independent test of the fix found that a second, later backup ended that doubt. It now counts as a save of each branch, and no other archive explains it.
 
-**What is left.** Nothing dates the lost flight, so it is put after the other archive's last. If that is a team's which flew later, its verdicts stay. To date it at hour 0 would take them for good from every backup too. `tests/known/test_older_backup.py` shows it.
+**What 0.5.0 left.** Nothing dates the lost flight, so it was put after the other archive's last. If that was a team's which flew later, its verdicts stayed. [The merge now voids them](../visit-names.md#an-archive-that-has-lost-its-last-flights), as a recovery does.
 
 **The test.** `tests/drone/test_cut_archives.py`.
 

@@ -1,6 +1,6 @@
 # A83: an archive takes its own unrecorded visit for a missed flight
 
-**Who found it.** An independent test of [the mend of A69](a69-teams-in-the-air-at-once.md), which brought it. It is open.
+**Who found it.** An independent test of [the mend of A69](a69-teams-in-the-air-at-once.md), which brought it. [Named visits](../visit-names.md) have mended it.
 
 **How it showed.** `archive.sqlite` was copied without its log after a killed flight. The copy said `OLD ARCHIVE`, though no flight had followed. With two of six motes dead, roll calls were refused until those were retired.
 
@@ -9,4 +9,4 @@
 **What was tried.** To move each time into the file at once began a new log at every visit. A folder that was copied in mid-flight then lost its whole record.
 To excuse such visits again would bring back a false `complete`, which is worse.
 
-**The test.** `tests/known/test_teams_at_once.py`.
+**The test.** `tests/drone/test_teams_in_the_air_at_once.py`.

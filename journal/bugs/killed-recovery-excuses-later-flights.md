@@ -8,6 +8,6 @@
 
 **Mend.** A flight that finds a recovery with no date lets it allow for no visit at all.
 
-**Test.** `test_a_recovery_that_dies_undated_allows_for_no_flight`, in `tests/device/test_lost_records.py`.
+**Test.** `test_a_recovery_that_dies_undated_allows_for_no_later_flight`, in `tests/device/test_lost_records.py`.
 
 **Cost.** Unless the next flight repeats `--recover`, it says `MISSED FLIGHT` of the lost archive's flights, and the motes must be named again.

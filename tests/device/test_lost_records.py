@@ -733,7 +733,9 @@ def test_an_undated_recovery_allows_only_for_the_flights_before_it(seven: Desk, 
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_a_recovery_that_dies_undated_allows_for_no_flight(seven: Desk, monkeypatch, is_restored) -> None:
+def test_a_recovery_that_dies_undated_allows_for_no_later_flight(
+    seven: Desk, monkeypatch, is_restored
+) -> None:
     def fall(_: TimeSync) -> None:
         raise UserError("the drone falls")
 
@@ -746,7 +748,8 @@ def test_a_recovery_that_dies_undated_allows_for_no_flight(seven: Desk, monkeypa
     if is_restored:
         miss_a_flight(seven, "--trust-clock")
     said = seven.fly("--trust-clock", route=range(1, 4)).stdout
-    assert "OLD ARCHIVE: it lacks a flight" in said and "--recover" in said
+    assert ("OLD ARCHIVE: it lacks a flight" in said and "--recover" in said) == is_restored
+    assert is_restored or "complete" not in seven.verdicts()
     assert not seven.facts("--recover", "0-6")["may_lack_retirements"]
     assert_goes_on(seven, 7)
 

@@ -61,3 +61,27 @@ def test_no_second_backup_ends_that_doubt(tmp_path, monkeypatch, backups):
         assert teams.merge("a", team).orders.rosters.staleness.upholders is not None
     teams.fly("a", over=teams.desk.apart)
     teams.assert_true("a")
+
+
+@pytest.mark.parametrize("into", ["ab", "ba"])
+def test_no_verdict_stays_that_the_lost_roll_call_had_made_false(tmp_path, monkeypatch, into):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    cut_after_a_roll_call(teams)
+    teams.fly("b", over=teams.desk.apart)
+    teams.merge(*into)
+    teams.assert_true(into[0])
+
+
+@pytest.mark.parametrize("backups", ["bc", "cb"])
+def test_a_whole_copy_ends_the_doubt_even_after_an_older_backup(tmp_path, monkeypatch, backups):
+    teams = Teams(tmp_path, monkeypatch, motes=6)
+    for team in "bc":
+        teams.log(5)
+        teams.fly("a")
+        teams.copy("a", team)
+    os.truncate(teams.path("a"), page_of(teams.path("a"), "rosters") * PAGE_BYTES)
+    for team in backups:
+        staleness = teams.merge("a", team).orders.rosters.staleness
+    assert not staleness.has_missed_a_flight
+    assert teams.lasting("a") == teams.lasting("c") != set()

@@ -1,13 +1,24 @@
 """A visit that falls within one of the record's own sorties may yet have been another team's."""
 
+import json
+import shutil
+
 import pytest
 
 from frostline.drone.archive import open_archive
+from frostline.drone.state.stored import from_json, to_json
+from frostline.drone.state.visit_names import VisitName
 from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.formats.visit import TimeSync
 from tests.drone.teams import Teams
 from tests.support import desk
-from tests.support.statements import Killed, after_each_commit, killed_after_reports, killed_at_commit
+from tests.support.statements import (
+    Killed,
+    after_each_commit,
+    killed_after_reports,
+    killed_at_commit,
+    killed_when,
+)
 from tests.support.states import with_fields
 
 
@@ -115,9 +126,15 @@ def test_nor_for_coming_just_after_its_sortie_was_killed(tmp_path, monkeypatch):
     assert "lacks a flight" in teams.fly("a", over=[3]).stdout
 
 
-def as_of_0_4_0(path, **others):
-    with open_archive(path, create=True) as archive:
-        archive.keep_rosters(with_fields(archive.rosters(), sent_to={}, last_sent={}, **others))
+def as_of_0_4_0(teams, team, **others):
+    """Its visits had no names, and its record kept only when it had last set each mote."""
+    with open_archive(teams.path(team), create=True) as archive:
+        fields = json.loads(to_json(with_fields(archive.rosters(), **others)))
+        del fields["unnamed_visits_s"]
+        for state in (host.mote.state for host in teams.desk.hosts.values()):
+            if (name := VisitName.unpack(state.visit_name)) and archive.has_made_visit(name):
+                state.visit_name = b""
+        archive.keep_rosters(from_json(json.dumps(fields)))
 
 
 @pytest.mark.parametrize("route", [[6, 7], [3, 6, 7]])
@@ -136,7 +153,7 @@ def test_nor_for_falling_within_a_sortie(tmp_path, monkeypatch, cause, route):
     monkeypatch.setattr(desk._Link, "call", call)
     assert "lacks a flight" not in teams.desk.fly("--trust-clock", out="a", route=route).stdout
     if "0.4.0" in cause:
-        as_of_0_4_0(teams.path("a"))
+        as_of_0_4_0(teams, "a")
     teams.log(1)
     assert "lacks a flight" not in teams.fly("a", over=[0, 6]).stdout
     assert "lacks a flight" in teams.fly("a", over=[3]).stdout
@@ -154,7 +171,7 @@ def visit_in_turn(teams, lead_s):
     return teams.fly("a", over=[3]).stdout
 
 
-@pytest.mark.parametrize("lead_s", [-59, -61, -70, -600])
+@pytest.mark.parametrize("lead_s", [-59, -60, -61, -70, -330, -600])
 def test_nor_for_a_slow_clock_that_dates_it_beside_its_own(tmp_path, monkeypatch, lead_s):
     assert "lacks a flight" in visit_in_turn(Teams(tmp_path, monkeypatch), lead_s)
 
@@ -181,17 +198,69 @@ def test_nor_does_a_rollback(tmp_path, monkeypatch, lead_hours):
     assert "OLD ARCHIVE" not in teams.fly("a").stdout
 
 
-def test_a_copy_from_mid_sortie_lacks_the_rest_until_it_is_merged(tmp_path, monkeypatch):
+@pytest.mark.parametrize("options", [["--roll-call"], ["--sortie", "1/2"], []], ids=str)
+def test_a_copy_from_mid_sortie_lacks_the_rest_if_a_roll_call_may_follow(tmp_path, monkeypatch, options):
     def copy(archive):
         if [*archive.reported_to(1)] == [0]:
             teams.copy("a", "b")
 
     teams = Teams(tmp_path, monkeypatch)
     with after_each_commit(copy):
-        teams.desk.fly("--trust-clock", out="a", route=range(8))
+        teams.desk.fly("--trust-clock", *options, out="a", route=range(8))
     teams.log(1)
-    assert "lacks a flight" in teams.fly("b", over=[3]).stdout
+    assert ("lacks a flight" in teams.fly("b", "--start-over", over=[3]).stdout) == bool(options)
     assert teams.merge("a", "b").orders.rosters.staleness.upholders is None
+
+
+def test_and_if_the_rest_has_erased_a_motes_word_of_a_third_team(tmp_path, monkeypatch):
+    def copy(archive):
+        if [*archive.reported_to(1)] == [0] and not archive.rosters().staleness.has_missed_a_flight:
+            teams.copy("a", "b")
+
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "c")
+    teams.fly("c", over=[3])
+    teams.desk.forget_archives()
+    with after_each_commit(copy):
+        teams.desk.fly("--trust-clock", out="a", route=range(4))
+    assert "lacks a flight" in teams.fly("b", over=[3]).stdout
+
+
+def test_a_file_without_its_log_lacks_no_visit_of_a_killed_routine_flight(tmp_path, monkeypatch):
+    def is_due(archive):
+        shutil.copy(teams.path("a"), teams.path("b"))
+        return 3 in archive.reported_to(1)
+
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    with killed_when(is_due):
+        teams.fly("a")
+    assert "OLD ARCHIVE" not in teams.fly("b", over=range(4)).stdout
+
+
+def test_a_mote_keeps_the_name_of_its_last_visit_through_a_restart(tmp_path, monkeypatch):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    teams.fly("b", over=[3])
+    teams.desk.kill(3)
+    teams.desk.start(3)
+    assert "lacks a flight" in teams.fly("a", over=[3]).stdout
+
+
+@pytest.mark.parametrize("mote", [3, 0], ids=["of that mote", "that ended a sortie"])
+@pytest.mark.parametrize("earlier", ["a", "ab"])
+def test_a_visit_seconds_after_one_by_0_4_0_is_doubted(tmp_path, monkeypatch, mote, earlier):
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    teams.desk.fly("--trust-clock", out="a", route=[mote])
+    teams.desk.wait(5)
+    teams.fly("b", over=[3])
+    for team in earlier:
+        as_of_0_4_0(teams, team)
+    said = teams.fly("a", over=[3]).stdout
+    assert ("lacks a flight" if earlier == "a" else "may have been another team's") in said
+    assert teams.told("a")["rosters"].staleness.has_missed_a_flight
+    assert not teams.merge("a", "b").orders.rosters.staleness.has_missed_a_flight
 
 
 def forget_a_visit(teams, flown_on_s):
@@ -202,16 +271,17 @@ def forget_a_visit(teams, flown_on_s):
     rosters = teams.told("a")["rosters"]
     rosters.clocks.in_the_air_s[max(rosters.clocks.in_the_air_s)] += flown_on_s
     as_of_0_4_0(
-        teams.path("a"), set_s=rosters.clocks.set_s | {3: before_s}, in_the_air_s=rosters.clocks.in_the_air_s
+        teams, "a", set_s=rosters.clocks.set_s | {3: before_s}, in_the_air_s=rosters.clocks.in_the_air_s
     )
     teams.log(4)
     return teams.fly("a").stdout
 
 
-def test_a_killed_flight_with_0_4_0_is_no_missed_one(tmp_path, monkeypatch):
+@pytest.mark.parametrize("flown_on_s", [0, 600], ids=["it was killed", "it lost the reply"])
+def test_a_visit_that_0_4_0_did_not_record_is_not_called_a_missed_flight(tmp_path, monkeypatch, flown_on_s):
     teams = Teams(tmp_path, monkeypatch)
     teams.desk.kill(7)
-    assert "OLD ARCHIVE" not in forget_a_visit(teams, flown_on_s=0)
+    assert "OLD ARCHIVE" not in forget_a_visit(teams, flown_on_s)
 
 
 def test_a_visit_that_0_4_0_did_not_record_costs_no_verdict_once_all_are_met(tmp_path, monkeypatch):
@@ -224,6 +294,6 @@ def test_a_visit_that_0_4_0_did_not_record_costs_no_verdict_once_all_are_met(tmp
 def test_a_fast_flight_with_0_4_0_stays_its_own_once_it_is_put_right(tmp_path, monkeypatch):
     teams = Teams(tmp_path, monkeypatch)
     teams.desk.fly("--trust-clock", out="a", lead_hours=10)
-    as_of_0_4_0(teams.path("a"))
+    as_of_0_4_0(teams, "a")
     for motes in range(4), range(4, 8):
         assert "OLD ARCHIVE" not in teams.fly("a", over=motes).stdout

@@ -1,7 +1,6 @@
 """To merge a backup should give back the verdicts that it has."""
 
 from tests.drone.teams import Teams, blank, page_of
-from tests.drone.test_cut_archives import cut_after_a_roll_call
 from tests.support.known import known_bug, promised
 
 
@@ -17,14 +16,3 @@ def test_though_it_lacks_a_routine_flight(tmp_path, monkeypatch):
     assert (lasting := teams.lasting("b"))
     with promised():
         assert teams.lasting("a") >= lasting
-
-
-@known_bug("A82")
-def test_but_none_that_a_roll_call_of_a_cut_archive_had_made_false(tmp_path, monkeypatch):
-    teams = Teams(tmp_path, monkeypatch)
-    teams.copy("a", "b")
-    cut_after_a_roll_call(teams)
-    teams.fly("b", over=teams.desk.apart)
-    teams.merge("a", "b")
-    with promised():
-        teams.assert_true("a")

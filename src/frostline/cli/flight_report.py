@@ -95,6 +95,7 @@ def facts_of(
         "briefed": None if flight.briefed is None else len(flight.briefed),
         "has_old_record": flight.has_met_a_newer_roster,
         "has_missed_a_flight": flight.rosters.staleness.upholders is not None,
+        "surely_lacks_a_flight": flight.rosters.staleness.surely_lacks_a_flight(flight.rosters.clocks),
         "yet_to_meet": sorted(flight.rosters.yet_to_uphold(survey)),
         "newer_rosters": sorted(flight.newer_rosters),
         "replaced": sorted(flight.replaced),

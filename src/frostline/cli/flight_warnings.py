@@ -142,6 +142,14 @@ def _of_the_archive(facts: _Facts, name: _Namer) -> Iterator[FlightWarning]:
         motes = name(facts["newer_rosters"])
         why = f"motes {motes} have shown a roster or a key that it never made" if motes else why_old(())
         yield FlightWarning(ARCHIVE, f"no mote counts, since {why}", WAY_ON)
+    elif facts.get("has_missed_a_flight") and not facts["surely_lacks_a_flight"]:
+        yield FlightWarning(
+            AGAIN,
+            "motes tell of visits by an earlier release that may have been another team's, so a flight"
+            " confirms no hour and calls no roll unless it meets nearly all",
+            "merge any other team's archive, or else meet or --retire each of motes"
+            f" {name(facts['yet_to_meet'])}",
+        )
     elif facts.get("has_missed_a_flight"):
         yield FlightWarning(
             ARCHIVE,

@@ -182,6 +182,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
             is_recovery=is_recovery,
             vouched_for=vouched_for,
             calls_roll=orders.roll_call,
+            has_later_sorties=not is_last,
             nonce_lead_s=max([0, *(one.at_s - link.now_s() for one in archive.flights()[-1:])]),
         )
         encounters = Encounters(

@@ -23,6 +23,7 @@ from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
 from frostline.drone.rival_boards import Moment, Uptime, last_change
 from frostline.drone.state import SurveyState
 from frostline.drone.state.survey_state import RollCall
+from frostline.drone.state.visit_names import VisitName
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL, Verdict, hours_in_window
 from frostline.drone.visit_client import (
     BackupCheck,
@@ -77,6 +78,7 @@ class FlightSetup(NamedTuple):
     vouched_for: Collection[int] = ()  # the operator's word that these may be given the key in use
     calls_roll: bool = True  # as in a `VisitContext`
     nonce_lead_s: float = 0  # likewise
+    has_later_sorties: bool = False  # one of which may call the roll
 
     @property
     def placed(self) -> dict[int, Point]:
@@ -166,6 +168,8 @@ class Flight:
         self._link = link
         self._archive = archive
         self._keep_copy = setup.keep
+        self._may_give_orders = setup.calls_roll or setup.has_later_sorties
+        self._name_of_news: VisitName | None = None  # of the last save that was more than a routine visit's
         self._replied: set[int] = set()  # to a probe, under their own keys
         self._near: set[int] = set()  # as in `Encounters`
         self._has_reported: set[int] = set()  # their health
@@ -186,7 +190,9 @@ class Flight:
         self._note_numbering()
         self._date_once_trusted()
         self.decoder = Collector(survey, self.rosters, archive, self.number, self.at_s)
-        check = BackupCheck(survey, self.rosters, self._keep, setup.is_recovery, setup.vouched_for)
+        check = BackupCheck(
+            survey, self.rosters, self._keep, setup.is_recovery, setup.vouched_for, archive.has_made_visit
+        )
         self._context = VisitContext(
             survey,
             self.rosters,
@@ -198,7 +204,7 @@ class Flight:
             roster_witnesses=setup.roster_witnesses,
             backup_check=check if setup.may_be_a_backup else None,
             keep_news=self._keep_news,
-            keep_sending=lambda: self._save(self.rosters, may_stay_in_log=True),
+            name_visit=self._name_visit,
             expect=setup.expect,
             take_off_s=date_of(self.at_s),
             flight=self.number,
@@ -574,7 +580,6 @@ class Flight:
         if self._is_real and clock.is_trusted:
             now_s = date_of(self._link.now_s())
             has_news |= rosters.clocks.note_in_the_air(min(self._began_s, now_s), now_s)
-            rosters.staleness.note_sent_to(self._began_s, 0)
         votes = len(clock.leads_s) + len(clock.last_set) + len(clock.steady) + clock.is_sure
         has_set_any = clock.is_trusted or self._votes > 0
         if self._is_real and has_set_any and self._votes != votes:
@@ -614,13 +619,25 @@ class Flight:
         self._save(rosters)
         self._keep_copy(rosters)
 
-    def _save(self, rosters: SurveyState, may_stay_in_log: bool = False) -> None:
+    def _name_visit(self) -> bytes:
+        """Save the state, and return the name for the mote that is about to be told the time.
+
+        The visits of a routine flight share the name of its last news, so a copy of the archive that has that
+        news knows them all. If the flight may yet call the roll, a copy that lacks a visit must notice.
+        """
+        name = self._save(self.rosters, may_stay_in_log=self._name_of_news is not None)
+        return (name if self._may_give_orders else self._name_of_news or name).pack()
+
+    def _save(self, rosters: SurveyState, may_stay_in_log: bool = False) -> VisitName:
         rosters.note_ids(self._survey)
         with self._archive.saving():
             if rosters.deadline.reopened_s is not None:
                 self._archive.void_covers(rosters.deadline.reopened_s, rosters)
                 rosters.deadline.note_voided()
-            self._archive.keep_rosters(rosters, may_stay_in_log)
+            name = self._archive.keep_rosters(rosters, may_stay_in_log)
+        if not may_stay_in_log:
+            self._name_of_news = name
+        return name
 
     def _brief(self, briefed: set[int], mote: int) -> bool:
         """If this fails, the mote's neighbours will give it the roster."""

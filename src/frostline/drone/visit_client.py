@@ -16,6 +16,7 @@ from frostline.drone.coverage import date_of
 from frostline.drone.rival_boards import Kind, Moment, Sighting, Uptime, has_come_back, last_change
 from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
+from frostline.drone.state.visit_names import VisitName
 from frostline.errors import Malformed
 from frostline.formats import visit
 from frostline.formats.exchange import Exchange, is_last_to_come, join_requests, replies_in
@@ -73,6 +74,7 @@ class BackupCheck:
         keep: Callable[[SurveyState], None],
         is_recovery: bool,
         vouched_for: Collection[int],
+        has_made_visit: Callable[[VisitName], bool],
     ) -> None:
         self.sound: set[int] = set()  # the motes that have shown this flight a roster of the record's own
         self.ids: dict[int, int] = {}  # by mote: how many it knows the survey to have
@@ -83,6 +85,20 @@ class BackupCheck:
         self._keep = keep
         self._is_recovery = is_recovery
         self._vouched_for = vouched_for
+        self._has_made_visit = has_made_visit
+
+    def knows_last_visit(self, mote: int, told: FreshnessReport) -> bool:
+        """Whether the archive made the mote's last visit, or a recovery has allowed for it."""
+        rosters = self._rosters
+        if (name := VisitName.unpack(told.visit_name)) is None:
+            within_s = (
+                _PROMPT_S if self._survey.is_former else 0
+            )  # an upgrade of those flashes blurs the time
+            return rosters.staleness.knows_unnamed(rosters.clocks, mote, told.visited_s, within_s)
+        if self._is_recovery and name.recovered_epoch > rosters.keys.recovered_epoch:
+            rosters.staleness.note_reported(mote, told)  # a lost recovery, which this one replaces
+            return True
+        return self._has_made_visit(name) or name.recovered_epoch < rosters.keys.recovered_epoch
 
     def must_wait_for_key(self, mote: int) -> bool:
         """Whether it has never had the key in use, and the operator has not named it to this flight.
@@ -123,7 +139,7 @@ class VisitContext:
     backup_check: BackupCheck | None = None
     replaced: set[int] = field(default_factory=set)  # the motes that had another flash when last met
     keep_news: Callable[[bool], None] = lambda _: None  # of the clocks' votes, and of `rosters` if it has any
-    keep_sending: Callable[[], None] = lambda: None  # the time that a mote is about to be sent
+    name_visit: Callable[[], bytes] = bytes  # before a mote is told the time. The name is then on disk
     expect: Expect = lambda _mote, _exchange: None
     twins: set[int] = field(default_factory=set)  # the motes that are sure that another device has their id
     own_boards: set[int] = field(default_factory=set)  # the motes that have answered from no dismissed board
@@ -180,7 +196,8 @@ class VisitClient:
         self._own_key = context.survey.key_of(mote)
         self._nonce = self._challenge = b""
         self._bracket_s = 0, 0
-        self._visited_s: int | None = None  # its last visit before this one, once it has been asked
+        self._before: FreshnessReport | None = None  # as the opening found the mote, once it has been asked
+        self._had_a_missed_visit = False  # its last visit is one that the archive lacks
         self._began_s = 0.0
         self._stamp = 0
         self._ahead: dict[bytes, visit.VisitReply] = {}  # by packed request: replies that have come early
@@ -261,14 +278,7 @@ class VisitClient:
         if check:
             yield from self._ask_ahead(self._first_requests(check))
             self._note_last_setting((yield from self._last_visit_s()))
-            rosters.staleness.note_last_visit(self.mote, (yield from self._last_visit_s()))
-        # Before anything is handed over, and durably before a `TimeSync` wipes out the mote's word of it.
-        if check and self._is_of_another_flight(visited_s := (yield from self._last_visit_s())):
-            rosters.staleness.note_unsent(rosters.clocks, self.mote, visited_s)
-            by_s = min(context.took_off_by_s, self._by_this_clock_s(visited_s))
-            context.keep_news(
-                rosters.note_missed_flight(visited_s, by_s, rosters.clocks.set_s.get(self.mote, 0))
-            )
+            yield from self._check_last_visit(check)
         yield from self._check_record(check)
         is_another = context.backup_check is not None and (yield from self._is_another_board())
         if is_believed and rosters.devices.lives.get(self.mote, self.report.life) != self.report.life:
@@ -311,10 +321,8 @@ class VisitClient:
         if bracket_s != NO_TIME_S and self.report.life and self.report.has_health:  # the setting will hide it
             nearest_s = min(max(self.report.wall_s, bracket_s[0]), bracket_s[1])
             context.keep_news(rosters.clocks.note_jump(self.mote, self.report.wall_s, nearest_s))
-        sync = visit.TimeSync(*bracket_s, newest=newest)
-        is_noted = bracket_s != NO_TIME_S and context.backup_check is not None
-        if is_noted and rosters.staleness.note_sending(self.mote, sync.earliest_s, context.clock.began_s):
-            context.keep_sending()
+        is_named = bracket_s != NO_TIME_S and context.backup_check is not None
+        sync = visit.TimeSync(*bracket_s, newest, context.name_visit() if is_named else b"")
         self.freshness = yield from self._ask(sync, FreshnessReport)
         self.was_told_time = bracket_s != NO_TIME_S
         is_twin = bool(self.freshness.marks & visit.IS_TWIN)
@@ -334,6 +342,7 @@ class VisitClient:
         if self.was_told_time:
             self._note_setting(is_same_flash)
         if self.was_told_time and self.report.life:
+            rosters.staleness.note_named(self.mote)
             rosters.clocks.note_set(self.mote, sync.earliest_s, context.clock.began_s)
             if self.freshness.marks & visit.HAS_UNSAVED_VISIT:
                 rosters.clocks.note_unsaved_visit(self.mote, self.freshness.visited_s)
@@ -351,7 +360,7 @@ class VisitClient:
 
     def _first_requests(self, check: BackupCheck) -> list[Request]:
         """What a real drone must know before it hands anything over."""
-        requests: list[Request] = [visit.FreshnessRequest()] if self._visited_s is None else []
+        requests: list[Request] = [visit.FreshnessRequest()] if self._before is None else []
         if self.mote not in check.sound:
             requests.append(_WHICH_KEY)
         own = self._context.rosters.devices.boards_of(self.mote).own
@@ -421,9 +430,7 @@ class VisitClient:
             visited_s and sortie_at(rosters.clocks.in_the_air_s, visited_s) is None
         ):  # another team's clock was slow
             differs &= visited_s + self.opened_s - self.report.wall_s + _PROMPT_S < set_s
-        if self._are_boards_told_apart or not (
-            is_new or (differs and not self._is_of_another_flight(visited_s))
-        ):
+        if self._are_boards_told_apart or not (is_new or (differs and not self._had_a_missed_visit)):
             return lacks_a_visit
         is_back = has_come_back(seen, lives[1], visited_s, _PROMPT_S)
         is_back |= bool(is_new and visited_s and sortie_at(rosters.clocks.in_the_air_s, visited_s))
@@ -498,30 +505,29 @@ class VisitClient:
             rosters.clocks.note_doubt(self.mote, doubt)
             context.keep_news(True)
 
+    def _as_found(self) -> Dialogue[FreshnessReport]:
+        if self._before is None:
+            self._before = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
+        return self._before
+
     def _last_visit_s(self) -> Dialogue[int]:
-        if self._visited_s is None:
-            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
-            self._visited_s = told.visited_s
-        return self._visited_s
+        return (yield from self._as_found()).visited_s
+
+    def _check_last_visit(self, check: BackupCheck) -> Dialogue[None]:
+        """Record a visit that the archive lacks, durably, since this visit's name will take its place."""
+        context, told = self._context, (yield from self._as_found())
+        self._had_a_missed_visit = not check.knows_last_visit(self.mote, told)
+        if self._had_a_missed_visit:
+            true_s = self._by_this_clock_s(told.visited_s)
+            context.keep_news(
+                context.rosters.note_missed_visit(self.mote, told, true_s, context.took_off_by_s)
+            )
 
     def _by_this_clock_s(self, visited_s: int) -> int:
         """That visit may have had a wrong clock, which the mote then keeps."""
         clock = self._context.clock
         is_out = clock.is_trusted and self.mote in clock.last_set and self.mote not in clock.agreeing
         return max(visited_s + floor(clock.leads_s[self.mote]), 0) if is_out else visited_s
-
-    def _is_of_another_flight(self, visited_s: int) -> bool:
-        """Whether that visit was none of the record's. A recovery allows for those before it."""
-        rosters = self._context.rosters
-        sent_s, set_s = rosters.staleness.last_sent_s(self.mote), rosters.clocks.set_s.get(self.mote, 0)
-        is_own = visited_s in sent_s or rosters.may_have_sent(self.mote, visited_s)
-        if all(at_s < set_s for at_s in sent_s):  # so an earlier release set it, whose time may be inexact
-            is_own |= abs(visited_s - set_s) <= _PROMPT_S
-        is_own |= visited_s == rosters.staleness.before_recovery_s.get(self.mote)
-        # The first releases did not note when they were in the air. The mote was rolled back to such a visit.
-        is_own |= visited_s < min(set_s, rosters.staleness.tells_ids_s)
-        is_late = visited_s > rosters.allowed_for_s(self.mote) + _PROMPT_S
-        return not is_own and (is_late or rosters.came_after_upholding(self.mote, visited_s))
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
@@ -556,7 +562,7 @@ class VisitClient:
             told = yield from self._ask(_WHICH_KEY, KeyReport)
             is_stray = rosters.is_stray_key(told)
             if is_stray and rosters.keys.stray_epochs.get(self.mote) != told.epoch:
-                has_told_when = self._is_of_another_flight((yield from self._last_visit_s()))
+                has_told_when = self._had_a_missed_visit and rosters.staleness.has_missed_a_flight
                 rosters.note_stray_key(self.mote, told, context.took_off_by_s, has_told_when)
                 context.keep_news(True)
             if is_stray and not context.calls_roll and rosters.may_leave_key(told):

@@ -26,6 +26,7 @@ NONCE_PART_BYTES = 4
 NONCE_BYTES = 4 * NONCE_PART_BYTES  # of an opening: the drone's time, a count, its sortie's name, and chance
 PROBE_MARK = b"?"  # after those
 DIGEST_BYTES = 8
+VISIT_NAME_BYTES_MAX = 24
 STAMP_S = 0.1  # the unit of a stamp. A drone whose clock is too slow to tell two frames apart counts on
 PAGE_BYTES = 6_400  # with the longest item after it, this still fits a reply
 POSITION_BYTES = 5  # in a stream
@@ -64,7 +65,7 @@ def parts_of_nonce(nonce: bytes) -> tuple[bytes, bytes, bytes]:
     return nonce[:size], nonce[size : 2 * size], nonce[2 * size : 3 * size]
 
 
-@named("earliest_s latest_s newest")
+@named("earliest_s latest_s newest name", bytes)
 class TimeSync(NamedTuple):
     """The true time at which the visit opened lay between the first two. The reply is a `FreshnessReport`.
 
@@ -74,6 +75,7 @@ class TimeSync(NamedTuple):
     earliest_s: int
     latest_s: int
     newest: int = 0  # 0, or 1 more than the version that the drone knows to be the newest
+    name: bytes = b""  # of this visit, for the mote to keep until the next. A testbed's drone gives none
 
 
 @named("is_early")
@@ -240,7 +242,7 @@ HAS_COPIES = 32  # of other motes' shares
 HAS_UNSAVED_VISIT = 64  # its flash has not taken the time of the last visit
 
 
-@named("roster_version pending visited_s run_salt run_readings run_stamp_s marks")
+@named("roster_version pending visited_s run_salt run_readings run_stamp_s marks visit_name", bytes)
 class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/state/)."""
 
@@ -251,6 +253,7 @@ class FreshnessReport(NamedTuple):
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
     marks: int = 0  # a sum of `IS_TWIN` and the like
+    visit_name: bytes = b""  # of its last visit before this one, as a `TimeSync` gave it
 
 
 @named("raw", bytes)

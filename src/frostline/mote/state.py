@@ -73,6 +73,7 @@ class State:
         store.ages.resume(stamp_s, aged_s or self.now_s, self.now_s)
         self.saved_setting = setting if fields else None
         self.clock.visited_s = visited_s
+        self.visit_name = saved.get(registers.VISIT_NAME)
         is_in_doubt = self.has_stale_state or not (fields or (is_untouched and saved.get(registers.DEPLOYED)))
         self.clock.is_in_doubt |= is_in_doubt
         self.roster_version = LOST_ROSTER if is_in_doubt else version
@@ -140,6 +141,8 @@ class State:
         self.store.ages.advance(self.now_s)
         ages = self.store.readings.stream.newest_stamp_s, self.store.ages.stream_s
         packed = pack_integers(fields + (self._is_disowned, clock.visited_s) + ages + self.frames)
+        if self.visit_name != self._registers.get(registers.VISIT_NAME):  # first, so that it is never older
+            self._registers.put(registers.VISIT_NAME, self.visit_name)
         self._registers.put(registers.STATE, packed)
         self.saved_correction_s, self.saved_setting = clock.correction_s, clock.setting
         self._saved_s = self.now_s

@@ -60,6 +60,7 @@ class MoteView:
         self._budget = radio.budget
         self._opened = state.clock.sample()
         self._visited_s = 0  # the earliest true time of the last visit, as this one found it
+        self._visit_name = b""  # of that visit
         self._has_unsaved_visit = False
         self._state = state
         self._source = source
@@ -72,7 +73,7 @@ class MoteView:
 
     def begin_visit(self, one: Visit) -> None:
         self._opened = one.opened
-        self._visited_s = self._clock.visited_s
+        self._visited_s, self._visit_name = self._clock.visited_s, self._state.visit_name
         self._roster.is_as_visit_found_it = one.roster_digest == self._roster.digest
         self._failures_before = self._state.store.chip.failures
         self._has_passed_damage = False
@@ -165,6 +166,7 @@ class MoteView:
             + visit.HAS_UNSAVED_VISIT * self._has_unsaved_visit
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
+            visit_name=self._visit_name,
         )
 
     def take_time_sync(self, sync: TimeSync) -> None:
@@ -174,7 +176,7 @@ class MoteView:
             clock.synchronise(self._opened, sync.earliest_s, sync.latest_s)
             if step_s := clock.correction_s - correction_s:
                 self._telemetry.report(ClockSet(step_s))
-            self._has_unsaved_visit = True
+            state.visit_name, self._has_unsaved_visit = sync.name, True
             with suppress(OSError, NoRoom):
                 state.save_setting()
                 self._has_unsaved_visit = False

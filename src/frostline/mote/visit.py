@@ -232,6 +232,8 @@ class VisitServer:
     def _take_time_sync(self, sync: TimeSync) -> FreshnessReport:
         if not sync.earliest_s <= sync.latest_s < LAST_S:
             raise Malformed("the drone's time is not a time")
+        if len(sync.name) > visit.VISIT_NAME_BYTES_MAX:
+            raise Malformed("the visit's name is too long")
         self._view.take_time_sync(sync)
         return self._view.freshness()
 

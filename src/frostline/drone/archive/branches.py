@@ -20,15 +20,16 @@ from msgspec.msgpack import encode
 
 from frostline.drone.archive.dates import DISPLACED
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow
-from frostline.drone.archive.saves import Saved, Saves, lacking_in, pooled
+from frostline.drone.archive.saves import Saved, Saves, has_save, lacking_in, pooled
 from frostline.drone.archive.tables import Row
 from frostline.drone.coverage import SURELY_LATER_S, date_of
 from frostline.drone.state import SurveyState
 from frostline.drone.state.clocks import Clocks
 from frostline.drone.state.devices import Boards, Devices
-from frostline.drone.state.staleness import are_of_one_flight, visit_that_gave
+from frostline.drone.state.staleness import MissedVisits, visit_that_gave
 from frostline.drone.state.stored import flattened
 from frostline.drone.state.team_clocks import TeamClocks, may_be_after_parting
+from frostline.drone.state.visit_names import VisitName
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography, Point
 from frostline.geo.places import Places
@@ -106,16 +107,23 @@ class Branch(NamedTuple):
         pairs = zip(self.flights, self.rows, strict=True)
         return self._replace(rows=[row.doubted_from(0, inf) if key in flights else row for key, row in pairs])
 
-    def with_a_lost_flight(self) -> "Branch":
-        """After its last. That counts as a save, so that no backup passes for a copy of the result."""
+    def with_lost_flights(self, files: Collection[str]) -> "Branch":
+        """Allow for the flights of these damaged files, which have left no trace of when or how they flew.
+
+        Any cover may have counted motes that such a flight had written off. The doubt counts as a save, so
+        that no backup passes for a copy of the result.
+        """
         if not (record := deepcopy(self.rosters)):
             return self
         take_off_s = max(self.flights)[0]
         after_s = max([0, date_of(take_off_s), *record.clocks.in_the_air_s.values()]) + SURELY_LATER_S
-        record.note_missed_flight(after_s, after_s)
-        record.staleness.note_undated_visit()
-        saves = pooled([self.saves, {f"?{after_s}": Saved(take_off_s, 1)}])
+        record.note_lost_flights([VisitName(file, 2, 0) for file in files], after_s)
+        saves = pooled([self.saves, dict.fromkeys(files, Saved(take_off_s, 1))])
         return self._replace(rosters=record, saves=saves)
+
+    def as_copy_of(self, file: str) -> "Branch":
+        """This branch has all that the damaged file had, so it ends the doubt of `with_lost_flights`."""
+        return self._replace(saves=pooled([self.saves, {file: Saved(max(self.flights)[0], 2)}]))
 
     def continues(self, other: "Branch") -> bool:
         has_its_record = (self.rosters or not other.rosters) and not lacking_in(self.saves, other.saves)
@@ -243,42 +251,35 @@ def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) ->
     ):
         return False
     leads = _allows_for_rosters(maker, one) and _allows_for_keys(maker, one)
-    records = [tip.rosters for tip in tips if tip.rosters]
     return (
         leads
-        and _has_made_all_that_was_strange(maker, record, records)
+        and _has_made_all_that_was_strange(maker, record, tips)
         and not _has_further_doubts(record, maker)
     )
 
 
-def _has_only_missed_ids(record: SurveyState, records: Sequence[SurveyState]) -> bool:
+def _has_only_missed_ids(record: SurveyState, tips: Sequence[Branch]) -> bool:
     """Whether its survey's file was old, and the flights that told the motes of more ids are all here."""
     if record.keys.key_epoch != record.keys.next_key_epoch:  # a third team may have put that key to use
         return False
-    return (
-        bool(record.staleness.missed_visits_s)
-        and not _missed_by_all(record, records)
-        and any(
-            not one.staleness.is_old
-            and record.staleness.known_ids <= one.deadline.certain_ids
-            # A mote that a recovery has not asked may know of ids from before that.
-            and all(
-                one.keys.given_epochs.get(mote, 0) >= record.keys.recovered_epoch
-                for mote in record.staleness.outdated_by
-            )
-            for one in records
+    return _are_all_missed_visits_here(record, tips) and any(
+        not one.staleness.is_old
+        and record.staleness.known_ids <= one.deadline.certain_ids
+        # A mote that a recovery has not asked may know of ids from before that.
+        and all(
+            one.keys.given_epochs.get(mote, 0) >= record.keys.recovered_epoch
+            for mote in record.staleness.outdated_by
         )
+        for one in (tip.rosters for tip in tips if tip.rosters)
     )
 
 
-def _has_made_all_that_was_strange(
-    maker: SurveyState, record: SurveyState, records: Sequence[SurveyState]
-) -> bool:
+def _has_made_all_that_was_strange(maker: SurveyState, record: SurveyState, tips: Sequence[Branch]) -> bool:
     """Or has recovered from it. A third team's roster may have the version of one of the maker's."""
     is_recovered = record.staleness.strange_version < maker.staleness.recovered_version
     has_other_news = (record.news, record.keys.next_key_epoch) != (maker.news, maker.keys.next_key_epoch)
     return (
-        (has_other_news or _has_only_missed_ids(record, records))
+        (has_other_news or _has_only_missed_ids(record, tips))
         and record.staleness.strange_version <= maker.members.standing.version
         and (
             is_recovered
@@ -293,31 +294,42 @@ def _has_made_all_that_was_strange(
     )
 
 
-def _missed_by_all(record: SurveyState, others: Sequence[SurveyState]) -> set[int]:
-    """The visits that it has missed, and that none of the others can have made."""
-    flown = {
-        sortie for one in others for sortie in one.clocks.in_the_air_s.items()
-    } - record.clocks.in_the_air_s.items()
+def _missed_by_all(record: SurveyState, tips: Sequence[Branch]) -> MissedVisits:
+    """The visits that the record has missed, and that no branch has made."""
+    others, saves = (
+        [one.rosters for one in tips if one.rosters],
+        pooled(one.saves for one in tips if one.rosters),
+    )
+    sorties, unnamed_s, times_s = record.staleness.missed_visits
+    flown = {sortie for one in others for sortie in one.clocks.in_the_air_s.items()}
+    flown -= record.clocks.in_the_air_s.items()
     of_keys = {visit_that_gave(epoch) for one in others for epoch in one.keys.key_epochs}
-    told = [(mote, at_s) for mote, spans in record.staleness.unsent_s.items() for _, at_s in spans]
-    strange_s = [at_s for mote, at_s in told if not any(one.may_have_sent(mote, at_s) for one in others)]
-    made_s = {at_s for _, at_s in told}.difference(strange_s)  # perhaps in a sortie of which it has a part
-    return {
-        at_s
-        for at_s in record.staleness.missed_visits_s - of_keys
-        if not (at_s in made_s or any(a - 1 <= at_s <= b for a, b in flown))
-        or any(are_of_one_flight(at_s, one) for one in strange_s)
-    }
+
+    def is_flown(at_s: int) -> bool:
+        return any(first_s - 1 <= at_s <= last_s for first_s, last_s in flown)
+
+    def is_made(mote: int, at_s: int) -> bool:
+        """A record has only its last unnamed visits to a mote, and the sorties of the earlier ones."""
+        made_s = [own_s for one in others for own_s in one.staleness.unnamed_visits_s.get(mote, ())]
+        return at_s in made_s or (is_flown(at_s) and at_s < max(made_s, default=0))
+
+    return MissedVisits(
+        {sortie: count for sortie, count in sorties.items() if not has_save(saves, sortie, count)},
+        {mote: at_s for mote, at_s in unnamed_s.items() if not is_made(mote, at_s)},
+        {at_s for at_s in times_s - of_keys if not is_flown(at_s)},
+    )
+
+
+def _are_all_missed_visits_here(record: SurveyState, tips: Sequence[Branch]) -> bool:
+    return any(record.staleness.missed_visits) and not any(_missed_by_all(record, tips))
 
 
 def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
     """`uphold` doubts every mote if a missed flight may have made a roster. A merge may know better."""
-    record, records = one.rosters, [other.rosters for other in tips if other.rosters]
     if (
-        not record
-        or not record.staleness.missed_visits_s
+        not (record := one.rosters)
         or record.keys.recovered_epoch
-        or _missed_by_all(record, records)
+        or not _are_all_missed_visits_here(record, tips)
     ):
         return one
     members, explained = (record := deepcopy(record)).members, []
@@ -367,7 +379,7 @@ def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: S
     merged = deepcopy((leaders or records)[-1])
     if len(every) > 1:
         _pool(merged, [*kept, *partial], clocks)
-        _pool_doubts(merged, records, every)
+        _pool_doubts(merged, [one._replace(rosters=record) for one, record in kept], every)
         merged.deadline.note_unwatched(min(kept, key=lambda pair: pair[0].flights[0])[1].deadline.unwatched_s)
     ids = max([survey.motes, *(mote + 1 for mote in taken_back)])  # the survey's file may be an old one
     merged.reinstate(replace(survey, added=ids - survey.deployed), taken_back)
@@ -494,30 +506,23 @@ def _pool(merged: SurveyState, kept: Sequence[tuple[Branch, SurveyState]], clock
     merged.facts.merge([one.facts for one in records])
 
 
-def _pool_doubts(merged: SurveyState, records: Sequence[SurveyState], every: Sequence[SurveyState]) -> None:
+def _pool_doubts(merged: SurveyState, tips: Sequence[Branch], every: Sequence[SurveyState]) -> None:
     """Each branch may have seen signs of the others. Only signs of some further one remain.
 
     `every` also has the records that were begun after damage took one.
     """
-    unsent = {
-        (mote, span) for one in records for mote, spans in one.staleness.unsent_s.items() for span in spans
-    }
-    for mote, span in sorted(unsent):
-        if not any(one.may_have_sent(mote, span[1]) for one in records):
-            merged.staleness.keep_unsent(mote, span)
     may_lack_retirements = False
-    for record in records:
+    for record in (tip.rosters for tip in tips if tip.rosters):
         stale = record.staleness
         if record.deadline.reopened_s is not None:
             merged.deadline.void_since(record.deadline.reopened_s)
-        if stale.outdated_by and not _has_made_all_that_was_strange(merged, record, records):
+        if stale.outdated_by and not _has_made_all_that_was_strange(merged, record, tips):
             merged.staleness.note_outdated_by(stale.outdated_by)
             merged.deadline.void_since(0)
         if stale.is_forked and record.keys.next_key_epoch >= merged.keys.recovered_epoch:
             merged.staleness.note_fork()
-        visits_s = _missed_by_all(record, records)
-        if visits_s or not stale.missed_visits_s:
+        if not _are_all_missed_visits_here(record, tips):
             may_lack_retirements |= record.keys.may_lack_retirements
             if record.keys.may_lack_retirements or stale.has_missed_a_flight:
-                merged.staleness.keep_doubts_of(stale, visits_s)
+                merged.staleness.keep_doubts_of(stale, _missed_by_all(record, tips))
     merged.keys.merge([one.keys for one in every], may_lack_retirements)

@@ -8,7 +8,8 @@ Which flights are the same is in same_flights.py, and what cannot be pooled in b
 
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from functools import cached_property
 from math import inf, nextafter
 from pathlib import Path
 from typing import NamedTuple
@@ -42,6 +43,7 @@ from frostline.geo.geography import UNKNOWN
 from frostline.geo.places import Places, add_layout, name_differences
 
 _STATES = "unvisited", "current", "behind", "silent"  # of one visit, in the order in which they can follow
+_UNKNOWN_FILE = "?"  # stands for a damaged file whose head is lost too
 _MAY_TAKE_VISITS = "motes", "damage"
 _OF_DECODING = "batches", "awaiting_seal", "missing", "codewords"
 
@@ -162,13 +164,13 @@ class _Input:
         earlier = {row for row in other.tables["damage"] if row[0] <= but[0] and row[:4] != but}
         return all(row[1] == STRUCTURE or row in earlier for row in self.tables["damage"])
 
-    def has_a_copy_in(self, others: Sequence["_Input"]) -> bool:
-        """A whole one, by the head of its file, which sums all that it had."""
-        try:
-            head = head_of(self.archive.path)
-            return bool(head) and any(one.is_whole and head_of(one.archive.path) == head for one in others)
-        except OSError:  # a sector that the disk cannot read
-            return False
+    @cached_property
+    def file(self) -> str:
+        """A name that only copies of this file share. It is from the head, which sums all its rows."""
+        with suppress(OSError):  # a sector that the disk cannot read
+            if head := head_of(self.archive.path):
+                return f"?{head.total:x}"
+        return _UNKNOWN_FILE
 
     @property
     def may_hide_flights(self) -> bool:
@@ -196,6 +198,11 @@ class _Merge:
         ]
         for one in self._inputs:
             one.confine_damage(self._inputs)
+        whole = {one.file: one for one in self._inputs if one.is_whole and one.file != _UNKNOWN_FILE}
+        doubted_files = {name for one in self._inputs for name in one.branch.saves}
+        for file in whole.keys() & doubted_files:  # an earlier merge had only a damaged copy of it
+            one = whole[file]
+            one.branch, *one.branches = (branch.as_copy_of(file) for branch in (one.branch, *one.branches))
         branches = [branch for one in self._inputs for branch in one.branches]
         unchecked = [one.branch for one in self._inputs if not one.is_checked]
         self.tips = tips_of(branches, unchecked)
@@ -203,8 +210,8 @@ class _Merge:
         self._flights = {key: self._one_flight(key, copies) for key, copies in doubted.items()}
         self.voided = sum(self._one_flight(key, plain[key]) != row for key, row in self._flights.items())
         self.numbers = {key: number for number, key in enumerate(in_order_flown(self.tips, self._flights))}
-        if any(one.may_hide_flights and not one.has_a_copy_in(self._inputs) for one in self._inputs):
-            self.tips = [one.with_a_lost_flight() for one in self.tips]
+        if lost := {one.file for one in self._inputs if one.may_hide_flights} - whole.keys():
+            self.tips = [one.with_lost_flights(sorted(lost)) for one in self.tips]
         self.orders = combined(self.tips, self.numbers, survey)
         self.places = self._places()
 

@@ -13,6 +13,7 @@ import msgspec
 
 from frostline.drone.archive.dates import Dates, StoredFlight
 from frostline.drone.archive.rows import ArchivedFlight, Health, HourVerdict, MissingBatch, MoteRow
+from frostline.drone.archive.saves import record_in
 from frostline.drone.archive.series import period_of
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, Row, Tables, checksum, select
 from frostline.drone.coverage import (
@@ -26,7 +27,7 @@ from frostline.drone.coverage import (
 )
 from frostline.drone.rival_boards import Moment
 from frostline.drone.state import SurveyState
-from frostline.drone.state.stored import from_json
+from frostline.drone.state.stored import unflattened
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
@@ -151,9 +152,8 @@ class Record:
 
     def rosters(self) -> SurveyState | None:
         """The record as it was last kept, or None before the first flight."""
-        row = self._run("SELECT record FROM rosters").fetchone()
         try:
-            return from_json(row[0]) if row else None
+            return unflattened(SurveyState, fields) if (fields := record_in(self.tables)) else None
         except msgspec.DecodeError as error:
             raise UserError(f"{self.path}: its record of rosters is damaged ({error})") from error
 

@@ -16,7 +16,8 @@ from msgspec.msgpack import decode, encode
 from frostline.drone.archive import blocks
 from frostline.drone.archive.building import Contents, Progress, fill, number_without_holes
 from frostline.drone.archive.pages import rows_in
-from frostline.drone.archive.saves import exact_take_offs_s, lacks_last_flight, saves_in
+from frostline.drone.archive.patches import are_in_turn, as_one_row
+from frostline.drone.archive.saves import TWINS, exact_take_offs_s, lacks_last_flight, saves_in
 from frostline.drone.archive.series import SERIES, joined
 from frostline.drone.archive.tables import (
     COLUMNS,
@@ -41,8 +42,7 @@ EVERY_HOUR = "flights", 0  # the loss of this part leaves no verdict
 HEAD_TYPES = int, int, bytes, int, int
 _HEAD_PAGE = 2
 _OF_ONE_ROW = "survey", "start", "geography"
-_TWINS = "rosters", "rosters_copy"
-_IN_ANY_FLOWN_ARCHIVE = {(table, 0) for table in ("survey", "flights", "hours", "summaries", *_TWINS)}
+_IN_ANY_FLOWN_ARCHIVE = {(table, 0) for table in ("survey", "flights", "hours", "summaries", *TWINS)}
 _BULK = *SERIES, "blocks", "parities"
 
 # Of a row from a page, if its checksum holds: its part, and its values as SQL gives them.
@@ -158,7 +158,7 @@ def gather(images: Sequence[Path], heap: Heap, identify: Identify) -> set[Part] 
     for table in _OF_ONE_ROW:
         del tables[table][:-1]
     tables["rosters"], is_kept = _record_among(tables, damaged, head, found, recorded)
-    damaged -= {(table, 0) for table in _TWINS}
+    damaged -= {(table, 0) for table in TWINS}
     return damaged if is_kept else {*damaged, ("rosters", 0)}
 
 
@@ -166,17 +166,15 @@ def _record_among(
     tables: Mapping[str, list[Row]], damaged: set[Part], head: Head | None, found: Totals, recorded: Totals
 ) -> tuple[list[Row], bool]:
     """The rows of `rosters`, and whether they are whole. Dropped writes leave old copies that look sound."""
-    copies = [tables[table] for table in _TWINS if (table, 0) not in damaged]
+    copies = [tables[table] for table in TWINS if (table, 0) not in damaged]
     earlier = sorted(tables["flights"], key=lambda row: row[0])[:-1]
     sums = accumulate(checksum("flights", row) for row in earlier)
     are_totals_old = any(total & SUM_MASK == recorded.get(("flights", 0)) for total in sums)
     if are_totals_old or not (head and head.total in (found.of_all(), recorded.of_all())):
-        first, second = (tables[table] for table in _TWINS)
-        copies += [first] * (len(first) == 1 and first == second)
-        copies = [
-            one for one in copies if not any(lacks_last_flight(row[0], tables["flights"]) for row in one)
-        ]
-    return (copies[0], True) if copies else ([], False)
+        first, second = (tables[table] for table in TWINS)
+        copies += [first] * (are_in_turn(row[0] for row in first) and sorted(first) == sorted(second))
+        copies = [one for one in copies if not lacks_last_flight(one, tables["flights"])]
+    return (as_one_row(copies[0]), True) if copies else ([], False)
 
 
 def identified(row: Row) -> tuple[Part, Row] | None:
@@ -201,7 +199,7 @@ def _damaged_parts(head: Head | None, found: Totals, recorded: Totals) -> set[Pa
     if not damaged and recorded.keys() >= _IN_ANY_FLOWN_ARCHIVE:  # so only the head itself was hit
         return {("readings", 0)}  # which has `hours` show that no source is gone with its total
     # A part may be gone with its total, and the flights may be of another commit than the readings.
-    return damaged | {EVERY_HOUR} | ({(table, 0) for table in (*_TWINS, "motes")} - recorded.keys())
+    return damaged | {EVERY_HOUR} | ({(table, 0) for table in (*TWINS, "motes")} - recorded.keys())
 
 
 def record_damage(new: Archive, lost: set[str], hours: Mapping[int, int | None]) -> None:

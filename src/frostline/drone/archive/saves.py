@@ -1,7 +1,10 @@
-"""Which sorties have saved a record of rosters. By this a merge tells a backup from a copy that flew apart.
+"""The saves of the survey state: which sorties have made any, and how many.
 
-One record goes on from another only if it has all of that one's saves. They are a key of the record's own
-text, so that damage takes both or neither. A save is never forgotten.
+Each sortie draws a random id, and counts its saves. One record goes on from another only if it has all of
+that one's saves. So a merge tells a backup from a copy that flew apart, and a flight tells its own archive's
+visits from another team's (state/visit_names.py).
+
+The saves are a field of the record's own text, so that damage takes both or neither. None is ever forgotten.
 """
 
 import secrets
@@ -10,11 +13,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from frostline.drone.archive.tables import COLUMNS, Row, Tables
+from frostline.drone.archive.patches import Fields, as_one_row, joined, patch_text
+from frostline.drone.archive.tables import COLUMNS, Row, Tables, select
 from frostline.drone.state import SurveyState
 from frostline.drone.state.stored import to_json
+from frostline.drone.state.visit_names import SORTIE_BYTES, VisitName
 
-_NAME_BYTES = 8
+TWINS = "rosters", "rosters_copy"  # the tables with the state's two copies
 
 
 class Saved(NamedTuple):
@@ -33,21 +38,57 @@ class _Text(msgspec.Struct):
 
 
 class Saver:
-    """Makes the texts that one program saves."""
+    """Writes the survey state for one program. Its methods are called within a transaction."""
 
     def __init__(self, tables: Tables) -> None:
         self._tables = tables
         self._saves: Saves = {}
-        self._name = ""
+        self._sortie = ""
+        self._stored: tuple[int, Fields] = 0, {}  # the table's checksum after the last save, and its record
 
-    def next_text(self, rosters: SurveyState) -> str:
+    def save(self, rosters: SurveyState) -> VisitName:
+        """Return the name of the visits that follow this save."""
+        tables = self._tables
         query = "SELECT coalesce(began_s, at_s) FROM flights ORDER BY flight DESC LIMIT 1"
-        (take_off_s,) = self._tables.run(query).fetchone() or (0.0,)
-        saves = self._saves = self._saves or saves_in(self._tables)
-        if self._name not in saves or saves[self._name].take_off_s != take_off_s:
-            self._name = secrets.token_hex(_NAME_BYTES)
-        saves[self._name] = Saved(take_off_s, saves.get(self._name, Saved(0, 0)).times + 1)
-        return text_of(rosters, saves)
+        (take_off_s,) = tables.run(query).fetchone() or (0.0,)
+        saves = self._own_saves()
+        if self._sortie not in saves or saves[self._sortie].take_off_s != take_off_s:
+            self._sortie = secrets.token_hex(SORTIE_BYTES)
+        saves[self._sortie] = Saved(take_off_s, saves.get(self._sortie, Saved(0, 0)).times + 1)
+        text = text_of(rosters, saves)
+        total, old = self._stored
+        new = joined([text])
+        (rows,) = tables.run("SELECT count(*) FROM rosters").fetchone()
+        if rows:
+            text = patch_text(rows, old if total == tables.total("rosters", 0) else record_in(tables), new)
+        for table in TWINS:
+            tables.insert(table, [(text,)])
+        self._stored = tables.total("rosters", 0), new
+        return VisitName(self._sortie, saves[self._sortie].times, rosters.keys.recovered_epoch)
+
+    def has(self, name: VisitName) -> bool:
+        """Whether the archive has the save that a visit is named for."""
+        return has_save(self._own_saves(), name.sortie, name.saves)
+
+    def compact(self) -> None:
+        """Replace the record and its patches by one row."""
+        if len(rows := self._tables.run(select("rosters")).fetchall()) > 1:
+            rows = as_one_row(rows)
+            for table in TWINS:
+                self._tables.replace(table, rows)
+
+    def _own_saves(self) -> Saves:
+        self._saves = self._saves or saves_in(self._tables)
+        return self._saves
+
+
+def has_save(saves: Saves, sortie: str, times: int) -> bool:
+    return sortie in saves and times <= saves[sortie].times
+
+
+def record_in(tables: Tables) -> Fields:
+    """The stored state with its saves. It is empty before the first flight."""
+    return joined(text for (text,) in tables.run("SELECT record FROM rosters").fetchall())
 
 
 def text_of(rosters: SurveyState, saves: Saves) -> str:
@@ -55,8 +96,7 @@ def text_of(rosters: SurveyState, saves: Saves) -> str:
 
 
 def saves_in(tables: Tables) -> Saves:
-    (text,) = tables.run("SELECT record FROM rosters").fetchone() or ("{}",)
-    found = msgspec.json.decode(text, type=_Text)
+    found = msgspec.convert(record_in(tables), _Text, str_keys=True)
     return of_earlier_release(found.in_the_air_s) if found.saves is None else found.saves
 
 
@@ -66,13 +106,15 @@ def of_earlier_release(in_the_air_s: Mapping[int, int]) -> Saves:
 
 
 def exact_take_offs_s(saves: Saves) -> set[float]:
-    return {one.take_off_s for name, one in saves.items() if len(name) == 2 * _NAME_BYTES}
+    return {one.take_off_s for name, one in saves.items() if len(name) == 2 * SORTIE_BYTES and name.isalnum()}
 
 
-def lacks_last_flight(text: str, flights: Iterable[Row]) -> bool:
-    """Whether that has saved a record, and this is an older one. An earlier release's cannot show it."""
+def lacks_last_flight(rows: Iterable[Row], flights: Iterable[Row]) -> bool:
+    """Whether the last flight has saved a record, and these rows are of an older one."""
     last = dict(zip(COLUMNS["flights"], max(flights, key=lambda row: row[0], default=()), strict=False))
-    known_s = exact_take_offs_s(msgspec.json.decode(text, type=_Text).saves or {})
+    known_s = exact_take_offs_s(
+        msgspec.convert(joined(row[0] for row in rows), _Text, str_keys=True).saves or {}
+    )
     return bool(known_s) and (last.get("saves") or 0) > 0 and last["began_s"] not in {None, *known_s}
 
 

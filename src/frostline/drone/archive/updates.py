@@ -26,6 +26,7 @@ from frostline.drone.archive.tables import Row, Tables, into, select
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.drone.state import SurveyState
+from frostline.drone.state.visit_names import VisitName
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
@@ -84,15 +85,20 @@ class Archive(Queries):
         if self._has_new_rosters:  # so that a copy of this one file, without SQLite's log, has them too
             self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
-    def keep_rosters(self, rosters: SurveyState, may_stay_in_log: bool = False) -> None:
-        """The record is on disk when this returns, or when the `saving` around it ends."""
+    def keep_rosters(self, rosters: SurveyState, may_stay_in_log: bool = False) -> VisitName:
+        """Save the state, and return the name of the visits that follow.
+
+        It is on disk when this returns, or when the `saving` around it ends.
+        """
         with self.saving():
-            text = self._saver.next_text(rosters)
-            for table in "rosters", "rosters_copy":
-                self.tables.replace(table, [(text,)])
+            name = self._saver.save(rosters)
             # By which a merge tells the later of two copies that were made during one flight.
             self._run("UPDATE flights SET saves = saves + 1 WHERE flight = (SELECT max(flight) FROM flights)")
             self._has_new_rosters |= not may_stay_in_log
+        return name
+
+    def has_made_visit(self, name: VisitName) -> bool:
+        return self._saver.has(name)
 
     def begin_flight(
         self, survey: Survey, places_m: Sequence[Point | None], at_s: float, is_provisional: bool = False
@@ -299,7 +305,8 @@ class Archive(Queries):
             self.tables.replace(table, rows)
 
     def settle(self) -> None:
-        """Close the blocks that are full, and keep the summaries. Closing the archive does this."""
+        """Compact the state, close the full blocks, and keep the summaries. Closing the archive does this."""
+        self._saver.compact()
         self.summaries()
         kept, closer = self._kept_summaries(), Closer(self.tables)
         stored = dict(self._run("SELECT mote, record FROM summaries"))

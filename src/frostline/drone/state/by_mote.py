@@ -1,11 +1,14 @@
 """Updates of tables by mote, which several subjects share."""
 
 from collections.abc import Mapping
+from typing import TypeVar
 
 from frostline.drone.coverage import date_of
 
+_Key = TypeVar("_Key")
 
-def keep_highest(known: dict[int, int], other: Mapping[int, int]) -> None:
+
+def keep_highest(known: dict[_Key, int], other: Mapping[_Key, int]) -> None:
     """Update `known`, so that each key has the higher of its two values."""
     known |= {key: max(value, known.get(key, value)) for key, value in other.items()}
 

@@ -11,30 +11,38 @@ There are two degrees.
 
 Invariants:
 - A sign is on disk before the visit that found it sets the mote's clock, since the setting erases the sign.
+- A visit is this record's own only if the archive has the save that names it (visit_names.py).
 - `upholders` is None unless a missed flight is still in doubt.
 - `strange_version` and `strange_epoch` are the highest that any mote has shown.
 
 In a merge, a team's doubt ends only if another team's record explains it.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec import Struct
 
+from frostline.drone.clock_history import sortie_at
 from frostline.drone.coverage import SURELY_LATER_S, date_of
-from frostline.drone.state.clocks import AHEAD_S, Clocks
-from frostline.formats.visit import KeyReport
+from frostline.drone.state.by_mote import keep_highest
+from frostline.drone.state.clocks import Clocks
+from frostline.drone.state.visit_names import VisitName
+from frostline.formats.visit import FreshnessReport, KeyReport
 from frostline.mote.time.clock import LAST_S
 
 UNKNOWN_VISIT_S = -2  # stands for a missed visit of which the time is not known
-_UNKNOWN_SORTIE = -LAST_S
-_UNSAVED_S = 2 * AHEAD_S  # of a sortie's end, in which a kill may have kept 0.4.0's visits from its record
-_UNSENT_MAX = 4  # of each mote's visits by other teams
 # A mote that shows more is lying, and there would be no room above it.
 _VERSION_MAX = 1 << 15
 EPOCH_MAX = 1 << 48
 
-Sending = tuple[int, int]  # a sortie, and a time that it sent
+
+class MissedVisits(NamedTuple):
+    """The visits that a record lacks, as far as a merge needs to know them."""
+
+    sorties: dict[str, int]
+    unnamed_s: dict[int, int]
+    times_s: set[int]
 
 
 class Staleness(Struct):
@@ -45,14 +53,16 @@ class Staleness(Struct):
     shown_ids: dict[int, int] = {}  # by such a mote: how many ids it knew the survey to have
     missed_s: int = 0  # the latest time at which the missed flight can have flown
     harmless_s: int = 0  # nothing had sealed under a roster of the missed flight by this time
-    missed_visits_s: set[int] = set()  # its visits, one a minute, for a merge to account for
+    missed_sorties: dict[str, int] = {}  # by sortie: the most saves that the name of a missed visit had
+    missed_unnamed_s: dict[int, int] = {}  # by mote: the time of a missed visit that had no name
+    missed_visits_s: set[int] = set()  # the times of missed visits that no mote is known to have had
+    reported: dict[int, str] = {}  # by mote: the name, or else the time, of its last missed visit
     upheld_s: int = 0  # when all motes had last upheld the record, or it was recovered
-    upheld_before_s: int | None = None  # `upheld_s` as it was before motes first upheld the record
     tells_ids_s: int = LAST_S  # flights since then have told the motes of ids, which earlier releases did not
-    # Of the record's own visits:
-    sent_to: dict[int, bytes] = {}  # by sortie: a bit for each mote that was sent a time
-    last_sent: dict[int, list[Sending]] = {}  # by mote: the times that the last such sortie sent it
-    unsent_s: dict[int, list[tuple[int, int]]] = {}  # by mote: spans that end in another team's visit
+    # Of the visits by release 0.5.0 or earlier, which had no names:
+    unnamed_visits_s: dict[int, list[int]] = {}  # by mote: the times of the last such visits by this record
+    yet_to_name: set[int] = set()  # the motes of that table that have had no named visit since
+    allows_unnamed: bool = False  # a recovery has since allowed for all of them, whoever made them
     # Of an old archive:
     is_lost: bool = False  # damage has taken the record
     is_forked: bool = False  # a merge has found rival rosters or keys
@@ -63,7 +73,6 @@ class Staleness(Struct):
     too_high: set[bytes] = set()  # the digests of such rosters whose versions leave no room above them
     known_ids: int = 0  # the most ids that such a roster has shown, or that a recovery has known
     recovered_version: int = 0  # of the last recovery's roster, or 0 if an earlier release made it
-    before_recovery_s: dict[int, int] = {}  # by mote: the last visit that it reported to that recovery
 
     @property
     def is_old(self) -> bool:
@@ -73,68 +82,60 @@ class Staleness(Struct):
     def has_missed_a_flight(self) -> bool:
         return self.upholders is not None
 
+    @property
+    def missed_visits(self) -> MissedVisits:
+        return MissedVisits(self.missed_sorties, self.missed_unnamed_s, self.missed_visits_s)
+
+    def surely_lacks_a_flight(self, clocks: Clocks) -> bool:
+        """False if the missed visits have no names, and may be ones that its own sorties did not record."""
+        are_own = [
+            sortie_at(clocks.in_the_air_s, at_s) is not None for at_s in self.missed_unnamed_s.values()
+        ]
+        return bool(self.missed_sorties or self.missed_visits_s or not are_own or not all(are_own))
+
     # Whose visit it was
 
-    def note_sending(self, mote: int, at_s: int, sortie: int) -> bool:
-        """Return whether it is news, which must be durable before the time goes."""
-        known = {one for one in self.last_sent.get(mote, []) if one[0] == sortie}
-        self.last_sent[mote] = sorted(known | {(sortie, at_s)})
-        self.note_sent_to(sortie, 1 << mote)
-        return (sortie, at_s) not in known
+    def knows_unnamed(self, clocks: Clocks, mote: int, visited_s: int, within_s: int) -> bool:
+        """Whether the record accounts for a visit that has no name.
 
-    def note_sent_to(self, sortie: int, bits: int) -> None:
-        bits |= int.from_bytes(self.sent_to.get(sortie, b""))
-        self.sent_to[sortie] = bits.to_bytes((bits.bit_length() + 7) // 8)
+        After a named visit, a mote can report such a visit only if it was rolled back.
+        """
+        has_been_named = mote in clocks.set_s and mote not in self.yet_to_name
+        is_own = any(abs(visited_s - at_s) <= within_s for at_s in self.unnamed_visits_s.get(mote, ()))
+        return not visited_s or is_own or has_been_named or self.allows_unnamed
 
-    def last_sent_s(self, mote: int) -> set[int]:
-        return {at_s for _, at_s in self.last_sent.get(mote, ())}
+    def note_named(self, mote: int) -> None:
+        self.yet_to_name.discard(mote)
 
-    def note_unsent(self, clocks: Clocks, mote: int, visited_s: int) -> None:
-        span = min(self.latest_sent_s(clocks, mote), visited_s - 1), visited_s
-        self.unsent_s[mote] = sorted({*self.unsent_s.get(mote, []), span})[-_UNSENT_MAX:]
+    def note_reported(self, mote: int, told: FreshnessReport) -> bool:
+        """Return whether this report is new. A mote repeats its report until it is told the time."""
+        visit = told.visit_name.hex() or str(told.visited_s)
+        is_news, self.reported[mote] = self.reported.get(mote) != visit, visit
+        return is_news
 
-    def latest_sent_s(self, clocks: Clocks, mote: int) -> int:
-        return max([clocks.set_s.get(mote, 0), *self.last_sent_s(mote)])
+    def note_missed_name(self, name: VisitName) -> None:
+        keep_highest(self.missed_sorties, {name.sortie: name.saves})
 
-    def may_have_sent(self, clocks: Clocks, mote: int, at_s: int) -> bool:
-        """Whether one of the record's sorties may have told that mote that time."""
-        if any(after_s < at_s <= until_s for after_s, until_s in self.unsent_s.get(mote, [])):
-            return False
-        last = {sortie for sortie, _ in self.last_sent.get(mote, ())}
-        return at_s in self.last_sent_s(mote) or any(
-            int.from_bytes(self.sent_to[first_s]) >> mote & 1
-            if first_s in self.sent_to
-            else at_s <= self.latest_sent_s(clocks, mote) or at_s >= last_s - _UNSAVED_S
-            for first_s, last_s in clocks.in_the_air_s.items()
-            if first_s - 1 <= at_s <= last_s and first_s not in last
-        )
+    def note_missed_unnamed(self, mote: int, visited_s: int) -> None:
+        self.missed_unnamed_s[mote] = visited_s
 
-    def came_after_upholding(self, clocks: Clocks, mote: int, visited_s: int) -> bool:
-        """Whether the mote had that visit after it had upheld the record, though perhaps before all had."""
-        if self.upheld_before_s is None:
-            return False
-        is_new = all(visited_s != told_s for _, told_s in self.unsent_s.get(mote, []))
-        return is_new and visited_s > max(self.upheld_before_s, self.latest_sent_s(clocks, mote))
+    def note_missed_time(self, visited_s: int = UNKNOWN_VISIT_S) -> None:
+        self.missed_visits_s.add(visited_s)
 
     # A missed flight
 
-    def note_missed_flight(self, clocks: Clocks, visited_s: int, take_off_s: int, after_s: int) -> bool:
-        """Return whether it is news. The flight came after `after_s`, whatever its clock showed."""
-        before, shown_before = self.upholders, self.shown_ids
-        if is_new := self.missed_visits_s.isdisjoint(range(visited_s - AHEAD_S, visited_s + AHEAD_S)):
-            self.missed_visits_s.add(visited_s)
+    def note_missed_flight(self, clocks: Clocks, latest_s: int, missed_s: int) -> None:
+        """Doubt the flights since `missed_s`, and the upholders that were met before `latest_s`."""
+        before = self.upholders
         if before is None:
             self.upholders, self.shown_ids = set(), {}
-        elif any(self.missed_s <= own_s <= visited_s for own_s in clocks.in_the_air_s):  # so it is a second
-            self.upholders = {mote for mote in before if clocks.set_s.get(mote, 0) >= visited_s}
+        elif any(
+            self.missed_s <= own_s <= latest_s for own_s in clocks.in_the_air_s
+        ):  # so it is a second one
+            self.upholders = {mote for mote in before if clocks.set_s.get(mote, 0) >= latest_s}
             self.shown_ids = {}
-        missed_s = min(max(visited_s, after_s + SURELY_LATER_S), take_off_s)
         if before is None or missed_s < self.missed_s:
             self.missed_s, self.harmless_s = missed_s, 0
-        return is_new or (self.upholders, self.shown_ids) != (before, shown_before)
-
-    def note_undated_visit(self, stand_in_s: int = UNKNOWN_VISIT_S) -> None:
-        self.missed_visits_s.add(stand_in_s)
 
     def note_flown_by(self, take_off_s: float) -> None:
         self.missed_s = min(self.missed_s, date_of(take_off_s))
@@ -157,13 +158,12 @@ class Staleness(Struct):
         self.harmless_s = date_of(now_s) + SURELY_LATER_S
 
     def note_upheld(self, now_s: float) -> None:
-        self.upheld_before_s = self.upheld_s if self.upheld_before_s is None else self.upheld_before_s
         self.upholders, self.upheld_s = None, max(self.upheld_s, date_of(now_s))
         self.shown_ids = {}
 
     def forget_missed_visits(self) -> None:
         """The operator has listed all the motes, so a missed flight's retirements no longer matter."""
-        self.missed_visits_s = set()
+        self.missed_sorties, self.missed_unnamed_s, self.missed_visits_s = {}, {}, set()
 
     # An old archive
 
@@ -201,23 +201,15 @@ class Staleness(Struct):
 
     def note_recovery(self, version: int) -> None:
         self.outdated_by, self.is_lost, self.is_forked = set(), False, False
-        self.upholders, self.upheld_before_s, self.recovered_version = None, None, version
+        self.upholders, self.recovered_version, self.allows_unnamed = None, version, True
         self.upheld_s = LAST_S  # `bring_back_to` or `date_recovery` dates it
 
-    def note_last_visit(self, mote: int, visited_s: int) -> None:
-        """A visit of which a recovery is told came before it, even if the recovery never gets a date."""
-        if self.upheld_s == LAST_S:
-            self.before_recovery_s[mote] = visited_s
-
     def date_recovery(self, earliest_s: float) -> None:
-        """Date a recovery whose flight had no date. A later date would excuse the flights in between."""
+        """Date a recovery whose flight had no date. By a later date, a merge would excuse flights since."""
         if self.upheld_s == LAST_S:
             self.upheld_s = min(max(date_of(earliest_s), 1), LAST_S)
 
-    def bring_back_to(self, clocks: Clocks, now_s: float) -> None:
-        for mote, at_s in clocks.set_s.items():
-            if at_s > date_of(now_s) and clocks.in_the_air_s:  # an earlier release noted that time only there
-                self.last_sent.setdefault(mote, [(_UNKNOWN_SORTIE, at_s)])
+    def bring_back_to(self, now_s: float) -> None:
         self.upheld_s, self.missed_s = min(self.upheld_s, date_of(now_s)), min(self.missed_s, date_of(now_s))
         self.harmless_s = min(self.harmless_s, date_of(now_s) + SURELY_LATER_S)
 
@@ -232,28 +224,22 @@ class Staleness(Struct):
             self.tells_ids_s = max(self.tells_ids_s, team.tells_ids_s)
             self.too_high |= team.too_high
             self.strange_digests |= team.strange_digests
-            for sortie, bits in team.sent_to.items():
-                self.note_sent_to(sortie, int.from_bytes(bits))
-            for mote, sent in team.last_sent.items():
-                self.last_sent[mote] = sorted({*self.last_sent.get(mote, []), *sent})
-        self.outdated_by, self.missed_visits_s, self.shown_ids, self.unsent_s = set(), set(), {}, {}
-        self.upholders = None
+            self.reported = team.reported | self.reported
+            for mote, times_s in team.unnamed_visits_s.items():
+                self.unnamed_visits_s[mote] = sorted({*self.unnamed_visits_s.get(mote, ()), *times_s})
+            self.yet_to_name |= team.yet_to_name
+        self.outdated_by, self.upholders, self.shown_ids = set(), None, {}
+        self.forget_missed_visits()
 
-    def keep_unsent(self, mote: int, span: tuple[int, int]) -> None:
-        self.unsent_s.setdefault(mote, []).append(span)
-
-    def keep_doubts_of(self, team: "Staleness", visits_s: Collection[int]) -> None:
-        """No other team made these visits, which that team has missed."""
-        self.missed_visits_s.update(visits_s or [UNKNOWN_VISIT_S])
+    def keep_doubts_of(self, team: "Staleness", missed: MissedVisits) -> None:
+        """That team has missed these visits, and no other team made them."""
+        keep_highest(self.missed_sorties, missed.sorties)
+        keep_highest(self.missed_unnamed_s, missed.unnamed_s)
+        self.missed_visits_s.update(missed.times_s if any(missed) else [UNKNOWN_VISIT_S])
         if team.upholders is not None:
             if self.upholders is None or team.missed_s < self.missed_s:
                 self.missed_s, self.harmless_s = team.missed_s, team.harmless_s
             self.upholders = set()
-
-
-def are_of_one_flight(first_s: int, second_s: int) -> bool:
-    """Of two missed visits, so that the record may have noted only one."""
-    return abs(first_s - second_s) <= AHEAD_S
 
 
 def visit_that_gave(epoch: int) -> int:

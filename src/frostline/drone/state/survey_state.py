@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
-from frostline.drone.coverage import date_of
+from frostline.drone.coverage import SURELY_LATER_S, date_of
 from frostline.drone.state.clocks import Clocks
 from frostline.drone.state.deadline import Deadline
 from frostline.drone.state.devices import Devices
@@ -13,10 +13,11 @@ from frostline.drone.state.facts import Facts
 from frostline.drone.state.keys import LEAP, RANDOM_BITS, Keys
 from frostline.drone.state.members import Members
 from frostline.drone.state.staleness import EPOCH_MAX, Staleness, visit_that_gave
+from frostline.drone.state.visit_names import VisitName
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey, ids_max
-from frostline.formats.visit import KeyReport
+from frostline.formats.visit import FreshnessReport, KeyReport
 from frostline.mote.time.clock import LAST_S
 
 # A recovery's key counts one for each such time on the drone's clock. Ten years use under half of the counts.
@@ -76,8 +77,7 @@ class SurveyState:
 
     def bring_back_to(self, now_s: float) -> None:
         """All that is recorded has happened by now, whatever an earlier flight's clock said."""
-        self.staleness.bring_back_to(self.clocks, now_s)
-        for subject in self.members, self.clocks, self.devices, self.deadline:
+        for subject in self.members, self.clocks, self.devices, self.staleness, self.deadline:
             subject.bring_back_to(now_s)
 
     # Retirements and roll calls
@@ -181,30 +181,44 @@ class SurveyState:
 
     # A missed flight
 
-    def may_have_sent(self, mote: int, at_s: int) -> bool:
-        return self.staleness.may_have_sent(self.clocks, mote, at_s)
+    def note_missed_visit(self, mote: int, told: FreshnessReport, true_s: int, take_off_s: int) -> bool:
+        """Record the mote's last visit, which the archive lacks, and return whether that is news.
 
-    def allowed_for_s(self, mote: int) -> float:
-        """Until when the mote may have had visits that the record lacks, and no harm done."""
-        upheld_s, may_be_fast = self.staleness.upheld_s, self.clocks.slow_clocks.may_be_fast
-        if may_be_fast(upheld_s):  # so it was before then
-            earlier_s = (at_s for at_s in self.clocks.in_the_air_s if at_s < upheld_s)
-            return max((at_s for at_s in earlier_s if not may_be_fast(at_s)), default=0)
-        is_undated = self.keys.recovered_epoch and not upheld_s  # an earlier release's recovery
-        return self.members.doubted_until_s(mote) if is_undated else upheld_s
+        `true_s` is its time by this drone's clock. Whatever any clock showed, it came after the record's own
+        last visit to that mote.
+        """
+        name, staleness = VisitName.unpack(told.visit_name), self.staleness
+        if not staleness.note_reported(mote, told):
+            return False
+        after_s = self.clocks.set_s.get(mote, 0) + SURELY_LATER_S
+        missed_s = min(max(told.visited_s, after_s), true_s, take_off_s)
+        self._doubt(told.visited_s, max(told.visited_s, true_s, after_s), missed_s)
+        if name:
+            staleness.note_missed_name(name)
+        else:
+            staleness.note_missed_unnamed(mote, told.visited_s)
+        return True
 
-    def came_after_upholding(self, mote: int, visited_s: int) -> bool:
-        is_retired = mote in self.members.retired
-        return not is_retired and self.staleness.came_after_upholding(self.clocks, mote, visited_s)
+    def note_missed_flight(self, flown_s: int, take_off_s: int) -> None:
+        """Record a missed flight of which no mote has reported a visit."""
+        self._doubt(flown_s, flown_s, min(max(flown_s, SURELY_LATER_S), take_off_s))
+        self.staleness.note_missed_time(flown_s)
 
-    def note_missed_flight(self, visited_s: int, take_off_s: int, after_s: int = 0) -> bool:
-        """Record a flight that may have called the roll and retired motes. Return whether this is news."""
-        if self.keys.may_lack_retirements and not self.staleness.missed_visits_s:  # by an earlier release
-            self.staleness.note_undated_visit()
+    def note_lost_flights(self, names: Iterable[VisitName], now_s: int) -> None:
+        """Record flights that damage has taken, and that may have flown at any time until now."""
+        self._doubt(now_s, now_s, now_s)
+        self.deadline.void_since(0)
+        for name in names:
+            self.staleness.note_missed_name(name)
+
+    def _doubt(self, flown_s: int, latest_s: int, missed_s: int) -> None:
+        """A missed flight may have called the roll and retired motes."""
+        if self.keys.may_lack_retirements and not any(self.staleness.missed_visits):  # by an earlier release
+            self.staleness.note_missed_time()
         self.keys.doubt_retirements()
-        if visited_s < min(self.clocks.in_the_air_s, default=LAST_S):  # so it was the survey's first
+        if flown_s < min(self.clocks.in_the_air_s, default=LAST_S):  # so it was the survey's first
             self.deadline.note_unwatched(0)
-        return self.staleness.note_missed_flight(self.clocks, visited_s, take_off_s, after_s)
+        self.staleness.note_missed_flight(self.clocks, latest_s, missed_s)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
         """A missed flight that knew of more motes may have a roster of them. Return whether it is news."""
@@ -288,7 +302,7 @@ class SurveyState:
                 met_s, sorties = self.clocks.set_s.get(mote, 0), self.clocks.in_the_air_s.items()
                 landings_s = (end_s for start_s, end_s in sorties if start_s <= met_s + 1)
                 self.note_missed_flight(max(landings_s, default=0), take_off_s)
-            self.staleness.note_undated_visit(visit_that_gave(told.epoch))
+            self.staleness.note_missed_time(visit_that_gave(told.epoch))
 
     def may_leave_key(self, told: KeyReport) -> bool:
         """Whether a stray key may be another team's, whose roll call counts on the mote's having it."""

@@ -1,0 +1,31 @@
+"""The name of a visit, which a mote keeps until its next visit (docs/drone.md, "Two teams").
+
+A name says which save of the survey state the visit came after. An archive remembers every save that it has
+had (archive/saves.py). So if a mote reports a name that the archive lacks, another copy has flown, whatever
+any clock showed. The mote treats a name as opaque bytes.
+"""
+
+from contextlib import suppress
+from typing import NamedTuple
+
+from frostline.errors import Malformed
+from frostline.formats.packing import pack_integers, unpack_integers
+
+SORTIE_BYTES = 8  # of a sortie's random id
+
+
+class VisitName(NamedTuple):
+    sortie: str  # its random id, in hexadecimal
+    saves: int  # how often that sortie had saved the state
+    recovered_epoch: int  # of that state, which tells the visits before a recovery from those after it
+
+    def pack(self) -> bytes:
+        return bytes.fromhex(self.sortie) + pack_integers(self[1:])
+
+    @classmethod
+    def unpack(cls, raw: bytes) -> "VisitName | None":
+        """None for a visit by release 0.5.0 or earlier, which had no name."""
+        with suppress(Malformed):
+            if len(numbers := unpack_integers(raw[SORTIE_BYTES:])) == len(cls._fields) - 1:
+                return cls(raw[:SORTIE_BYTES].hex(), *numbers)
+        return None
