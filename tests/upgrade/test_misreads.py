@@ -1,10 +1,12 @@
 """A misreading during an upgrade costs no reading, and lasting damage is no failing flash (M35)."""
 
 import os
+import random
 import shutil
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from itertools import count
 from pathlib import Path
+from zlib import crc32
 
 import pytest
 
@@ -14,11 +16,12 @@ from frostline.device.settings_file import read_settings
 from frostline.device.unread_blocks import take_in_unread
 from frostline.device.upgrade import upgraded
 from frostline.errors import UserError
-from frostline.formats.limits import BLOCK_BYTES, HOUR_S
+from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.mote.events import FlashFailed
+from frostline.mote.store import entry
+from frostline.upgrade.ring import ends_in
 from tests.store.test_misreads import SECTOR_BYTES, WRONG
 from tests.support.bench import free_radio
-from tests.support.known import known_bug, promised
 from tests.support.stored import held
 from tests.upgrade.test_power_cuts import Power, PowerCut, cut_files, mote_of
 from tests.upgrade.test_unread_blocks import fates_in, has_each_once_with_no_false_seal, started
@@ -86,27 +89,55 @@ def test_so_is_one_with_a_blank_sector_before_its_records(tmp_path):
     assert has_all_after(mote_of(*FULL, tmp_path), misreading([0], SECTOR_BYTES, "ones"))
 
 
-@known_bug("M35")
 @pytest.mark.parametrize(("first", "sectors"), [(0, 8), (6, 2)], ids=["the oldest", "its last records"])
 def test_so_is_one_that_might_well_be_blank(tmp_path, first, sectors):
     fault = misreading([OLDEST * BLOCK_BYTES + first * SECTOR_BYTES], sectors * SECTOR_BYTES, "ones")
-    has_all = has_all_after(mote_of(*FULL, tmp_path), fault)
-    with promised():
-        assert has_all
+    assert has_all_after(mote_of(*FULL, tmp_path), fault)
 
 
-@pytest.mark.parametrize("blocks", [8, pytest.param(9, marks=known_bug("M35"))])
+@pytest.mark.parametrize("blocks", [8, 9])
 def test_so_are_many(tmp_path, blocks):
     starts = [block * BLOCK_BYTES for block in OTHERS[:blocks]]
-    has_all = has_all_after(mote_of(*FULL, tmp_path), misreading(starts, BLOCK_BYTES, "noise"))
-    with promised():
-        assert has_all
+    assert has_all_after(mote_of(*FULL, tmp_path), misreading(starts, BLOCK_BYTES, "noise"))
 
 
-def test_of_too_many_the_newest_are_kept(tmp_path):
-    starts = [block * BLOCK_BYTES for block in OTHERS]
-    with misreading(starts, BLOCK_BYTES, "noise"), started(mote_of(*FULL, tmp_path)) as boot:
-        assert boot().flash.kept_blocks == set(OTHERS[1:])
+def drawn_misreading(rng):
+    """Of a few sectors, a few blocks or a long stretch, in any way."""
+    size, most = rng.choice(
+        [(SECTOR_BYTES, 30), (BLOCK_BYTES, 30), (3 * SECTOR_BYTES, 9), (20 * BLOCK_BYTES, 3)]
+    )
+    starts = rng.sample(range(0, FLASH_BYTES, min(size, BLOCK_BYTES)), rng.randint(1, most))
+    return misreading([0, *starts][rng.random() < 0.7 :], size, rng.choice(list(WRONG)))
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_no_misreadings_and_no_cuts_over_several_starts_cost_a_reading(tmp_path, monkeypatch, seed):
+    rng, folder = random.Random(seed), mote_of(*[FULL, YOUNG][seed % 2], tmp_path)
+    fates = fates_in(folder.flash.read_bytes())
+    for _ in range(rng.randint(1, 3)):
+        with monkeypatch.context() as patch, drawn_misreading(rng), suppress(PowerCut, UserError):
+            cut_files(patch, Power(rng.choice([-1, rng.randrange(400)])))
+            with started(folder):
+                pass
+    with started(folder) as boot:
+        assert has_each_once_with_no_false_seal(boot(), fates)
+    assert not folder.unread.exists()
+
+
+@pytest.mark.parametrize("wrong", WRONG)
+def test_nor_does_one_of_every_block_that_was_in_use(tmp_path, wrong):
+    folder = mote_of(*YOUNG, tmp_path)
+    assert has_all_after(folder, misreading([0], len(folder.flash.read_bytes().rstrip(b"\xff")), wrong))
+
+
+def test_a_block_that_the_former_release_went_on_in_after_a_torn_write_is_not_kept(tmp_path):
+    image = bytearray((folder := mote_of(*YOUNG, tmp_path)).flash.read_bytes())
+    block = (len(image.rstrip(b"\xff")) - 1) // BLOCK_BYTES
+    at = block * BLOCK_BYTES + ends_in(image[block * BLOCK_BYTES :][:BLOCK_BYTES], block)[0]
+    torn = b"\xff\x40torn" + b"\xff" * 4
+    image[at : at + 16] = torn + b"\0" + entry.pack(b"", crc32((at + len(torn)).to_bytes(8)))
+    folder.flash.write_bytes(image)
+    assert has_all_after(folder, nullcontext()) and not folder.unread.exists()
 
 
 def test_a_flash_that_reads_back_wrong_all_over_is_refused_until_that_passes(tmp_path):
@@ -165,9 +196,7 @@ def test_a_kept_block_outlasts_a_boot_that_misreads_it_as_blank(tmp_path):
         assert has_each_once_with_no_false_seal(boot(), fates)
 
 
-@pytest.mark.parametrize(
-    "wrong", ["ones", *(pytest.param(one, marks=known_bug("M35")) for one in ("noise", "zeros"))]
-)
+@pytest.mark.parametrize("wrong", WRONG)
 def test_nor_at_all_once_the_flash_has_been_replaced(tmp_path, wrong):
     folder = mote_of(*FULL, tmp_path)
     with misreading([OTHERS[0] * BLOCK_BYTES], BLOCK_BYTES, wrong), started(folder):
@@ -176,13 +205,9 @@ def test_nor_at_all_once_the_flash_has_been_replaced(tmp_path, wrong):
     with started(folder) as boot:
         host = boot()
         assert not take_in_unread(folder, host.config, host.flash, host.mote.state)
-        with promised():
-            assert wrong == "ones" or not folder.unread.exists()
+        assert not folder.unread.exists()
 
 
-@known_bug("M35")
 def test_the_newest_blocks_are_kept_if_they_read_as_blank(tmp_path):
     fault = misreading([51 * BLOCK_BYTES], 4 * BLOCK_BYTES, "ones")
-    has_all = has_all_after(mote_of(*FULL, tmp_path), fault)
-    with promised():
-        assert has_all
+    assert has_all_after(mote_of(*FULL, tmp_path), fault)

@@ -61,6 +61,11 @@ def read_settings(path: Path) -> MoteSettings:
         raise UserError(f"{path} is damaged or was edited: {error}; provision this mote --again") from error
 
 
+def has_former_format(path: Path) -> bool:
+    """Whether these settings, which `read_settings` has taken, were last written by 0.2.0 or 0.3.0."""
+    return msgspec.toml.decode(path.read_bytes()).get("format") in FORMER_FORMATS
+
+
 def _checksum(values: dict[str, Any]) -> str:
     return blake2s(
         json.dumps(values, sort_keys=True, default=str).encode(), digest_size=_CHECKSUM_BYTES

@@ -1,34 +1,40 @@
-"""Blocks of a former release that its upgrade could not read, or may have misread.
+"""The blocks of a former release's flash that an upgrade must not erase, because it may have misread them.
 
-The upgrade goes on without them, as if they were lost. But the error may pass. So a file of the mote's folder
-names them, with the rest of the former flash, which has the fates of their readings. These things hold:
+One rule decides: a block is erased only once it has been *read whole*. That takes two things. Every entry in
+it passes its checksum, and wherever its entries seem to stop, a bit that is cleared there reads back as
+cleared. A read alone cannot show that, since a failing chip may return blank bytes in place of entries.
 
-- The file is written before the flash is, and a block that it names is never erased or written.
-- A block leaves the file only once it has been read whole, and today's store has each of its readings.
+Every other block is *kept*, however many there are, and the upgrade goes on without them. The file
+`unread.img` names them, with the rest of the former flash, which has the fates of their readings.
 
-Its codewords are left out, since the mote vouches for nothing from before its upgrade.
+- The file is written before anything is erased, and the store never erases or writes a block that it names.
+- A block leaves the file once it has been read whole, and today's store has each of its readings.
+
+A kept block's codewords are left out, since the mote vouches for nothing from before its upgrade.
 """
 
 import logging
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from frostline.device.files import sync_folder, write_private
-from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
+from frostline.device.flash import DeviceFlash
+from frostline.device.flash_contents import records_in
 from frostline.device.folder import MoteFolder
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
-from frostline.formats.reading import describe_reading, salt_of, sign_reading
 from frostline.formats.survey import MoteConfig
 from frostline.mote.events import Telemetry
 from frostline.mote.sizes import room_of
 from frostline.mote.state import State
 from frostline.mote.store.readings import reading_in
 from frostline.mote.store.store import NoRoom
-from frostline.upgrade.former_mote import SEALED, FormerMote
-from frostline.upgrade.ring import damaged_blocks, unused_from
+from frostline.upgrade.former_mote import SEALED, FormerMote, FormerReading
+from frostline.upgrade.ring import BLOCKS, ends_in
 
 _MAC_BYTES = 8
+_TESTED, _SET = b"\xfe", b"\x00"  # of an entry's commit marker
 
 _log = logging.getLogger("frostline.mote")
 
@@ -42,7 +48,7 @@ class Unread(NamedTuple):
     def hidden_in(self, image: bytes) -> bytes:
         """With those blocks as the upgrade saw them."""
         for block in self.blocks:
-            image = _with_block(image, block, self.image[block * BLOCK_BYTES :][:BLOCK_BYTES])
+            image = _with_block(image, block, _block_of(self.image, block))
         return image
 
 
@@ -60,17 +66,47 @@ def recall_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash) ->
     return Unread(body[:FLASH_BYTES], flash.kept_blocks)
 
 
-def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, former: bytes) -> None:
-    """Before an upgrade from that image writes anything."""
-    blocks = frozenset(block for block in flash.bad_blocks if block < unused_from(former))
-    # A first image that was cut short has nothing to give.
-    if not folder.first_image.exists():
-        damaged = [block for block in damaged_blocks(former) if block not in flash.bad_blocks]
-        blocks = blocks.union(damaged[: max(BAD_BLOCKS_MAX - len(flash.bad_blocks), 0)])
-    readings = FormerMote(former).readings if blocks else {}  # since its owner's name may be unread
-    if readings and not any(_is_own(one.raw, config) for one in readings.values()):
-        raise UserError(f"wrong key: the flash {flash.path} has another mote's readings; give it its own")
-    _keep(folder, config, flash, Unread(former, blocks))
+def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, former: bytes) -> bytes:
+    """Test each block of a flash that has read as `former`. Return that image with what the tests showed."""
+    blocks = set(flash.bad_blocks)
+    for block in sorted(set(range(BLOCKS)) - blocks):
+        contents, is_whole = _test(flash, block, _block_of(former, block))
+        former = _with_block(former, block, contents)
+        blocks.update(() if is_whole else [block])
+    _keep(folder, config, flash, Unread(former, frozenset(blocks)))
+    return former
+
+
+def _test(flash: DeviceFlash, block: int, contents: bytes) -> tuple[bytes, bool]:
+    """Return the block as the ring is to be read from it, and whether it has been read whole.
+
+    The bit is in the marker of the entry that would come next. So it harms no entry that is really there, and
+    otherwise looks like a torn write. If the test fails, the markers are returned as set, which means damage.
+    """
+    if (ends := ends_in(contents, block)) is None:
+        return contents, False
+    with suppress(OSError), _unlocked(flash, block):
+        for offset in ends:
+            flash.program(block * BLOCK_BYTES + offset, _TESTED)
+        flash.sync()
+        if flash.read(block * BLOCK_BYTES, BLOCK_BYTES) == _with_markers(contents, ends, _TESTED):
+            return contents, True
+    return _with_markers(contents, ends, _SET), False
+
+
+def _with_markers(contents: bytes, offsets: list[int], marker: bytes) -> bytes:
+    for offset in offsets:
+        contents = contents[:offset] + marker + contents[offset + 1 :]
+    return contents
+
+
+@contextmanager
+def _unlocked(flash: DeviceFlash, block: int) -> Iterator[None]:
+    kept, flash.kept_blocks = flash.kept_blocks, flash.kept_blocks - {block}
+    try:
+        yield
+    finally:
+        flash.kept_blocks = kept
 
 
 def take_in_unread(
@@ -84,13 +120,18 @@ def take_in_unread(
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):
         with suppress(OSError, UserError, NoRoom):
             contents = flash.read(block * BLOCK_BYTES, BLOCK_BYTES)
-            image = _with_block(unread.image, block, contents)
-            if image == unread.image and block in damaged_blocks(image):
+            if readings := _new_readings(unread.image, _with_block(unread.image, block, contents)):
+                _add_readings(readings, state or State(config, flash, room_of(config), 0, Telemetry()))
+            is_reused = bool(records_in(contents, block))  # by today's store, so the flash has been replaced
+            contents, is_whole = (contents, True) if is_reused else _test(flash, block, contents)
+            if (image := _with_block(unread.image, block, contents)) == unread.image and not is_whole:
                 unchanged.add(block)
                 continue
-            into = state or State(config, flash, room_of(config), 0, Telemetry())
-            _add_readings(FormerMote(unread.image), FormerMote(image), into)
-            rest = Unread(image, unread.blocks - {block}.difference(damaged_blocks(image)))
+            if is_whole and not is_reused:
+                with _unlocked(flash, block):
+                    flash.erase(block)
+                    flash.sync()
+            rest = Unread(image, unread.blocks - {block} if is_whole else unread.blocks)
             _keep(folder, config, flash, rest)
             unread = rest
     if unread.blocks and not state:
@@ -100,14 +141,20 @@ def take_in_unread(
     return bool(unread.blocks)
 
 
-def _add_readings(before: FormerMote, after: FormerMote, state: State) -> None:
+def _new_readings(before: bytes, after: bytes) -> list[FormerReading]:
+    if after == before:
+        return []
+    known = FormerMote(before).readings
+    return [one for key, one in FormerMote(after).readings.items() if key not in known]
+
+
+def _add_readings(readings: list[FormerReading], state: State) -> None:
     own = state.store.readings
     had = {reading_in(one.record): one.position for one in own.stream.entries() if one.record}
-    for key, one in after.readings.items():
-        if key not in before.readings:
-            position = had[one.raw] if one.raw in had else state.store.add_reading(one.raw, state.now_s)
-            if one.fate == SEALED:
-                own.seal(position)
+    for one in readings:
+        position = had[one.raw] if one.raw in had else state.store.add_reading(one.raw, state.now_s)
+        if one.fate == SEALED:
+            own.seal(position)
 
 
 def _keep(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, unread: Unread) -> None:
@@ -120,9 +167,8 @@ def _keep(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, unread: Un
     flash.kept_blocks = unread.blocks
 
 
-def _is_own(raw: bytes, config: MoteConfig) -> bool:
-    reading, _, at_s, payload = describe_reading(raw)
-    return raw == sign_reading(config.own_key, config.mote, salt_of(reading), at_s, payload)
+def _block_of(image: bytes, block: int) -> bytes:
+    return image[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES]
 
 
 def _with_block(image: bytes, block: int, contents: bytes) -> bytes:

@@ -2,7 +2,8 @@
 
 A full flash has no room for a second copy of itself. So its old and new images first go into one file of the
 mote's folder. The flash is rewritten from that, from the beginning if need be.
-The file is deleted only once all of the new image has been read back.
+The file is deleted only once all of the new image has been read back. Blocks that may have been misread are
+left as they are (unread_blocks.py).
 """
 
 import logging
@@ -16,12 +17,14 @@ from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
 from frostline.device.flash_contents import has_store, records_in
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
-from frostline.device.settings_file import read_settings, write_settings
+from frostline.device.settings_file import has_former_format, read_settings, write_settings
 from frostline.device.unread_blocks import note_unread, recall_unread
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
+from frostline.formats.reading import describe_reading, salt_of, sign_reading
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import MoteConfig
+from frostline.mote.store.store import NoRoom
 from frostline.upgrade.flash import write_store
 from frostline.upgrade.former_mote import FormerMote
 from frostline.upgrade.ring import LOSS, has_ring, read_ring
@@ -56,27 +59,47 @@ def upgrade_file(path: Path, config: MoteConfig) -> None:
 def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, held: bytes) -> bytes:
     """The flash has `held`, and is no other mote's. Return what it has afterwards."""
     old, new = _read_images(folder, config)
-    seen = recall_unread(folder, config, flash).hidden_in(held)
-    if is_former(held) and (not old or _is_outrun(old, held, seen)):
-        note_unread(folder, config, flash, held)
-        old, new = held, upgraded(held, config, flash.kept_blocks.union(flash.bad_blocks))
     first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
-    if is_former(first):
-        bits = int.from_bytes(first)
-        if held.strip(ERASED) and int.from_bytes(held) & bits == bits:  # its first start was cut short
-            old, new = held, upgraded(first, config)
-    elif not new:
-        return held
-    write_settings(folder.settings, read_settings(folder.settings))  # no former release starts from now on
+    bits = int.from_bytes(first)
+    is_unused = is_former(first) and int.from_bytes(held) & bits == bits
+    seen = recall_unread(folder, config, flash).hidden_in(held)
     if new:
-        _keep_images(folder, config, old, new)
+        is_due = is_former(held) and _is_outrun(old, held, seen)
+    else:  # a flash of which no block shows the ring may have been misread all over
+        is_due = is_former(held) or (
+            not (first or has_store(held)) and (bool(old) or has_former_format(folder.settings))
+        )
+    if not (is_due or new or is_former(first)):
+        return held
+    _refuse_anothers_readings(held, config, flash)
+    write_settings(folder.settings, read_settings(folder.settings))  # no former release starts from now on
+    if is_unused and held.strip(ERASED):  # its first start was cut short
+        _keep_images(folder, config, old := held, new := upgraded(first, config))
+    elif is_due:
+        _keep_images(folder, config, held, b"")
+        old = note_unread(folder, config, flash, held)
+        new = _redo(folder, config, flash, old, flash.kept_blocks)
     if is_former(first):
         write_private(folder.first_image, upgraded(first, config))
     if new:
-        held = held if _has_more(held, new) else _rewrite(flash, new, partial(_redo, folder, config, old))
+        held = (
+            held if _has_more(held, new) else _rewrite(flash, new, partial(_redo, folder, config, flash, old))
+        )
         folder.upgrade.unlink()
         sync_folder(folder.path)
     return held
+
+
+def _refuse_anothers_readings(held: bytes, config: MoteConfig, flash: DeviceFlash) -> None:
+    """The record that names a flash's owner may be in a block that cannot be read."""
+    readings = FormerMote(held).readings if is_former(held) and not former_owner(held) else {}
+    if readings and not any(_is_own(one.raw, config) for one in readings.values()):
+        raise UserError(f"wrong key: the flash {flash.path} has another mote's readings; give it its own")
+
+
+def _is_own(raw: bytes, config: MoteConfig) -> bool:
+    reading, _, at_s, payload = describe_reading(raw)
+    return raw == sign_reading(config.own_key, config.mote, salt_of(reading), at_s, payload)
 
 
 def _is_outrun(old: bytes, held: bytes, seen: bytes) -> bool:
@@ -89,21 +112,36 @@ def _keep_images(folder: MoteFolder, config: MoteConfig, old: bytes, new: bytes)
     write_private(folder.upgrade, old + new + _mac_of(old + new, config))
 
 
-def _redo(folder: MoteFolder, config: MoteConfig, old: bytes, bad_blocks: Collection[int]) -> bytes:
-    _keep_images(folder, config, old, new := upgraded(old, config, bad_blocks))
+def _redo(
+    folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, old: bytes, bad_blocks: Collection[int]
+) -> bytes:
+    """Make the new image with nothing in those blocks, and keep it."""
+    try:
+        new = upgraded(old, config, bad_blocks) if has_ring(old) else ERASED * FLASH_BYTES
+    except (NoRoom, OSError):  # only its room can fail an image in memory
+        raise _cannot_upgrade(flash, bad_blocks) from None
+    _keep_images(folder, config, old, new)
     return new
 
 
+def _cannot_upgrade(flash: DeviceFlash, blocks: Collection[int]) -> UserError:
+    return UserError(
+        f"cannot upgrade the flash {flash.path}: blocks {sorted(blocks)} are damaged, or do not keep what is"
+        " written. Start the daemon again. If that lasts, erase those blocks, or give it another flash"
+    )
+
+
 def _read_images(folder: MoteFolder, config: MoteConfig) -> tuple[bytes, bytes]:
+    """The old and the new. There is no new one until the blocks of the flash have been tested."""
     if not folder.upgrade.exists():
         return b"", b""
     raw = folder.upgrade.read_bytes()
-    if raw[2 * FLASH_BYTES :] != _mac_of(raw[: 2 * FLASH_BYTES], config):
+    if raw[-_MAC_BYTES:] != _mac_of(images := raw[:-_MAC_BYTES], config):
         raise UserError(
             f"{folder.upgrade} is damaged, or is another mote's. If an upgrade of this one was cut short, put"
             f" the file's first {FLASH_BYTES:,} bytes back on the flash; then move the file away"
         )
-    return raw[:FLASH_BYTES], raw[FLASH_BYTES : 2 * FLASH_BYTES]
+    return images[:FLASH_BYTES], images[FLASH_BYTES:]
 
 
 def _mac_of(images: bytes, config: MoteConfig) -> bytes:
@@ -137,10 +175,7 @@ def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int
             _log.info("the flash %s was of an earlier release, and has been upgraded", flash.path)
             return image
         worn |= wrong
-    raise UserError(
-        f"cannot upgrade the flash {flash.path}: blocks {sorted(worn)} do not keep what is written; start"
-        " the daemon again, or give it another flash"
-    )
+    raise _cannot_upgrade(flash, worn)
 
 
 def _erase_for(flash: DeviceFlash, image: bytes, worn: set[int]) -> None:

@@ -19,7 +19,7 @@ from frostline.mote.state import State
 from frostline.mote.store.chip import ROOM_END, ROOM_START
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.readings import record_of
-from frostline.mote.store.store import Store, deploy
+from frostline.mote.store.store import NoRoom, Store, deploy
 from frostline.mote.store.stream import Stream
 from frostline.mote.time.clock import LAST_S, Clock
 from frostline.upgrade.codewords import records_of
@@ -45,7 +45,10 @@ class _Entry(NamedTuple):
 def write_store(
     former: FormerMote, config: MoteConfig, blank: Flash, bad_blocks: Collection[int] = ()
 ) -> None:
-    """The same mote always gives the same bytes. None of them are in the `bad_blocks`."""
+    """The same mote always gives the same bytes. None of them are in the `bad_blocks`.
+
+    Raises `NoRoom` if those blocks would cost a reading, or a page of the window.
+    """
     if former.is_unused:
         owner = RECORDS.pack(OwnerRecord(*former.owner)) if former.owner else b""
         deploy(blank, config.flash_bytes, owner, min({*range(BLOCKS)}.difference(bad_blocks)))
@@ -57,6 +60,9 @@ def write_store(
     pages = list(_pages_of(former, now_s - store.room.kept_s, now_s))
     expired, others = (_readings_of(former, fates, now_s) for fates in ((EXPIRED,), (PENDING, SEALED)))
     least = _least_that_fits(store, pages, expired + others)
+    dropped = (one for one in pages + expired + others if (one.worth, one.at_s) < least)
+    if bad_blocks and any(one.worth > _OLD_PAGE for one in dropped):
+        raise NoRoom
     _append(store.pages, pages, least, lambda batches: store.ages.note_fresh(readings_in(batches, config)))
     # The sensor has been told of those, so they are settled and never seal. The drone still gets them.
     _append(store.readings.stream, expired, least)

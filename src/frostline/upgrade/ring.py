@@ -20,7 +20,7 @@ BLOCKS = 64
 _LAP_BYTES = 4  # of which the first is the format, less one
 _HEADER_BYTES = _LAP_BYTES + OVERHEAD_BYTES
 _ROOM_END = BLOCK_BYTES - _HEADER_BYTES
-_HOLE = b"\xff" * 2 * entry.ENTRY_BYTES_MAX  # more than a torn write leaves blank
+_TORN_BYTES_MAX = entry.ENTRY_BYTES_MAX + 5  # from a torn entry's start to the empty entry that follows it
 _LINK_KIND = b"\xfe\x4c"
 _LINK = Struct(">2sIB")  # that, the sum of the entry before, and how many blocks older the oldest is
 
@@ -44,22 +44,30 @@ def unused_from(image: bytes) -> int:
     return BLOCKS if _is_committed(image[numbers[-1] * BLOCK_BYTES + _ROOM_END]) else len(numbers)
 
 
-def damaged_blocks(image: bytes) -> list[int]:
-    """Those that lack something durable, newest first. Then any that are not blank and may be of the ring."""
-    numbers, damaged = _numbers_in(image), set()
-    for number in numbers:
-        block = image[number % BLOCKS * BLOCK_BYTES :][:BLOCK_BYTES]
-        if any(record == LOSS for _, record in _entries_in(block[:_ROOM_END], number * BLOCK_BYTES)):
-            damaged.add(number)
-        if _HOLE in block[:_ROOM_END].rstrip(b"\xff"):
-            damaged.add(number)
-        if number + 1 not in numbers and _is_committed(block[_ROOM_END]):
-            damaged.add(number + 1)
-    damaged.update(set(range(min(numbers, default=0), max(numbers, default=0))).difference(numbers))
-    places = [number % BLOCKS for number in sorted(damaged, reverse=True)]
-    others = sorted(set(range(unused_from(image))).difference(number % BLOCKS for number in numbers))
-    places += [place for place in others if image[place * BLOCK_BYTES :][:BLOCK_BYTES].strip(b"\xff")]
-    return list(dict.fromkeys(places))
+def ends_in(block: bytes, place: int) -> list[int] | None:
+    """The offsets at which the entries of the block at that place stop, for good or after a torn write.
+
+    Each offset is where the marker of a further entry would be. The result is None if the block has any bytes
+    that neither a checksum nor a torn write explains.
+    """
+    number, room, ends, offset = _number_of(block, place), block[:_ROOM_END], [], _HEADER_BYTES
+    while offset + OVERHEAD_BYTES < _ROOM_END:
+        position = (number or 0) * BLOCK_BYTES + offset
+        data = room[offset : offset + entry.ENTRY_BYTES_MAX]
+        if number is not None and (record := _record_in(data, position, _is_committed(data[0]))):
+            offset += len(record) + OVERHEAD_BYTES
+            continue
+        if data[0] | 1 != 0xFF:  # its lowest bit may have been tested
+            return None
+        ends.append(offset)
+        if not room[offset + 1 :].strip(b"\xff"):
+            break
+        steps = range(1, _TORN_BYTES_MAX) if number is not None else ()
+        step = next((one for one in steps if _is_resync(room[offset + one :], position + one)), 0)
+        if not step:
+            return None
+        offset += step + OVERHEAD_BYTES
+    return ends
 
 
 def read_ring(image: bytes) -> Ring:
@@ -88,14 +96,19 @@ def read_ring(image: bytes) -> Ring:
 
 def _numbers_in(image: bytes) -> list[int]:
     """Of the blocks of the last lap, in order."""
-    numbers = set()
-    for index in range(min(len(image) // BLOCK_BYTES, BLOCKS)):
-        for address in index * BLOCK_BYTES, index * BLOCK_BYTES + _ROOM_END:
-            lap = _record_in(image[address : address + _HEADER_BYTES], address, True)
-            if len(lap) == _LAP_BYTES and lap[0] + 1 in FORMER_FORMATS:
-                numbers.add(int.from_bytes(lap[1:]) * BLOCKS + index)
-                break
+    places = range(min(len(image) // BLOCK_BYTES, BLOCKS))
+    found = (_number_of(image[place * BLOCK_BYTES : (place + 1) * BLOCK_BYTES], place) for place in places)
+    numbers = [number for number in found if number is not None]
     return sorted(number for number in numbers if number > max(numbers) - BLOCKS)
+
+
+def _number_of(block: bytes, place: int) -> int | None:
+    """The block's number in the log, by either of its headers."""
+    for offset in 0, _ROOM_END:
+        lap = _record_in(block[offset : offset + _HEADER_BYTES], place * BLOCK_BYTES + offset, True)
+        if len(lap) == _LAP_BYTES and lap[0] + 1 in FORMER_FORMATS:
+            return int.from_bytes(lap[1:]) * BLOCKS + place
+    return None
 
 
 def _entries_in(room: bytes, base: int) -> Iterator[tuple[int, bytes]]:
@@ -104,11 +117,16 @@ def _entries_in(room: bytes, base: int) -> Iterator[tuple[int, bytes]]:
     while offset < written:
         data, position = room[offset : offset + entry.ENTRY_BYTES_MAX], base + offset
         record = _record_in(data, position, not data[0] if is_searching else _is_committed(data[0]))
-        is_entry = bool(record) or data[1:].startswith(entry.pack(b"", _seed_of(position)))  # after a tear
+        is_entry = bool(record) or _is_resync(data, position)
         if record or (not is_entry and not is_searching and _is_committed(data[0])):
             yield position, record
         is_searching = not is_entry
         offset += len(record) + OVERHEAD_BYTES if is_entry else 1
+
+
+def _is_resync(data: bytes, position: int) -> bool:
+    """Whether it begins with the empty entry by which the log went on after a torn write."""
+    return data[1:].startswith(entry.pack(b"", _seed_of(position)))
 
 
 def _record_in(data: bytes, position: int, may_mend: bool) -> bytes:
