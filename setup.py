@@ -38,6 +38,7 @@ HOT_MODULES = (
     "formats/batch.py",
     "formats/batch_check.py",
     "formats/cc2420.py",
+    "formats/census.py",
     "formats/csl.py",
     "formats/frames.py",
     "formats/hops.py",

@@ -10,7 +10,6 @@ from frostline.formats.frames import RoundName
 from frostline.formats.limits import WINDOW_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.events import DamageFound
-from frostline.mote.store.spreading import sample_of
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import BLOCKS
 from tests.support.bench import SIX
@@ -27,6 +26,7 @@ from tests.support.stored import (
     trust_clock,
     write_blocks,
 )
+from tests.support.unsealed_rounds import UnsealedRounds
 
 
 def fill(host: MoteHost) -> None:
@@ -102,26 +102,30 @@ def test_so_is_one_that_a_sealing_round_had_no_room_for(tmp_path, monkeypatch) -
     assert readings <= set(desk.export()[0])
 
 
-def spread_among(host: MoteHost, motes: int, spared: int = 0, has_sample: bool = True) -> int:
-    """The first so many motes store a round that cannot seal. Return how many readings went in it."""
-    readings, _ = host.mote.source.choose(False, 1)
-    sample = sample_of(range(motes), 4 * host.config.quorum, host.config.quorum)
-    host.mote.source.note_spread(readings, motes, sample * has_sample, spared)
-    return len(readings)
+@pytest.fixture
+def spread_among():
+    def hold(host: MoteHost, motes: int, spared: int = 0) -> int:
+        """The first so many motes store a round that cannot seal. Return how many readings went in it."""
+        return len(mesh.hold(host, range(motes), spared))
+
+    mesh = UnsealedRounds()
+    return hold
 
 
 @pytest.mark.parametrize("more", [0, 1])
 def test_one_that_a_quorum_stored_goes_again_once_more_have_joined_than_its_code_spares(
-    host: MoteHost, more: int
+    host: MoteHost, spread_among, more: int
 ) -> None:
     host.offer()
     quorum, spared = host.config.quorum, host.config.quorum // 2
     sizes = quorum, *[quorum + spared + more] * 3
-    assert [spread_among(host, motes, spared, False) for motes in sizes] == [1, 0, more, 0]
+    assert [spread_among(host, motes, spared) for motes in sizes] == [1, 0, more, 0]
 
 
 @pytest.mark.parametrize("quorums", [0.25, 1])
-def test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again(host: MoteHost, quorums: float):
+def test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again(
+    host: MoteHost, spread_among, quorums: float
+):
     half = int(quorums * host.config.quorum)
     for _ in range(5):
         host.wait(HOUR_S)
@@ -130,7 +134,7 @@ def test_a_link_that_comes_and_goes_spreads_no_reading_again_and_again(host: Mot
 
 
 @pytest.mark.parametrize("quorums", [0.25, 1])
-def test_nor_if_it_is_up_for_one_round_at_a_time(host: MoteHost, quorums: float) -> None:
+def test_nor_if_it_is_up_for_one_round_at_a_time(host: MoteHost, spread_among, quorums: float) -> None:
     half, sent = int(quorums * host.config.quorum), 0
     for _ in range(10):
         host.wait(20)  # too short for a round of its own

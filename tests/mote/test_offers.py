@@ -177,12 +177,40 @@ def test_pending_readings_outlive_their_source_in_drawn_histories(tmp_path, seed
     assert_all_home(drawn_history(tmp_path, seed), 25)
 
 
-@known_bug("M21")
-def test_also_if_so_many_wait_for_the_motes_that_join_that_three_hours_of_frames_cannot_carry_them(tmp_path):
-    """A source may send 4,500 frames in that time, which hold fewer readings than it has."""
+def test_a_backlog_that_three_hours_of_frames_cannot_repeat_holds_up_no_reading_since_the_joining(tmp_path):
+    """A source may send 4,500 frames in that time, and has over 6,000 readings whose holders have all died.
+
+    Promise 3 owes only those that it accepted while it was joined to the survivors.
+    """
     cut = {"at": 0, "kind": "partition", "until": 40, "motes": [*range(11, 21)]}
-    faults = [destroy(0, range(21, 42)), cut, destroy(40, range(1, 11))]
-    finding = outliving(tmp_path, one_source(158, 40), faults, 43.5, motes=42, k=160, quorum=10)
-    assert finding.figures["owed_of_dead_sources"] > 6_000
-    with promised():
-        assert not finding.breaches
+    faults = [destroy(0, range(21, 42)), cut, destroy(40, range(1, 11)), destroy(43.4, [0])]
+    keys = AMPLE | {"motes": 42, "neighbours": 28, "k": 160, "quorum": 10, "flight": [{"at": 43.5}]}
+    run = play_mesh(
+        tmp_path / "run", hours=43.5, traffic=traffic(tmp_path, one_source(158, 41)), fault=faults, **keys
+    )
+    before, by_then = accepted(run, 40).keys(), accepted(run, 40.4).keys()
+    assert len(before) > 6_000 and len(by_then - before) > 50
+    assert by_then - before <= home(run).keys()
+    assert len(before & home(run).keys()) > 1_000
+    assert not any(one.sealed_at_s for one in run.ledger)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_they_outlive_it_where_drawn_newcomers_take_the_place_of_as_many(tmp_path, seed):
+    """The number of motes never changes, and in the end only a quorum with all the newcomers is left."""
+    rng = Random(seed)
+    motes, quorum = rng.choice([(80, 12), (120, 30), (150, 32)])
+    ids, changed = rng.sample(range(1, motes), motes - 1), rng.randint(quorum // 2, quorum)
+    coming, going, staying = (
+        ids[:changed],
+        ids[changed : 2 * changed],
+        ids[2 * changed : changed + quorum + 2],
+    )
+    faults = [
+        destroy(0, ids[changed + quorum + 2 :]),
+        {"at": 0, "kind": "partition", "until": 4, "motes": coming},
+        destroy(4, going),
+        destroy(7.9, staying[:2]),
+    ]
+    keys = {"motes": motes, "neighbours": motes - 1, "k": 30, "quorum": quorum, "seed": seed}
+    assert_all_home(outliving(tmp_path, [(1 + n / 10, 0) for n in range(20)], faults, 8, **keys), 20)

@@ -3,6 +3,7 @@
 from dataclasses import replace
 from functools import cache, partial
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -13,6 +14,8 @@ from frostline.mote import sizes
 from frostline.mote.shape_search import best_shape
 from frostline.sim.simulator import Simulator
 from tests.drone.flights import fly, real
+from tests.mote.test_schedules import traffic
+from tests.store.test_thin_mote import accepted, home
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, breaches, play_mesh, small_mesh
 from tests.support.stored import pages_on
@@ -52,6 +55,24 @@ def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Pa
         assert_within_caps(core)
         assert_small_tables_are_small(core)
     assert {finding.verdict for finding in check_run(tmp_path).values()} == {"kept"}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_pending_readings_reach_newcomers_that_take_the_place_of_as_many(tmp_path: Path, seed: int) -> None:
+    """Nothing can seal. Each stripe is as large after the change as before, and only newcomers are left."""
+    ids = Random(seed).sample(range(300), 300)
+    going, coming, sources = ids[:120], ids[120:240], ids[240:244]
+    faults = [
+        {"at": 0, "kind": "destroy", "motes": ids[244:]},
+        {"at": 0, "kind": "crash", "until": 4, "motes": coming},
+        {"at": 4, "kind": "destroy", "motes": going},
+        {"at": 7, "kind": "destroy", "motes": sources},
+    ]
+    offers = traffic(tmp_path, [(1 + number / 12, sources[number % 4]) for number in range(24)])
+    keys = {"neighbours": 30, "flash_bytes": 1 << 22, "seed": seed, "traffic": offers}
+    run = play_mesh(tmp_path / "run", **STRIPED, **keys, hours=7.1, fault=faults, flight=[{"at": 7.1}])
+    assert run.survey.stripes == 3 and not sealed_hours(run)
+    assert home(run) == accepted(run) and len(accepted(run)) == 24
 
 
 def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> None:

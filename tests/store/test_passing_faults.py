@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 
+from frostline.formats.census import Census
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import reading_id
 from frostline.mote.ports import Refused
@@ -75,7 +76,7 @@ def test_positions_in_the_registers_hide_no_reading_once_their_blocks_are_lost(h
     for _ in range(150):
         host.offer(b"\1" * 64)
     source, earlier = host.mote.source, pending_on(host.mote)
-    source.note_spread(earlier, 50, 0)
+    source.note_spread(earlier, Census(50, []), 0, 50, 0, 0)
     source.seal(earlier)
     host.wait(300)
     lose(host.flash, blocks_of(host.mote.state.store.readings.stream)[lost])

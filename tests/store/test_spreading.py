@@ -8,9 +8,8 @@ import pytest
 
 from frostline.formats.survey import HOUR_S
 from frostline.mote.pages.branch import Branch
-from frostline.mote.store.spreading import Spreading, sample_of
+from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import Store
-from tests.mote.test_aged_store import spread_among
 from tests.store.test_thin_mote import Lone, accepted, home, played
 from tests.support.bench import SIX
 from tests.support.desk import Desk
@@ -19,6 +18,7 @@ from tests.support.stages import (
     branch_of,
     is_first_heir,
 )
+from tests.support.unsealed_rounds import UnsealedRounds
 
 
 @pytest.fixture
@@ -266,13 +266,10 @@ def test_new_readings_are_spread_while_days_of_old_ones_go_again(tmp_path, monke
 
 def rounds_of(companies: list[range | list[int]]) -> Counter[int]:
     """How often each reading is stored, of one that is taken before each round. No root spares a round."""
-    lone, sent = Lone(), Counter[int]()
-    source = lone.mote.source
+    lone, mesh, sent = Lone(), UnsealedRounds(), Counter[int]()
     for company in companies:
         lone.offer()
-        readings, _ = source.choose(False, 1)
-        source.note_spread(readings, len(company), sample_of(company, 49, 49))
-        sent.update(reading.address for reading in readings)
+        sent.update(mesh.hold(lone, company))
     return sent
 
 
@@ -304,6 +301,7 @@ def test_a_small_first_round_after_a_boot_does_not_send_all_again_where_there_is
 ) -> None:
     monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
     host.offer()
-    assert spread_among(host, 6) == 1
+    mesh = UnsealedRounds()
+    assert len(mesh.hold(host, range(6))) == 1
     booted = host.reboot()
-    assert not sum(spread_among(booted, motes) for motes in (first, 6, 6, 6, 6))
+    assert not any(mesh.hold(booted, range(motes)) for motes in (first, 6, 6, 6, 6))

@@ -8,6 +8,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any, NamedTuple, get_args
 
+from frostline.formats.census import GROUP_BYTES, GROUPS_MAX
 from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
@@ -56,6 +57,8 @@ _COUNTED_ELSEWHERE = {
         "Branch._children",
         "Child.wants",
         "Child.kept",
+        "Child.groups",
+        "Census.counts",
     ),
     *(
         "Marks.known",
@@ -242,10 +245,11 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Refill._marks": SmallTable(2 * asking._LISTED_MAX, 8),
         "Refill._newcomers": SmallTable(asking._PEERS, 20),
         "Refill._unstored": SmallTable(2 + 255, 8),
-        "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 16 + spreading.SAMPLE_BITS),
-        "Span.companies": SmallTable(
-            spreading._SPANS_MAX * spreading.COMPANIES_MAX, 2 * 16 + spreading.SAMPLE_BITS
+        "Spreading._spans": SmallTable(spreading._SPANS_MAX, 40 + 2 * 16 + config.stripes),
+        "Span.margins": SmallTable(
+            max(spreading.MARGINS_MAX, spreading.STRIPED_GROUPS_MAX * config.stripes), 8 * GROUP_BYTES
         ),
+        "Stakes._censuses": SmallTable(stakes.CENSUSES_MAX, 56 + 16 + 8 * GROUP_BYTES * (GROUPS_MAX + 1)),
         "PageRounds._branches": SmallTable(waves, 8 * 200),  # its wave, its terms and its counts
         "Callers._asked": SmallTable(ASKED_MAX, 16 + 30 + 8 * 40),  # a wave, without its outcomes
         # Of the newest wave, and of one that an owner has yet to let go of.
@@ -258,9 +262,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Ways._lists": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX * (16 + 7)),
         "Ways._vias": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX),
         "Ways.silent": SmallTable(ways._LISTS_MAX, 16),
-        "Stakes._stakes": SmallTable(
-            stakes._STAKES_MAX, 56 + 2 * 30 + 64 + 17 + 40 + spreading.SAMPLE_BITS + 16 * TWINS_MAX
-        ),
+        "Stakes._stakes": SmallTable(stakes._STAKES_MAX, 56 + 2 * 30 + 64 + 17 + 40 + 16 + 16 * TWINS_MAX),
         # Its place on a flash of up to 16 MB, and whether it has a receipt.
         "_Stake.offered": SmallTable(stakes.OFFERED_MAX, 24 + 1),
         "_Stake.positions": SmallTable(stakes._STAKES_MAX * 16, 24),

@@ -6,6 +6,7 @@ A docstring's "I" is the sender.
 
 from typing import Final
 
+from frostline.formats.census import GROUPS_MAX, REPORTED_MAX, Census
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, split_integers, unpack_integers
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, PAGE_NAME_BYTES
@@ -33,6 +34,14 @@ class _Reader:
         if len(values) < count:
             raise Malformed("a message ends early")
         return values
+
+    def pairs(self, count: int) -> list[tuple[int, int]]:
+        values = self.integers(2 * count)
+        return [(values[at], values[at + 1]) for at in range(0, len(values), 2)]
+
+
+def _flat(pairs: list[tuple[int, int]]) -> list[int]:
+    return [value for pair in pairs for value in pair]
 
 
 def _if_any(value: int) -> list[int]:
@@ -86,25 +95,25 @@ def _forecast_in(reader: _Reader) -> Forecast:
 class Outcome:
     """A page has sealed, or its owner has given it up. So many motes were known to hold it."""
 
-    def __init__(self, name: bytes, is_sealed: int, holders: int, sample: int = 0) -> None:
+    def __init__(self, name: bytes, is_sealed: int, holders: int, lacking: int = 0) -> None:
         self.name = name
         self.is_sealed = is_sealed
         self.holders = holders
-        self.sample = sample  # of those, unless it sealed (mote/store/spreading.py)
+        self.lacking = lacking  # the motes that were present and do not hold it, unless it sealed
         self.twins: list[int] = []  # as in the terms, of all that came since too
         self.reach = 0  # the members that were present by then, if those are more than the terms foretold
 
     def pack(self) -> bytes:
         flags = self.is_sealed | len(self.twins) << 1 | bool(self.reach) << 3
         return self.name + pack_integers(
-            [flags, self.holders, self.sample] + self.twins + _if_any(self.reach)
+            [flags, self.holders, self.lacking] + self.twins + _if_any(self.reach)
         )
 
 
 def _outcome_in(reader: _Reader) -> Outcome:
     name = reader.take(PAGE_NAME_BYTES)
-    flags, holders, sample = reader.integers(3)
-    outcome = Outcome(name, flags & 1, holders, sample)
+    flags, holders, lacking = reader.integers(3)
+    outcome = Outcome(name, flags & 1, holders, lacking)
     outcome.twins = list(reader.integers(flags >> 1 & TWINS_MAX))
     outcome.reach = sum(reader.integers(flags >> 3 & 1))
     return outcome
@@ -194,6 +203,7 @@ class Report:
         self.visited_s = 0  # the true time of a visit to one of its motes just now (mote/pages/hearsay.py)
         self.sums: list[int] = []  # none once the page is closed, and then no candidates
         self.candidates: list[int] = []  # for the next owner: a score, and below it 16 bits of id
+        self.groups: list[tuple[int, int]] = []  # each with its members in the branch (census.py)
         self.parts = b""  # marks.py
         self.cargo: list[bytes] = []
 
@@ -203,7 +213,8 @@ class Report:
         if self.sums:
             sums = self.sums if self.sums[SUDDEN] else self.sums[:SUDDEN]
             counts = len(self.candidates) << 2 | bool(self.visited_s) << 1 | len(sums) - SUDDEN
-            fields += [self.affords, counts] + sums + self.candidates + _if_any(self.visited_s)
+            fields += [self.affords, len(self.groups) << 4 | counts] + sums + self.candidates
+            fields += _if_any(self.visited_s) + _flat(self.groups)
         return self.name + self.nonce + pack_integers(fields) + self.parts + b"".join(self.cargo)
 
 
@@ -217,8 +228,9 @@ def parse_report(raw: bytes) -> Report:
     if flags & 4:
         report.affords, counts = reader.integers(2)
         report.sums = (list(reader.integers(SUDDEN + (counts & 1))) + [0])[:SUMS]
-        report.candidates = list(reader.integers(counts >> 2))
+        report.candidates = list(reader.integers(counts >> 2 & 3))
         report.visited_s = sum(reader.integers(counts >> 1 & 1))
+        report.groups = reader.pairs(counts >> 4 & REPORTED_MAX)
     report.parts = reader.take(parts_bytes)
     cargo = reader.rest
     if len(cargo) % CARGO_BYTES:
@@ -243,14 +255,16 @@ class Terms:
         self.earning = 0  # the sum of that name
         self.visited_s = 0  # the latest that was reported, if any was
         self.twins: list[int] = []  # a few of the ids that are doubled
-        self.sample = 0  # of those present, if there is no page and none could seal. `ids` then counts them
+        self.census = Census(0, [])  # which counts nobody in a round that is expected to seal
         self.sooner_s = 0  # than its wave said, the next turn is due
         self.heirs: list[int] = []  # who start the next turn, in order. There are three at most
         self.before: list[bytes] = []  # pages that were closed before this one
 
     def pack(self) -> bytes:
-        fields = [self.batches, self.ids, self.plan, self.symbol_bytes, self.last_symbol_bytes, self.sample]
+        fields = [self.batches, self.ids, self.plan, self.symbol_bytes, self.last_symbol_bytes]
+        counts = [len(self.census.counts)] + _flat(self.census.counts) if self.census.present else []
         fields += [
+            self.census.present,
             self.max_age_hours,
             self.earning,
             len(self.twins),
@@ -259,7 +273,7 @@ class Terms:
             len(self.before) << 1 | bool(self.visited_s),
         ]
         head = self.forecast.pack() + pack_integers(
-            fields + self.heirs + self.twins + _if_any(self.visited_s)
+            fields + self.heirs + self.twins + _if_any(self.visited_s) + counts
         )
         return head + self.tag + b"".join(self.before) + self.gaps
 
@@ -267,11 +281,13 @@ class Terms:
 def _terms_in(reader: _Reader) -> Terms:
     terms = Terms(_forecast_in(reader))
     terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
-    terms.sample, terms.max_age_hours, terms.earning, twins = reader.integers(4)
+    terms.census.present, terms.max_age_hours, terms.earning, twins = reader.integers(4)
     terms.sooner_s, lengths, before = reader.integers(3)
     terms.heirs = list(reader.integers(lengths & 3))
     terms.twins = list(reader.integers(min(twins, TWINS_MAX)))
     terms.visited_s = sum(reader.integers(before & 1))
+    if terms.census.present:
+        terms.census.counts = reader.pairs(min(reader.integers(1)[0], GROUPS_MAX + 1))
     terms.tag = reader.take(TAG_BYTES)
     terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before >> 1)]
     terms.gaps = reader.take(lengths >> 2)

@@ -10,6 +10,7 @@ from math import inf
 
 from frostline.coding.primitives import Random
 from frostline.formats import numbers
+from frostline.formats.census import Census
 from frostline.formats.config import MoteConfig
 from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
@@ -24,7 +25,7 @@ from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
 from frostline.mote.store.readings import READING_FOOTPRINT, age_s, reading_in
 from frostline.mote.store.room import READING_SEGMENTS_MIN
-from frostline.mote.store.spreading import Company, Spreading
+from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry, Segment
 from frostline.mote.time.clock import LAST_S
@@ -60,7 +61,7 @@ class Source:
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
         self._refusals = Refusals(state, telemetry)
         self._usual = TokenBucket(config.readings_per_hour, config.readings_per_hour / HOUR_S)
-        self._spreading = Spreading(store, config.quorum, config.deployed)
+        self._spreading = Spreading(store, config.quorum, config.stripes)
         self._sent_until = self._spreading.until  # the pending before this have been in a round
         self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
         self._retold_until = self._readings.settled  # the power may have gone between a seal and its notice
@@ -356,12 +357,15 @@ class Source:
     def expect_company(self, motes: int) -> None:
         self._spreading.expect(motes)
 
+    def note_census(self, census: Census, stripe: int) -> None:
+        self._spreading.note_census(census, stripe)
+        succeeds(self._spreading.save, tries=1)
+
     def note_spread(
-        self, passed: list[OwnReading], motes: int, sample: int, spared: int = 0, has_page: bool = True
+        self, passed: list[OwnReading], census: Census, stripe: int, holders: int, lacking: int, spared: int
     ) -> None:
-        """That company has stored those that `passed`, in a round that could not seal (see `Spreading`)."""
-        stored = {reading.address for reading in passed}
-        self._spreading.note_round(stored, Company(motes, sample, spared), has_page)
+        """A page that did not seal has the readings that `passed`. The rest is as `Spreading` takes it."""
+        self._spreading.note_stored({one.address for one in passed}, census, stripe, holders, lacking, spared)
         self._sent_until = self._spreading.until
         succeeds(self._spreading.save, tries=1)
 

@@ -44,6 +44,10 @@ class Plan:
     def blind_max(self) -> int:
         return blind_max(self.motes, self.group, self.coding)
 
+    def spared(self, quorum: int) -> int:
+        """How many motes of a quorum may lack their shares, if it is still to decode the page."""
+        return max(quorum - 1 - self.blind_max(), 0)
+
 
 def keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int) -> bool:
     """Whether no more than so many can be blind, where each `group` of motes is due the same rows."""

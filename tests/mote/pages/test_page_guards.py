@@ -6,6 +6,7 @@ import pytest
 
 from frostline.drone.runs import MoteLog
 from frostline.formats import hops
+from frostline.formats.census import GROUPS_MAX, REPORTED_MAX, Census
 from frostline.formats.frames import Hello
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HERE
@@ -48,9 +49,10 @@ def test_a_hop_with_any_bit_flipped_is_not_opened():
 
 def test_the_longest_report_and_the_longest_offer_fit_a_train():
     report = changed(report_for(wave(), 1 << 14, [1], HERE), sums=[1 << 30] * SUMS, candidates=[1 << 30] * 3)
-    report.life = branch._LIVES - 1
+    report.life, report.groups = branch._LIVES - 1, [(1 << 48, 65_535)] * REPORTED_MAX
+    census = Census(65_535, report.groups[: GROUPS_MAX + 1])
     report.parts, report.cargo = bytes(branch._PARTS_BYTES_MAX), [bytes(CARGO_BYTES)] * branch._CARGO_MAX
-    offer = offer_for(joined(), heirs=[65_535] * 3, before=[bytes(7)] * 2, sample=1 << 48, twins=[65_535] * 3)
+    offer = offer_for(joined(), heirs=[65_535] * 3, before=[bytes(7)] * 2, census=census, twins=[65_535] * 3)
     for message in report, changed(offer, data=bytes(child._DATA_BYTES_MAX)):
         assert len(message.pack()) <= hops.FRAGMENTS_MAX * hops.FRAGMENT_BYTES
 

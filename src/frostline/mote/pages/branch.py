@@ -7,6 +7,7 @@ after any event the mote serves what it can, and reports once it waits for nothi
 from collections.abc import Callable
 from typing import Final
 
+from frostline.formats.census import GROUP_BYTES, summed
 from frostline.formats.hops import SHARERS_MAX
 from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import (
@@ -186,6 +187,12 @@ class Branch:
             sums = [sums[at] + child.sums[at] for at in range(SUMS)]
         return sums
 
+    def groups(self) -> list[tuple[int, int]]:
+        """Each group with its members in this branch. A wave that is expected to seal counts none."""
+        is_counted = self._own_sums[ABLE] and not self.wave.forecast.can_seal
+        own = [(group, 1) for group in self._stakes.groups.own()] if is_counted else []
+        return summed(own + [one for child in self._children for one in child.groups])
+
     def slack_s(self) -> int:
         return self._courier.slack_s()
 
@@ -217,6 +224,7 @@ class Branch:
         held = self.marks.held_bytes() + CARGO_BYTES * (len(self.cargo) + len(self._lifted))
         for child in self._children:
             held += child.held_bytes()
+        held += GROUP_BYTES * len(self.terms.census.counts) if self.terms else 0
         return held + (self.page.held_bytes + len(self.page.terms.gaps) if self.page else 0)
 
     def release_spare(self) -> None:
@@ -410,6 +418,8 @@ class Branch:
         self._courier.ways.take_forecast(terms.forecast)
         if echo and self.wave.depth:
             self._stakes.may_have_twin = False  # unless these name it
+        if self._own_sums[ABLE] and (echo > 1 or not self.wave.depth):  # a first report has no sums
+            self._stakes.groups.note_counted(self.wave.name, terms.census)
         self._stakes.take_terms(self.wave.name, terms, bool(echo))
 
     def close(self, terms: Terms) -> None:
@@ -559,6 +569,7 @@ class Branch:
             excess = self._own_sums[LOAD] - self.wave.forecast.load
             reach = self.wave.forecast.reach * self._mote.config.stripes
             report.sums, report.affords, report.visited_s = self.sums(), self.affords(), self.visited_s
+            report.groups = self.groups()
             if self._has_earned:
                 report.sums[EARNING] = 0
             report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Final
 
+from frostline.formats.census import GROUP_BYTES
 from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
@@ -35,6 +36,7 @@ class Child:
         self.nonce = nonce
         self.reports = 0  # the number of its last
         self.sums = [0] * SUMS
+        self.groups: list[tuple[int, int]] = []  # each with its members in the branch
         self.takes_batches = False  # in place of pieces. It can then have each as soon as its parent does
         self.shares = False  # their trains with a sibling
         self.batches = 0  # that it has been sent
@@ -64,7 +66,9 @@ class Child:
         return self.sums[MOTES]
 
     def held_bytes(self) -> int:
-        return _PACKED_BYTES + 2 * len(self.wants) + KEY_BYTES * len(self.kept)
+        return (
+            _PACKED_BYTES + 2 * len(self.wants) + KEY_BYTES * len(self.kept) + GROUP_BYTES * len(self.groups)
+        )
 
     def lacks_percent(self) -> int:
         """Of a page, at most. A little more than a page may have been lifted, and keys take room too."""
@@ -125,6 +129,7 @@ class Child:
             self._awaited_until_s, self.is_ready = 0, False
         if self.sums[MOTES] > 1 or not self._recall_s:  # its branch will be counted again
             self.sums = [self.sums[at] * (at == EARNING) for at in range(SUMS)]
+            self.groups = []
 
     def _await(self) -> None:
         now_s, slowness = self._mote.now_s(), self._courier.ways.slowness
@@ -148,7 +153,7 @@ class Child:
             self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
             self._has_more = bool(report.has_more)
             if report.sums:
-                self.sums, self.affords = report.sums, report.affords
+                self.sums, self.groups, self.affords = report.sums, report.groups, report.affords
                 self.candidates = report.candidates[-HEIRS:]
         else:
             self._overtaken.remove(report.number)

@@ -6,11 +6,13 @@ The owner's own flash stands for any mote's. Nothing here looks at a weight, and
 from typing import Final
 
 from frostline.formats.batch import AGE_HOURS_MAX, BatchName, pack_batch
+from frostline.formats.census import Census, group_number
 from frostline.formats.limits import HOUR_S
-from frostline.formats.marks import HERE, PLACES_MAX
+from frostline.formats.marks import PLACES_MAX
 from frostline.formats.reading import source_of
 from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_BYTES_MAX
 from frostline.formats.waves import (
+    ABLE,
     CALLS,
     CERTAIN,
     DETOURED,
@@ -34,12 +36,13 @@ from frostline.mote import thin_bound
 from frostline.mote.events import Obstacle
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
-from frostline.mote.pages.page import SUMS_BYTES_MAX, receipts_max
+from frostline.mote.pages.groups import take_census
+from frostline.mote.pages.page import SUMS_BYTES_MAX, receipts_max, stripe_of_page
 from frostline.mote.pages.places import gaps_among, places_for
 from frostline.mote.pages.stakes import affordable, age_minutes, fresh_in
 from frostline.mote.pages.tally import Tally
 from frostline.mote.seal_bound import spare_for_zeros, usual_slack
-from frostline.mote.store.spreading import has_grown, sample_of
+from frostline.mote.store.spreading import has_grown
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
 _SPARE_PERCENT: Final = 42  # of the votes that a quorum leaves, so many may fail to come
@@ -57,12 +60,6 @@ _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash
 _BACKLOG_MINUTES: Final = 3 * 60  # a younger reading may have only missed a few turns, which left it room
 _GAP_SHARE: Final = 8  # of the members. A shorter gap is not worth its bytes in each offer,
 _GAP_MIN: Final = 16  # nor is one of fewer places
-
-
-def sample_with(mote: Context, branch: Branch, mark: int) -> int:
-    """With stripes there is none, since each page would seem to have other holders than the last."""
-    config = mote.config
-    return sample_of(branch.marks.listed(mark), config.deployed, config.quorum) if config.stripes == 1 else 0
 
 
 def has_reboots(branch: Branch) -> bool:
@@ -172,14 +169,24 @@ class Closing:
         terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         terms.earning, terms.visited_s = self._sums[EARNING], branch.visited_s
+        if not (self.can_seal and branch.wave.forecast.can_seal):
+            terms.census = self._census(plan if cargo else None)
         if not cargo:
-            if not self.can_seal:
-                terms.ids, terms.sample = self._tally.present(), sample_with(self._mote, branch, HERE)
             return terms, []
         terms.ids, terms.gaps = layout
         terms.plan, terms.before = plan.number, before
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
+
+    def _census(self, plan: Plan | None) -> Census:
+        """`plan` is that of the round's page, if it has one."""
+        config, name = self._mote.config, self._branch.wave.name
+        present, counts = max(self._tally.present(), self._sums[ABLE], 1), self._branch.groups()
+        if not plan:
+            return take_census(present, counts, config.stripes)
+        new_group = group_number(name, present, stripe_of_page(name, config.stripes), config.stripes)
+        spared = plan.spared(config.quorum) if present >= config.quorum else 0
+        return take_census(present, counts, config.stripes, new_group, spared)
 
     def _within_spare_room(self) -> list[bytes]:
         """The cargo, less the backlog that would take the window's room to seal.

@@ -6,12 +6,11 @@ The one repair is another wave. It mends a dead relay, a reboot, a lost branch a
 from collections.abc import Callable
 from typing import Final
 
-from frostline.formats.marks import HOLDS
 from frostline.formats.reading import tick_of
 from frostline.formats.waves import ABLE, TWINS_MAX, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
-from frostline.mote.pages.closing import Closing, has_poor_links, has_reboots, sample_with
+from frostline.mote.pages.closing import Closing, has_poor_links, has_reboots
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
@@ -206,8 +205,9 @@ class Owner:
 
     def _decide(self, branch: Branch, tally: Tally, is_sealed: bool) -> None:
         """Only this boot of this mote counts the page, so one that it gives up never seals."""
-        sample = 0 if is_sealed else sample_with(self._mote, branch, HOLDS)
-        outcome, page = Outcome(self.name, int(is_sealed), tally.holders(), sample), branch.page
+        present = max(tally.present(), branch.terms.census.present if branch.terms else 0)
+        lacking = 0 if is_sealed else max(present - tally.holders(), 0)
+        outcome, page = Outcome(self.name, int(is_sealed), tally.holders(), lacking), branch.page
         self._wave, outcome.twins = None, self._note_twins(tally)
         if page:
             reach = tally.members - tally.absent()

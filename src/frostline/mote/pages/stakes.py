@@ -8,11 +8,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, Final
 
+from frostline.formats.census import Census
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HOLDS, SURE
 from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Forecast, Outcome, Terms, Wave
 from frostline.mote.events import RoundEnded
 from frostline.mote.pages.context import Context
+from frostline.mote.pages.groups import Groups
 from frostline.mote.pages.hearsay import Hearsay
 from frostline.mote.pages.order import VoteOrder
 from frostline.mote.pages.page import Page, stripe_of_page
@@ -25,6 +27,7 @@ if TYPE_CHECKING:
 _STAKES_MAX: Final = 16  # pages, which at the shortest period is as long as a reading is held back
 OFFERED_MAX: Final = 512  # readings, in all of those. It is more than a page
 _OFFERED_MIN: Final = 128  # for which earlier offers are forgotten, though their pages may yet be decided
+CENSUSES_MAX: Final = 2  # that await their pages' outcomes. A page whose census is forgotten may cost a copy
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
@@ -68,7 +71,7 @@ class _Stake:
 
     def __init__(self, name: bytes) -> None:
         self.name = name
-        self.is_closed = False
+        self.is_closed = self.has_terms = False
         self.joined_s = 0  # the first of its waves
         self.is_echoed = False  # so that was before it was closed
         self.offered: list[OwnReading] = []
@@ -85,12 +88,14 @@ class Stakes:
 
     def __init__(self, mote: Context, on_missed: Callable[[], None]) -> None:
         self.order = VoteOrder()
+        self.groups = Groups(mote.config, mote.state.store.registers)
         self.hearsay = Hearsay(mote.state)
         self.failures = 0  # pages in a row that did not seal
         self.may_have_twin = False  # a page has named its id, and no other mote's has heard it alone since
         self._mote = mote
         self._on_missed = on_missed
         self._stakes: list[_Stake] = []  # the newest last
+        self._censuses: list[tuple[bytes, Census]] = []  # of the last pages that it offered readings to
         self._old_max = OFFERED_MAX  # fewer after none got through, since they may hold up the fresh
         self._last_rank = 0, 0, b"", 0  # of the last wave that the mote has joined
 
@@ -279,13 +284,16 @@ class Stakes:
                 state.store.hear_of_visit(terms.visited_s, int(state.clock.hardware_s), state.now_s)
         if not terms.batches:  # or else only the outcome shows that the source can hear of a seal
             self._mote.source.note_decision([])
+        if terms.census.present and not stake.has_terms:
+            self._mote.source.note_census(terms.census, stripe_of_page(name, self._mote.config.stripes))
+        stake.has_terms = True
         if terms.batches:
             stake.is_closed = True
+            if stake.offered and terms.census.present:
+                self._censuses = self._censuses[1 - CENSUSES_MAX :] + [(name, terms.census)]
         else:
             stake.offered, self.failures = [], 0
             self._note_fresh(name, terms)
-            if not terms.forecast.can_seal:
-                self._mote.source.note_spread([], max(terms.ids, 1), terms.sample, has_page=False)
 
     def take_piece(self, page: Page, piece: bytes, early: tuple[int, int] | None) -> None:
         """`early` is as `VoteOrder` takes it."""
@@ -351,8 +359,10 @@ class Stakes:
             mote.source.seal(sealed)
             mote.source.note_decision(receipted)
             if not outcome.is_sealed:
-                spared = mote.config.quorum - 1 - stake.plan.blind_max() if receipted and stake.plan else 0
-                mote.source.note_spread(receipted, max(outcome.holders, 1), outcome.sample, max(spared, 0))
+                spared = stake.plan.spared(mote.config.quorum) if receipted and stake.plan else 0
+                stripe, holders = stripe_of_page(stake.name, mote.config.stripes), max(outcome.holders, 1)
+                census = dict(self._censuses).get(stake.name, Census(0, []))
+                mote.source.note_spread(receipted, census, stripe, holders, outcome.lacking, spared)
             if batches:
                 passed = batches if outcome.is_sealed else 0
                 mote.state.pages.note_outcome(stake.name, stake.positions, batches, passed, mote.state.now_s)

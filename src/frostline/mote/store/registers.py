@@ -28,6 +28,7 @@ DISMISSED = 14  # the radio that a daemon's board had to give way to, while its 
 SEALS = 15  # of readings whose own flags cannot be set
 MISSED = 16  # what had settled when a boot missed a segment of readings, while that may still come back
 VISIT_NAME = 20  # of the drone's last visit
+GROUPS = 24  # of motes, to which this one belongs (formats/census.py)
 
 SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
 _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost

@@ -1,150 +1,129 @@
-"""Which pending readings no other mote has, and which go again, while nothing can seal (promise 3).
+"""Which pending readings no other mote has, and which must be stored again, while nothing seals (promise 3).
 
-A round's *company* is the motes that stored its page, known by their number and by a sample of their ids. A
-source keeps the companies of each span of its readings, and none for a span that no round has stored. A span
-goes again only when the last round's company has *outgrown* it.
+A quorum decodes a page unless too many of its motes lack their shares. The page's code says how many may: it
+*spares* so many. A page's *margin* among some motes is what it spares, less those of them that lack it. When
+its margin among the motes that are present falls below zero, its readings go in another page.
 
-- A span is outgrown once a quorum of the motes that are there now might decode none of its pages. Shares of
-  different pages do not add up, so one company must do for that quorum by itself.
-- Whatever does not fit is forgotten: the oldest company, all but one at a boot, and what only one of two
-  merged spans can claim. That may cost a copy, but no reading passes for better spread than it is.
+A source cannot keep the ids of a page's holders. It keeps the page's margin among each of a few groups, and
+each round's census says how many strangers to each group are present (formats/census.py). The margin among
+the present motes is at least the one less the other, so no change of holders goes unnoticed.
+
+- Readings are kept track of in *spans*, since the table has a fixed size. Two spans that are merged have the
+  lower of their margins. That may cost a copy, but no reading passes for better spread than it is.
+- Shares of different pages do not add up, so each margin is that of one page.
 - Readings that cannot be read, or are misread, during a round gain nothing by it.
-- Otherwise no reading is sent twice for the same motes.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 
-from frostline.coding.primitives import crc32
+from frostline.formats.census import GROUPS_MAX, Census
 from frostline.formats.malformed import Malformed
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.packing import pack_integers, unpack_integers
+from frostline.formats.records import to_signed, to_unsigned
 from frostline.mote.store import registers
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.store import Store
 from frostline.mote.store.stream import Entry
 
-SAMPLE_BITS = 49  # as many as one integer of a frame has
-_SAMPLED_MIN = 14  # ids of a quorum, or nearly. One of up to twice as many is sampled whole
-_SPANS_MAX = 12  # so that they fit a register
-COMPANIES_MAX = 4  # of a span. More groups that take turns are sent it at each turn, while room is to spare
-# By the tries in a row that reached nobody new. After two, the next still comes within three hours.
-_RESTS = 0, 2, 4, 16, 64
-_STAYED_ROUNDS = 4  # in which the same newcomers were there. That ends any rest, again within three hours
+_SPANS_MAX = 12
+_SAVED_MAX = 14  # margins, which fit a register
+_MARGIN_VALUES = 2 * PLACES_MAX
+MARGINS_MAX = _SPANS_MAX * GROUPS_MAX  # of all spans together, unless one span needs more
+STRIPED_GROUPS_MAX = 2  # of each stripe for one span, where there are several stripes
+# So many rounds in a row must want readings before they go again, by the tries in a row that were in vain.
+_WAITS = 0, 2, 4, 16, 64
+_STEADY_ROUNDS = 4  # with much the same motes. That ends any wait, within three hours of their coming
 _HOLES_MAX = 4  # which leaves spans for the readings between them
 
 
-def _step(deployed: int, quorum: int) -> int:
-    """Between sampled ids. Each has a bit of its own, unless a quorum would then have too few."""
-    if quorum <= 2 * _SAMPLED_MIN:
-        return 1
-    return min(-(-deployed // SAMPLE_BITS), -(-quorum // _SAMPLED_MIN))
-
-
-def sample_of(motes: Iterable[int], deployed: int, quorum: int) -> int:
-    """Each of some evenly spaced ids flips one bit, so a change shows however many share that bit."""
-    sample, step = 0, _step(deployed, quorum)
-    for place in [mote // step for mote in motes if not mote % step]:
-        sample ^= 1 << (place if place < SAMPLE_BITS else crc32(place.to_bytes(2, "big")) % SAMPLE_BITS)
-    return sample
-
-
 def has_grown(before: int, motes: int, quorum: int) -> bool:
-    """To twice as many, or to a quorum, or by a quorum."""
+    """Whether the motes have grown to twice as many, or to a quorum, or by a quorum."""
     return motes >= (min(2 * before, quorum) if before < quorum else before + quorum)
 
 
-def _bits(sample: int) -> int:
-    return bin(sample).count("1")
-
-
-class Company:
-    """A quorum decodes their page if no more than `spared` of that quorum are strangers to them."""
-
-    def __init__(self, motes: int = 0, sample: int = 0, spared: int = 0) -> None:
-        self.motes = motes
-        self.sample = sample
-        self.spared = spared
-
-    def shared_with(self, other: "Company") -> "Company":
-        motes, spared = min(self.motes, other.motes), min(self.spared, other.spared)
-        return Company(motes, self.sample & other.sample, spared)
-
-    def nearest_of(self, others: "list[Company]") -> "Company":
-        return others[min([(_bits(self.sample ^ one.sample), at) for at, one in enumerate(others)])[1]]
-
-
 class Span:
-    """From its `start` in the readings stream to the next one's. Its `companies` are newest first.
+    """The pending readings from `start` in the readings stream to the start of the next span.
 
-    It has `reached` as many as its largest company had, and the ids of all. That shows only whether a change
-    is great, and never that anybody can decode it.
+    `holders` is the most motes that have stored one page of them, or 0 if no other mote has them.
+    `margins` has pairs of a group and the margin among it, the most useful first. The span rests on each
+    stripe that has a group there. A stripe's own number stands for an empty group, which nobody belongs to.
     """
 
-    def __init__(self, start: int, reached: Company, companies: list[Company]) -> None:
+    def __init__(self, start: int, holders: int = 0, spared: int = 0) -> None:
         self.start = start
-        self.reached = reached
-        self.companies = companies
+        self.holders = holders
+        self.spared = spared  # by the code of its newest page
+        self.margins: list[tuple[int, int]] = []
+        self.short = 0  # a bit for each stripe whose last census has shown that the span must go again
 
-    def joined(self, company: Company) -> "Span":
-        reached = Company(max(self.reached.motes, company.motes), self.reached.sample | company.sample)
-        older = [one for one in self.companies if one.motes > company.motes or one.sample & ~company.sample]
-        return Span(self.start, reached, [company] + older[: COMPANIES_MAX - 1])
+    def part_from(self, start: int) -> "Span":
+        part = Span(start, self.holders, self.spared)
+        part.margins, part.short = self.margins, self.short
+        return part
 
-    def merged(self, later: "Span") -> "Span":
-        own = self.companies
-        both = [one.shared_with(one.nearest_of(own)) for one in later.companies if own]
-        return Span(self.start, self.reached.shared_with(later.reached), both)
+    def stripes(self, stripes: int) -> list[int]:
+        return sorted({group % stripes for group, _ in self.margins})
+
+    def of_stripe(self, stripe: int, stripes: int) -> list[tuple[int, int]]:
+        return [one for one in self.margins if one[0] % stripes == stripe]
+
+    def merged(self, later: "Span", stripes: int) -> "Span":
+        if not (self.holders and later.holders):
+            return Span(self.start)
+        merged = Span(self.start, min(self.holders, later.holders), min(self.spared, later.spared))
+        merged.short = self.short | later.short
+        for stripe in sorted(set(self.stripes(stripes) + later.stripes(stripes))):
+            own, other = self.of_stripe(stripe, stripes), later.of_stripe(stripe, stripes)
+            both = [
+                (group, min(margin, its)) for group, margin in own for same, its in other if same == group
+            ]
+            merged.margins += (both or [(stripe, 0)]) if own and other else own + other
+        return merged
 
 
-def _saved_span(start: int, sizes: int, sample: int) -> Span:
-    company = Company(sizes % PLACES_MAX, sample, sizes // PLACES_MAX)
-    return Span(start, company, [company] if company.motes else [])
-
-
-_NOBODY = Span(0, Company(), [])
+_NOBODY = Span(0)
 
 
 class Spreading:
-    def __init__(self, store: Store, quorum: int, deployed: int) -> None:
+    def __init__(self, store: Store, quorum: int, stripes: int) -> None:
         self._store = store
         self._quorum = quorum
-        # The motes for which a sampled id may stand. Unless all are sampled, that leaves room for chance.
-        step = _step(deployed, quorum)
-        self._stands_for = 2 * step - 1 if deployed <= SAMPLE_BITS * step else 3 * step
+        self._stripes = stripes
+        self._groups_max = GROUPS_MAX if stripes == 1 else STRIPED_GROUPS_MAX  # for one span and stripe
         self.until = 0  # no round that could not seal has stored a reading from here on
         self._spans: list[Span] = []
-        self._last = Company()  # of the last round since the boot
-        self._misses = 0  # tries in a row that reached nobody new
-        self._rest = 0  # rounds in a row that must want readings again, before the next try
-        self._stayers = Company()  # those that were in each of the last rounds,
-        self._stayed = 0  # so many of which have wanted readings again for their sake
-        self._may_be_unable = False  # those that the last try missed: they may be there, and store nothing
+        self._present = 0  # motes, in the last round since the boot
+        self._misses = 0  # tries in a row that were in vain
+        self._waited = 0  # rounds in a row that have wanted readings again since the last try
+        self._steady = 0  # of those, the last that have had much the same motes
+        self._nearest = 0, 0  # the group that was most like the last round's motes, and the strangers to it
+        self._has_refusers = False  # the last try missed motes that were present, which may have no room
         with suppress(Malformed, IndexError):
             saved = unpack_integers(store.registers.get(registers.SPREAD))
             if saved[0] <= store.readings.stream.end and not store.registers.is_damaged:
-                self._spans = [
-                    _saved_span(saved[at], saved[at + 1], saved[at + 2]) for at in range(1, len(saved), 3)
-                ]
-                self.until = saved[0]
+                self._spans, self.until = _saved_spans(saved), saved[0]
             else:
                 store.registers.discard(registers.SPREAD)
 
     def unstored(self) -> Iterator[Entry]:
         """The readings that no other mote is known to have, oldest first."""
         for place, span in enumerate(self._spans):
-            if not span.companies:
+            if not span.holders:
                 yield from self._pending_of(place)
         yield from self._store.readings.pending(self.until)
 
     def due(self) -> Iterator[Entry]:
         """The readings that should go again, oldest first."""
+        has_waited = self._waited >= _WAITS[min(self._misses, len(_WAITS) - 1)]
+        has_waited |= self._steady >= _STEADY_ROUNDS and not self._has_refusers
         for place, span in enumerate(self._spans):
-            if not self._rest and self._is_due(span):
+            if has_waited and self._is_due(span):
                 yield from self._pending_of(place)
 
     def is_stored(self, position: int) -> bool:
-        return bool(self._span_at(position).companies)
+        return bool(self._span_at(position).holders)
 
     def _span_at(self, position: int) -> Span:
         for span in reversed(self._spans):
@@ -159,73 +138,97 @@ class Spreading:
                 return
             yield one
 
-    def _is_outgrown(self, span: Span, by: Company) -> bool:
-        """Short of a quorum nothing is owed, and only a great change is worth another copy."""
-        new = _bits(by.sample & ~span.reached.sample)
-        if has_grown(span.reached.motes, by.motes, self._quorum) or 0 < _bits(by.sample) <= 2 * new:
-            return True
-        return by.motes >= self._quorum and all(
-            max(by.motes - one.motes, _bits(by.sample & ~one.sample) * self._stands_for) > one.spared
-            for one in span.companies
+    def _is_outgrown(self, span: Span) -> bool:
+        return bool(span.holders) and (
+            bool(span.short) or has_grown(span.holders, self._present, self._quorum)
         )
 
     def _is_due(self, span: Span) -> bool:
         """Growth by leaps ends by itself. Other changes need not, so they take only room that is to spare."""
-        if not (span.companies and self._is_outgrown(span, self._last)):
-            return False
-        return has_grown(span.reached.motes, self._last.motes, self._quorum) or self._store.spare_bytes() > 0
+        return self._is_outgrown(span) and (
+            has_grown(span.holders, self._present, self._quorum) or self._store.spare_bytes() > 0
+        )
 
     def expect(self, motes: int) -> None:
-        """A wave says that so many are there."""
-        if has_grown(self._last.motes, motes, self._quorum):
-            self._last = Company(motes, self._last.sample)
+        """A wave says that so many motes are present."""
+        if has_grown(self._present, motes, self._quorum):
+            self._present = motes
 
-    def note_round(self, stored: set[int], company: Company, has_page: bool) -> None:
-        """That company has stored the readings at these positions, in a round that could not seal.
-
-        Unless the round `has_page`, its company is only those that were present.
-        """
-        tried = [
-            one
-            for one in self._spans
-            if self._is_due(one) and any(self._span_at(at) is one for at in sorted(stored))
-        ]
-        self._last = company
-        self._keep(self._spans_with(stored, company))
+    def note_census(self, census: Census, stripe: int) -> None:
+        """A round of that stripe has counted its motes."""
+        self._present = census.present
+        for span in self._spans:
+            if span.of_stripe(stripe, self._stripes):
+                self._recount(span, census, stripe, -census.present)
+        group, strangers = self._nearest
+        has_changed = (
+            group % self._stripes == stripe and census.strangers_to(group) > strangers + census.present // 4
+        )
+        self._nearest = (
+            [(one, census.strangers_to(one)) for one, _ in census.counts] + [(stripe, census.present)]
+        )[0]
         is_wanted = any(self._is_due(span) for span in self._spans)
-        if tried:
-            self._misses = 0 if all(self._is_outgrown(one, company) for one in tried) else self._misses + 1
-            self._may_be_unable = self._misses > 0
-        elif has_page == is_wanted:  # so they have stored another's page, or have really gone
-            self._may_be_unable = False
-        if tried or not is_wanted:
-            self._rest, self._stayed = _RESTS[min(self._misses, len(_RESTS) - 1)], 0
-        else:
-            self._note_stayers(company)
-            has_stayed = self._stayed >= _STAYED_ROUNDS and not self._may_be_unable
-            self._rest = 0 if has_stayed else max(self._rest - 1, 0)
+        self._waited = self._waited + 1 if is_wanted else 0
+        self._steady = min(1 if has_changed else self._steady + 1, self._waited)
 
-    def _note_stayers(self, company: Company) -> None:
-        stayers = company.shared_with(self._stayers)
-        if self._stayed and any(one.companies and self._is_outgrown(one, stayers) for one in self._spans):
-            self._stayers, self._stayed = stayers, self._stayed + 1
-        else:
-            self._stayers, self._stayed = company, 1
+    def _recount(self, span: Span, census: Census, stripe: int, least: int) -> None:
+        """Find the span's margin among the present motes, which is `least` or more, and among each group."""
+        stripes, own = self._stripes, span.of_stripe(stripe, self._stripes)
+        margin = max([least] + [its - census.strangers_to(group) for group, its in own])
+        margins = dict(own)
+        for group, _ in census.counts:
+            its = margin - census.absent_from(group, stripes)
+            margins[group] = max(margins.get(group, its), its)
+        ranked = sorted([(its - census.strangers_to(group), group, its) for group, its in margins.items()])
+        ranked.reverse()
+        kept = [(group, its) for _, group, its in ranked[: self._groups_max]]
+        span.margins = (kept or [(stripe, 0)]) + [one for one in span.margins if one not in own]
+        # Fewer than a quorum are owed nothing. They get a copy if half of them lack the page.
+        is_short = (margin < 0 and census.present >= self._quorum) or 2 * (
+            span.spared - margin
+        ) >= census.present
+        span.short = span.short & ~(1 << stripe) | int(is_short) << stripe
 
-    def _spans_with(self, stored: set[int], company: Company) -> list[Span]:
-        """Those that have pending readings, cut where the round stored only some. The last is of nobody."""
+    def note_stored(
+        self, stored: set[int], census: Census, stripe: int, holders: int, lacking: int, spared: int
+    ) -> None:
+        """A page that did not seal has the readings at these positions.
+
+        So many `holders` have stored it, and so many of the motes that were present are `lacking` it. The
+        `census` is that of its round, and counts nobody if the round took none.
+        """
+        tried = [self._span_at(at) for at in sorted(stored) if self.is_stored(at)]
+        was_wanted = all(self._is_outgrown(span) for span in tried)
+        page = Span(0, holders, spared * (holders >= self._quorum))
+        spans = self._spans_with(stored, page, census, stripe, lacking)
+        if tried and census.present:
+            is_served = lacking <= page.spared and not has_grown(holders, census.present, self._quorum)
+            self._misses = 0 if was_wanted and is_served else self._misses + 1
+            self._waited, self._steady, self._has_refusers = 0, 0, not is_served
+        self._has_refusers &= lacking > 0
+        self._keep(spans)
+
+    def _spans_with(
+        self, stored: set[int], page: Span, census: Census, stripe: int, lacking: int
+    ) -> list[Span]:
+        """Those that have pending readings, cut where the page has only some. The last is of nobody."""
         spans: list[Span] = []
         run: tuple[Span, bool] | None = None
         last = max([self.until] + sorted(stored))
         for position in self._positions():
             span, is_stored = self._span_at(position), position in stored
             if (span, is_stored) != run:
-                part = Span(position, span.reached, span.companies)
-                spans.append(part.joined(company) if is_stored else part)
+                spans.append(part := span.part_from(position))
                 run = span, is_stored
+                if is_stored:
+                    part.holders, part.spared = max(part.holders, page.holders), page.spared
+                    if part.stripes(self._stripes) != [stripe]:  # the new page stands in for all the others
+                        part.margins, part.short = [(stripe, 0)], 0
+                    if census.present:
+                        self._recount(part, census, stripe, page.spared - lacking)
             if position > last:
                 break
-        spans.append(Span(self._store.readings.stream.end, Company(), []))
+        spans.append(Span(self._store.readings.stream.end))
         return spans
 
     def _positions(self) -> Iterator[int]:
@@ -264,38 +267,62 @@ class Spreading:
         return not self._store.chip.unread
 
     def _keep(self, spans: list[Span]) -> None:
-        """Neighbours are merged if that sends nothing again, and then the cheapest until the rest fit."""
+        """Merge the neighbours that are alike, and then the cheapest until the rest fit."""
         kept = spans[:1]
         for span in spans[1:]:
-            before = kept[-1]
-            merged = before.merged(span)
-            is_alike = not any(self._is_outgrown(merged, one) for one in before.companies + span.companies)
-            if is_alike and self._need_of(merged) == self._need_of(before) == self._need_of(span):
-                kept[-1] = merged
-            else:
+            if self._unlikeness(kept[-1], span):
                 kept.append(span)
-        while len(kept) > _SPANS_MAX + 1:
+            else:
+                kept[-1] = kept[-1].merged(span, self._stripes)
+        while len(kept) > _SPANS_MAX + 1 or (len(kept) > 2 and self._margins_max(kept) > MARGINS_MAX):
             costs = [
-                (
-                    self._need_of(kept[at]) != self._need_of(kept[at + 1]),
-                    kept[at + 2].start - kept[at].start,
-                    at,
-                )
+                (self._unlikeness(kept[at], kept[at + 1]), kept[at + 2].start - kept[at].start, at)
                 for at in range(len(kept) - 2)
             ]
             at = min(costs)[2]
-            kept[at] = kept[at].merged(kept.pop(at + 1))
+            kept[at] = kept[at].merged(kept.pop(at + 1), self._stripes)
         self._spans, self.until = kept[:-1], kept[-1].start
 
-    def _need_of(self, span: Span) -> tuple[bool, bool]:
-        return not span.companies, self._is_outgrown(span, self._last)
+    def _margins_max(self, spans: list[Span]) -> int:
+        """The most margins that censuses can give these spans."""
+        return self._groups_max * sum([len(span.stripes(self._stripes)) for span in spans])
+
+    def _unlikeness(self, span: Span, later: Span) -> int:
+        """2 if a merge of the two would send readings again now, 1 if sooner than need be, or else 0."""
+        merged = span.merged(later, self._stripes)
+        if len({(not one.holders, self._is_outgrown(one)) for one in (span, later, merged)}) > 1:
+            return 2
+        if merged.holders and has_grown(merged.holders, max(span.holders, later.holders), self._quorum):
+            return 1
+        left = dict(merged.margins)
+        for one in span, later:
+            for group, margin in one.margins:
+                if group not in left or left[group] < min(margin, (margin + 1) // 2):
+                    return 1
+        return int(span.stripes(self._stripes) != later.stripes(self._stripes))
 
     def save(self) -> None:
-        """With the newest company of each span that was a quorum, or else its largest."""
+        """Write the most useful margin of each span and stripe to flash. A boot finds the others again."""
         fields = [self.until]
         for span in self._spans:
-            enough = min(max([0] + [one.motes for one in span.companies]), self._quorum)
-            best = ([one for one in span.companies if one.motes >= enough] + [Company()])[0]
-            fields += [span.start, best.spared * PLACES_MAX + best.motes % PLACES_MAX, best.sample]
+            best = [span.of_stripe(stripe, self._stripes)[0] for stripe in span.stripes(self._stripes)]
+            fits = 0 < len(best) * len(self._spans) <= _SAVED_MAX
+            for group, margin in best if fits else [(0, 0)]:
+                sizes = (
+                    span.spared * _MARGIN_VALUES + to_unsigned(margin)
+                ) * PLACES_MAX + span.holders % PLACES_MAX
+                fields += [span.start, sizes, group]
         if (packed := pack_integers(fields)) != self._store.registers.get(registers.SPREAD):
             self._store.registers.put(registers.SPREAD, packed)
+
+
+def _saved_spans(saved: tuple[int, ...]) -> list[Span]:
+    """Before format 10 a sample of ids stood in place of the group. No census counts such a group."""
+    spans: list[Span] = []
+    for at in range(1, len(saved), 3):
+        start, sizes, group = saved[at], saved[at + 1], saved[at + 2]
+        if not spans or spans[-1].start != start:
+            spans.append(Span(start, sizes % PLACES_MAX, sizes // PLACES_MAX // _MARGIN_VALUES))
+        if spans[-1].holders:
+            spans[-1].margins.append((group, to_signed(sizes // PLACES_MAX % _MARGIN_VALUES)))
+    return spans
