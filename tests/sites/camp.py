@@ -33,6 +33,7 @@ every = "1h"
 mote = 0
 depths_m = [0, 0.5, 2]
 """
+JOINED = ONE + "unnamed_rows = true\n"
 ABOUT = """
 name = "A test site"
 institution = "An institute"
@@ -79,7 +80,7 @@ class Camp:
             depths_m=depths_m,
         )
         (folder / "survey.toml").write_bytes(pack_survey(self.survey))
-        self.hour, self._patch = 0.0, patch
+        self.hour, self._patch, self._is_0_5_0 = 0.0, patch, False
         self.taken: list[Recovered] = []
         self.killed_after: int | None = None  # so many readings. The last is taken, but gets no reply
         self.has_refused = False
@@ -94,7 +95,8 @@ class Camp:
         patch.setattr(Sensor, "wait", lambda *_: "sealed")
 
     def pack_as_0_5_0(self) -> None:
-        """From now on, records name no logger and no revision."""
+        """From now on, records name no logger and no revision, and flights leave no mark of their release."""
+        self._is_0_5_0 = True
 
         def layout(station, deployment):
             origin = Origin(deployment.channels, None, UNNAMED)
@@ -131,6 +133,8 @@ class Camp:
         rosters.facts.numbered_s = 0
         with open_archive(path, create=True, scratch=True) as archive, archive.saving():
             flight = archive.begin_flight(self.survey, [], at_s)
+            if self._is_0_5_0:
+                archive.tables.run("DELETE FROM flown_by")
             for mote in range(self.survey.motes):
                 if mote in silent:
                     archive.note_mote(mote, "silent", None)

@@ -312,7 +312,8 @@ def test_a_survey_that_began_without_a_site_file_keeps_its_calls_and_gains_a_joi
     camp.submit(1, table("0,1", {1: "3,4"}), site=False)
     camp.site.write_text(
         deployed(
-            f"mote = 0, until = {iso(1)}, depths_m = [0, 1]", f"mote = 1, from = {iso(1)}, depths_m = [0, 1]"
+            f"mote = 0, until = {iso(1)}, depths_m = [0, 1], unnamed_rows = true",
+            f"mote = 1, from = {iso(1)}, depths_m = [0, 1], unnamed_rows = true",
         )
     )
     camp.submit(1, table("0,1", {1: "3,4", 2: "5,6"}))

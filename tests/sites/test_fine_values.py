@@ -5,14 +5,14 @@ from random import Random
 import pytest
 
 from frostline.sites.site_file import read_site
-from tests.sites.camp import ONE, Camp, at, table
+from tests.sites.camp import JOINED, ONE, Camp, at, table
 
 
 @pytest.mark.parametrize(("again", "value"), [("-2.345678", -2.3457), ("-2.3456", None)])
 def test_a_row_that_goes_in_before_and_with_a_site_file_is_one(tmp_path, monkeypatch, again, value) -> None:
     camp = Camp(tmp_path, monkeypatch, (0, 0.5, 2))
     camp.submit(0, table("0", {1: "-2.345678"}), site=False)
-    camp.site.write_text(ONE)
+    camp.site.write_text(JOINED)
     camp.submit(0, table("0", {1: again}))
     camp.fly()
     assert camp.series()[1][0] == value

@@ -1,8 +1,11 @@
 """What happens to a network in the field, and must never pass for a measurement."""
 
+import shutil
+
 import pytest
 
 from frostline.errors import UserError
+from frostline.sites.versions import COPIES
 from tests.sites.camp import ONE, iso, table
 from tests.support.commands import frostline
 
@@ -133,6 +136,7 @@ def test_an_export_without_the_site_file_keeps_the_only_readable_copy(camp):
     camp.export()
     before = {path: path.read_bytes() for path in camp.out.rglob("*.csv")}
     camp.site.unlink()
+    shutil.rmtree(camp.folder / COPIES)  # the only other copy, since this stand-in flight keeps none
     with pytest.raises(UserError, match="give --site"):
         camp.export()
     assert {path: path.read_bytes() for path in camp.out.rglob("*.csv")} == before

@@ -6,7 +6,7 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.sites.site_file import read_site
-from tests.sites.camp import ONE, START, Camp, iso, table
+from tests.sites.camp import JOINED, ONE, START, Camp, iso, table
 
 SWAPPED = (
     f'{ONE}logger = "old"\nuntil = {iso(2)}\n'
@@ -76,13 +76,13 @@ def test_a_site_file_that_speaks_of_a_basin_is_found(camp):
 
 def test_old_profiles_do_not_join_a_borehole_that_their_motes_records_deny(tmp_path, monkeypatch):
     camp = Camp(tmp_path, monkeypatch, (0, 0.5, 2))
-    valley = ONE.replace("Ridge", "Valley")
-    camp.site.write_text(ONE + valley.replace("mote = 0", "mote = 1"))
+    valley = JOINED.replace("Ridge", "Valley")
+    camp.site.write_text(JOINED + valley.replace("mote = 0", "mote = 1"))
     camp.submit(0, table("0", {0: 1}), site=False)
     camp.submit(0, table("0", {1: 2}))
     camp.fly()
     assert len(camp.series()) == 2
-    camp.site.write_text(ONE.replace("mote = 0", "mote = 1") + valley)
+    camp.site.write_text(JOINED.replace("mote = 0", "mote = 1") + valley)
     assert camp.series("Valley") == {} and camp.export().count("UNREAD: 1 readings of mote 0") == 2
 
 

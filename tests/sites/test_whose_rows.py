@@ -6,20 +6,32 @@ import pytest
 
 from frostline.analysis import load
 from frostline.sites.site_file import read_site
-from tests.sites.camp import ONE, Camp, iso, table
+from tests.sites.camp import JOINED, ONE, Camp, iso, table
 from tests.support.statements import Field
 
 
-def test_rows_without_a_site_file_join_in_a_survey_that_has_no_depths(camp):
+@pytest.mark.parametrize("depths_m", [(), (0, 0.5, 2)])
+@pytest.mark.parametrize("how", ["", 'zone = "UTC-9"'])
+def test_rows_without_a_site_file_join_a_borehole_only_by_order(tmp_path, monkeypatch, depths_m, how):
+    camp = Camp(tmp_path, monkeypatch, depths_m)
     camp.submit(0, table("0,0.5,2", {0: "1,2,3", 1: "1,,3"}), site=False)
     camp.fly()
-    assert camp.series() == {0: [1, 2, 3], 1: [1, None, 3]}
-    assert "UNREAD" not in camp.export()
+    camp.site.write_text(ONE + how)
+    assert camp.series() == {} and "add `unnamed_rows = true`" in camp.export()
+    camp.site.write_text(JOINED + how)
+    assert camp.series() == {0: [1, 2, 3], 1: [1, None, 3]} and "UNREAD" not in camp.export()
+
+
+def test_a_motes_rows_from_its_first_borehole_do_not_join_its_second(camp):
+    camp.submit(0, table("0,0.5,2", {0: "1,2,3"}), site=False)
+    camp.submit(0, table("0,0.5,2", {1: "4,5,6"}))
+    camp.fly()
+    assert camp.series() == {1: [4, 5, 6]}
 
 
 def test_they_join_no_borehole_that_lacks_one_of_their_columns_nor_one_of_two(camp):
-    valley = ONE.replace("Ridge", "Valley").replace(", 2]", "]")
-    camp.site.write_text(f"{ONE}until = {iso(1)}\n{valley}")
+    valley = JOINED.replace("Ridge", "Valley").replace(", 2]", "]")
+    camp.site.write_text(f"{JOINED}until = {iso(1)}\n{valley}")
     camp.submit(0, table("0,0.5", {0: "1,2"}), site=False)
     camp.submit(0, table("0,0.5,2", {1: "1,2,"}), site=False)
     camp.fly()
@@ -28,7 +40,8 @@ def test_they_join_no_borehole_that_lacks_one_of_their_columns_nor_one_of_two(ca
 
 
 @pytest.mark.parametrize("how", ['unit = "F"', 'zone = "UTC-9"', 'dates = "dmy"', 'time_column = "t"', ""])
-def test_nor_one_that_says_how_to_read_its_files(camp, how):
+def test_those_that_0_5_0_brought_home_join_none_that_says_how_to_read_its_files(camp, how):
+    camp.pack_as_0_5_0()
     camp.site.write_text(ONE + how if how else ONE.replace("depths_m = [0, 0.5, 2]", "columns = [2, 0.5, 0]"))
     camp.submit(0, table("0,0.5,2", {0: "30,31,32"}), site=False)
     camp.fly()
@@ -36,6 +49,7 @@ def test_nor_one_that_says_how_to_read_its_files(camp, how):
 
 
 def test_those_of_only_some_depths_are_unread_until_they_are_given_as_advised(camp):
+    camp.site.write_text(JOINED)
     camp.submit(0, rows := table("0,2", {0: "1,3"}), site=False)
     camp.fly()
     assert "submit them with it" in camp.export()
@@ -78,7 +92,7 @@ def test_or_refused(camp):
 def test_an_empty_row_is_its_boreholes_though_the_mote_serves_a_sensor_too(tmp_path, monkeypatch):
     camp = Camp(tmp_path, monkeypatch, (0, 0.5, 2))
     mast = '[[sensor]]\nname = "Mast"\nevery = "1h"\nfield = [{ name = "w", unit = "mm" }]\n'
-    camp.site.write_text(ONE + mast + "deployment = [{ mote = 0 }]")
+    camp.site.write_text(JOINED + mast + "deployment = [{ mote = 0 }]")
     camp.submit(0, table("0,2", {0: "1,2", 1: "NAN,NAN", 2: "1,2"}), site=False)
     camp.fly()
     assert camp.gaps()[0] == (1, 2, 1, "flagged") and "UNREAD" not in camp.export()

@@ -8,10 +8,11 @@ import click
 from frostline.atomic_write import require_replaceable
 from frostline.cli.flight_report import VISITS_CSV
 from frostline.cli.next_route import NEXT_CSV, NEXT_DIGESTS, NEXT_MISSIONS, require_own_next_route
-from frostline.drone.archive import ARCHIVE, open_archive
+from frostline.drone.archive import ARCHIVE, Archive, open_archive
 from frostline.drone.whereabouts import NOTE, note_folder
 from frostline.errors import UserError, writing
 from frostline.formats.survey import Survey
+from frostline.sites.versions import keep_versions
 
 
 def make_drone_folder(folder: Path) -> None:
@@ -33,6 +34,11 @@ def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
             (folder / name).unlink(missing_ok=True)
         with suppress(OSError):  # it has other files too
             folder.rmdir()
+
+
+def keep_site_file(source: Path, archive: Archive) -> None:
+    """Before take-off, so that no record comes home before the version of the site file that reads it."""
+    keep_versions(source, archive, lambda words: click.echo(f"frostline: {words}", err=True))
 
 
 def keep_note(home: Path, survey: Survey, folder: Path) -> None:

@@ -35,7 +35,7 @@ from frostline.geo.geography import Point
 from frostline.geo.places import SAME_PLACE_M, Places, add_layout
 from frostline.sites.export import SiteExport
 from frostline.sites.history import Holdings
-from frostline.sites.site_file import site_at
+from frostline.sites.versions import site_at
 
 
 @click.command()
@@ -104,10 +104,11 @@ def export(
     """
     if outline and origin is not None:
         raise UserError("--origin and --outline both say where the basin is; give one")
-    site = site_at(site_file, source, path := archive_at(source))
-    if gtnp and not site:
-        raise UserError("--gtnp writes a site file's boreholes; give --site too")
+    path, of_the_file = archive_at(source), list[str]()
     with open_archive(path, survey=survey_at(source)) as archive, status_line() as say:
+        site = site_at(site_file, source, path, archive, of_the_file.append)
+        if gtnp and not site:
+            raise UserError("--gtnp writes a site file's boreholes; give --site too")
         positions_m, known = _places(archive.places(), places, trust_layout)
         places_m = list(filter(None, positions_m))
         placed = _origin_of(outline, known.origin, places_m) if outline else _origin(origin, known.origin)
@@ -131,6 +132,7 @@ def export(
                 motes=tuple(sorted(set(map(int, site.as_motes(only) if site else only))))
             )
         of_site = SiteExport(site, out, netcdf, gtnp, only, chosen, parquet)
+        of_site.lines += of_the_file
         also = partial(of_site.write, partial(Holdings.of, archive, metadata), say=say)
         exported = write_exports(
             archive, metadata, out, netcdf, say, also, chosen, parquet, of_site.remove_stale

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from frostline.cli.drone_folder import keep_note, make_drone_folder
+from frostline.cli.drone_folder import keep_note, keep_site_file, make_drone_folder
 from frostline.cli.flight_report import (
     add_visits,
     facts_of,
@@ -76,6 +76,7 @@ def fly_and_file(
     quorum = setup.survey.quorum
     with open_for_flight(out / ARCHIVE, setup.survey) as archive:
         archive.require_of(setup.survey)
+        keep_site_file(home or out, archive)
         told = Places(setup.positions_m, setup.geography)
         positions_m, geography = add_layout(archive.places(), told, layout, trust_layout)
         setup = setup._replace(positions_m=positions_m, geography=geography)

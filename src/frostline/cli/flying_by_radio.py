@@ -10,7 +10,7 @@ from math import inf
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from frostline.cli.drone_folder import keep_note, make_drone_folder
+from frostline.cli.drone_folder import keep_note, keep_site_file, make_drone_folder
 from frostline.cli.flight_report import (
     add_visits,
     facts_of,
@@ -135,6 +135,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         _noting_signals() as since_signal_s,
     ):
         archive.require_of(survey)
+        keep_site_file(survey_path, archive)
         rosters = archive.rosters() or SurveyState.at_deployment(survey.deployed)
         if archive.has_lost_its_rosters():
             rosters.staleness.note_lost()

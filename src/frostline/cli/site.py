@@ -1,25 +1,113 @@
-"""`frostline site`, which checks a site file and says how it is understood."""
+"""`frostline site`, which checks a site file, says how it is understood, and gives back a lost one."""
 
 from collections.abc import Iterator
+from contextlib import nullcontext
 from pathlib import Path
 
 import click
 
-from frostline.cli.options import json_option, print_result
+from frostline.atomic_write import atomic_writes
+from frostline.cli.options import json_option, print_result, refuse_options
+from frostline.drone.archive import open_archive, open_for_flight
+from frostline.drone.archive.file import awaits_upgrade
+from frostline.drone.whereabouts import archive_at, survey_at
+from frostline.errors import UserError, writing
 from frostline.sites import tables
-from frostline.sites.site_file import SITE_FILE, read_site
+from frostline.sites.site_file import SITE_FILE
 from frostline.sites.stations import Station, name_interval
+from frostline.sites.versions import Version, keep_versions, read_and_copy, versions_of
 
 
 @click.command()
-@click.argument("path", type=Path, metavar="SITE.toml")
+@click.argument("path", type=Path, metavar="SITE.toml|SURVEY|ARCHIVE")
+@click.option("--keep", is_flag=True, help="Add the survey's site file to its archive now, as a flight does.")
+@click.option("--versions", "lists_versions", is_flag=True, help="List the versions that have been kept.")
+@click.option("--restore", is_flag=True, help="Write the newest kept version out again, as site.toml.")
+@click.option("--number", type=click.IntRange(1), metavar="N", help="Restore this version of that list.")
+@click.option("--out", type=Path, metavar="FILE", help="Restore it to this new file.")
 @json_option
-def site(path: Path, as_json: bool) -> None:
-    """Check a site file, and list its boreholes, other sensors and traffic.
+def site(
+    path: Path,
+    keep: bool,
+    lists_versions: bool,
+    restore: bool,
+    number: int | None,
+    out: Path | None,
+    as_json: bool,
+) -> None:
+    """Check a site file, and list its boreholes, other sensors and traffic. Or get a lost one back.
 
-    For example: frostline site site.toml
+    \b
+    Examples:
+      frostline site site.toml
+      frostline site transect --versions
+      frostline site transect --restore
     """
-    declared = read_site(path / SITE_FILE if path.is_dir() else path)
+    if keep + lists_versions + restore > 1:
+        raise UserError("give only one of --keep, --versions and --restore")
+    if not restore:
+        refuse_options({"number", "out"}, "without --restore")
+    if not (keep or lists_versions or restore):
+        _check(path / SITE_FILE if path.is_dir() else path, as_json)
+        return
+    source = path.parent if path.name == SITE_FILE else path
+    if keep:
+        _keep(source)
+    versions = _versions_of(source)
+    if restore:
+        _restore(source, versions, number or len(versions), out, as_json)
+        return
+    rows = [{"number": place, "saved": one.saved} for place, one in enumerate(versions, 1)]
+    print_result(
+        {"versions": rows}, ["version {number}: saved {saved}".format_map(row) for row in rows], as_json
+    )
+
+
+def _keep(source: Path) -> None:
+    path, survey = archive_at(source), survey_at(source)
+    if not path.is_file():
+        raise UserError(
+            f"{path}: there is no such archive; the first flight makes it, and keeps the site file"
+        )
+    if awaits_upgrade(path):
+        raise UserError(
+            f"{path} is of an earlier release; the next flight upgrades it, and keeps the site file"
+        )
+
+    def refuse(words: str) -> None:
+        raise UserError(words)
+
+    with open_for_flight(path, survey) as archive:
+        if survey:
+            archive.require_of(survey)
+        keep_versions(source, archive, refuse)
+
+
+def _versions_of(source: Path) -> list[Version]:
+    path = archive_at(source)
+    with open_archive(path, survey=survey_at(source)) if path.exists() else nullcontext() as archive:
+        if not (versions := versions_of(source, path, archive)):
+            raise UserError(
+                f"{source} has no version of a site file; name a backup of the archive, or fetch the file"
+                " from a mote's board"
+            )
+    return versions
+
+
+def _restore(source: Path, versions: list[Version], number: int, out: Path | None, as_json: bool) -> None:
+    if number > len(versions):
+        raise UserError(f"--number is {number}, and there are only {len(versions)} versions; see --versions")
+    out, version = out or (source if source.is_dir() else source.parent) / SITE_FILE, versions[number - 1]
+    if out.exists():
+        raise UserError(f"{out} is in the way; move it, or name a new file with --out")
+    with atomic_writes() as draft, writing(out):
+        draft(out).write_text(version.text, "utf-8")
+    facts = {"file": str(out), "number": number, "saved": version.saved}
+    print_result(facts, [f"{out}: version {number} of {len(versions)}, saved {version.saved}"], as_json)
+
+
+def _check(path: Path, as_json: bool) -> None:
+    declared = read_and_copy(path)
     stations, traffic = declared.stations.values(), declared.traffic()
     lines = [line for station in stations for line in _lines_of(station)]
     lines.append(

@@ -22,7 +22,10 @@ _Wider = Mapping[Any, Any]  # for a struct, a subclass with more keys that is re
 
 
 def read_toml(path: Path, megabytes_max: int = MEGABYTES_MAX) -> dict[str, Any]:
-    text = read_text(path, megabytes_max=megabytes_max)
+    return toml_in(read_text(path, megabytes_max=megabytes_max), path)
+
+
+def toml_in(text: str, path: str | Path) -> dict[str, Any]:
     try:
         return tomllib.loads(text)
     except (ValueError, RecursionError) as error:

@@ -57,11 +57,20 @@ class Visits(NamedTuple):
                 and rosters.clocks.set_s.get(mote, 0) + RIGHT_TO_S >= row.heard_s
             },
             rosters.clocks.jumps,
-            range(len(archive.flights())),
+            _earlier_flights(archive),
         )
 
 
 NO_VISITS = Visits({}, {}, {}, {})
+
+
+def _earlier_flights(archive: Archive) -> set[int]:
+    """None count as earlier where damage has taken part of the table that tells them apart."""
+    archive.tables.require("flown_by")
+    query = """
+        SELECT flight FROM flights WHERE flight NOT IN (SELECT flight FROM flown_by)
+        AND NOT EXISTS (SELECT 1 FROM damage WHERE what = 'flown_by')"""
+    return {flight for (flight,) in archive.tables.run(query)}
 
 
 def taken_by_s(readings: Readings, visits: Visits) -> NDArray[np.float64]:

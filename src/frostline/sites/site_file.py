@@ -12,7 +12,8 @@ from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.zones import ZONE_EXAMPLES, zone_named
-from frostline.inputs.toml_tables import convert, read_toml
+from frostline.inputs.text import read_text
+from frostline.inputs.toml_tables import convert, read_toml, toml_in
 from frostline.sites import schema
 from frostline.sites.stations import (
     DEPTH_DECIMALS,
@@ -36,15 +37,17 @@ _YEARS = range(1971, 2106)  # that a payload can hold
 
 
 def find_site(source: Path, archive: Path) -> Path | None:
+    files = (folder / SITE_FILE for folder in folders_of(source, archive))
+    return next((one for one in files if one.is_file() and not _is_a_scenario(one)), None)
+
+
+def folders_of(source: Path, archive: Path) -> list[Path]:
+    """Where a site file may be: beside what a command named, the archive, or the drone's folder."""
     from frostline.drone.whereabouts import DRONE_FOLDER  # which a sensor's command need not load
 
     folders = [source if source.is_dir() else source.parent, archive.parent]
     folders += (one.parent for one in (archive.parent, archive.resolve().parent) if one.name == DRONE_FOLDER)
-    for folder in folders:
-        found = folder / SITE_FILE
-        if found.is_file() and not _is_a_scenario(found):
-            return found
-    return None
+    return list(dict.fromkeys(folders))
 
 
 def _is_a_scenario(path: Path) -> bool:
@@ -56,13 +59,21 @@ def _is_a_scenario(path: Path) -> bool:
 
 
 def site_at(given: str | Path | None, source: Path, archive: Path) -> Site | None:
-    """The one that is given, or else any beside what a command named, the archive, or the drone's folder."""
     path = given or find_site(source, archive)
     return read_site(path) if path else None
 
 
+def text_of(path: Path) -> str:
+    return read_text(path, megabytes_max=_MEGABYTES_MAX)
+
+
 def read_site(path: str | Path) -> Site:
-    table = convert(read_toml(Path(path), _MEGABYTES_MAX), schema.SiteTable, f"{path}: ")
+    return site_in(text_of(Path(path)), path)
+
+
+def site_in(text: str, path: str | Path) -> Site:
+    """`path` says in an error where the text is from."""
+    table = convert(toml_in(text, path), schema.SiteTable, f"{path}: ")
     tables: list[schema.BoreholeTable | schema.SensorTable] = [*table.borehole, *table.sensor]
     stations, changes = [], 0
     for declared in tables:

@@ -44,6 +44,7 @@ from frostline.drone.archive.tables import (
     UNREADABLE,
     Damaged,
     Tables,
+    add_later_tables,
     keep_checksums,
 )
 from frostline.drone.archive.updates import Archive
@@ -183,6 +184,8 @@ def _reading(path: Path, survey: Survey | None, progress: Progress) -> Iterator[
 def _join_the_flight(path: Path) -> sqlite3.Connection:
     """If this outlasts the flight, it is the one that moves the log into the file, as it closes."""
     connection = sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True, isolation_level=None)
+    with suppress(*UNREADABLE):  # the first check then meets that damage too
+        add_later_tables(connection, are_temporary=True)
     connection.executescript("PRAGMA query_only = ON; BEGIN")
     return connection
 

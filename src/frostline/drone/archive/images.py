@@ -31,12 +31,15 @@ from frostline.drone.archive.tables import (
     ALWAYS_READ,
     APPLICATION_ID,
     ARCHIVE_FORMAT,
+    DEFINITIONS,
     PAGE_BYTES,
     SCHEMA,
+    SINCE_FORMAT_10,
     UNREADABLE,
     WITH_THESE_TABLES,
     Damaged,
     Tables,
+    add_later_tables,
 )
 from frostline.errors import UserError
 from frostline.formats.survey import Survey
@@ -210,6 +213,7 @@ def has_todays_number(image: Path) -> bool:
 def give_todays_number(image: Path) -> None:
     """By which an earlier release refuses it, since that would drop what it does not know of a record."""
     with closing(sqlite3.connect(image, isolation_level=None)) as connection:
+        add_later_tables(connection, are_temporary=False)
         connection.executescript(
             f"PRAGMA user_version = {ARCHIVE_FORMAT}; UPDATE head SET format = {ARCHIVE_FORMAT}"
         )
@@ -221,10 +225,16 @@ def require_sound_start(tables: Tables) -> None:
         tables.run("PRAGMA writable_schema = OFF")
         heads = [tuple(map(type, row)) for row in tables.run("SELECT * FROM head")]
         schema = [sql for (sql,) in tables.run("SELECT sql FROM sqlite_master") if sql]
-        if schema == SCHEMA and heads == [HEAD_TYPES] and tables.head().format in WITH_THESE_TABLES:
+        if heads == [HEAD_TYPES] and _has_its_tables(tables.head().format, schema):
             tables.require(*ALWAYS_READ)
             return
     raise Damaged
+
+
+def _has_its_tables(found: int, schema: list[str]) -> bool:
+    """An upgrade adds tables at the end, so their order is free."""
+    later = [f"CREATE {DEFINITIONS[table]}" for table in SINCE_FORMAT_10 if found < ARCHIVE_FORMAT]
+    return found in WITH_THESE_TABLES and sorted(SCHEMA) in (sorted(schema), sorted(schema + later))
 
 
 def _is_whole(image: Path) -> bool:

@@ -225,6 +225,8 @@ class _Merge:
         tables = {table: self._declared(table) for table in ("survey", "start", "depths")}
         tables["flights"] = list(self._numbered_flights())
         tables["frontiers"] = sorted(set(self._pooled("frontiers", has_flight=True)))
+        tables["flown_by"] = sorted(set(self._pooled("flown_by", has_flight=True)))
+        tables["site_files"] = sorted(set(self._pooled("site_files")))
         tables["damage"], healers = self._damage()
         if len(self.tips) > 1:
             tables["branches"] = [(one.pack(),) for one in self.tips]

@@ -33,6 +33,7 @@ from frostline.drone.archive.tables import (
     Part,
     Row,
     Totals,
+    add_later_tables,
     checksum,
 )
 from frostline.drone.archive.updates import Archive
@@ -101,6 +102,9 @@ def open_as_it_is(path: Path) -> sqlite3.Connection:
         f"{path.absolute().as_uri()}?immutable=1", uri=True, isolation_level=None, check_same_thread=False
     )
     connection.execute("PRAGMA writable_schema = ON")
+    with suppress(*UNREADABLE):  # whoever reads it then meets that damage too
+        connection.execute("PRAGMA temp_store = MEMORY")
+        add_later_tables(connection, are_temporary=True)
     return connection
 
 

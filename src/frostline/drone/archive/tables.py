@@ -20,8 +20,8 @@ from msgspec.msgpack import encode
 from frostline.formats.health import Battery, Vitals
 
 APPLICATION_ID = 0x46524F32  # "FRO2"
-ARCHIVE_FORMAT = 9  # SQLite's `user_version`. Raise it also when a record gains a field that must not be lost
-WITH_THESE_TABLES = 8, ARCHIVE_FORMAT  # the formats that are read as they are. Only the last is written
+ARCHIVE_FORMAT = 10  # SQLite's `user_version`. Raise it also when a record gains a field that must be kept
+WITH_THESE_TABLES = 8, 9, ARCHIVE_FORMAT  # the formats that are read as they are. Only the last is written
 PAGE_BYTES = 4096
 LAST_HOUR = 1 << 32  # later than any
 STRUCTURE = "structure"  # damage that cost no fact
@@ -63,7 +63,10 @@ _TABLES = {
     "landings": "flight INT PRIMARY KEY, heard_s REAL, readings INT",
     "summaries": "mote INT PRIMARY KEY, record BLOB",
     "rosters_copy": "record TEXT",  # no flight can fetch this record again
+    "site_files": "saved_s INT, text TEXT",  # sites/versions.py
+    "flown_by": "flight INT, format INT",  # flights of 0.5.0 and before have no row
 }
+SINCE_FORMAT_10 = "site_files", "flown_by"
 COLUMNS = {table: [column.split()[0] for column in text.split(", ")] for table, text in _TABLES.items()}
 TYPES = {table: [column.split()[1] for column in text.split(", ")] for table, text in _TABLES.items()}
 PARTS = {"readings": "mote", "health": "mote", "blocks": "mote", "batches": "period"}
@@ -71,14 +74,14 @@ DERIVED = "parities", "hours", "landings", "summaries"  # they can be made again
 OF_VERDICTS = "flights", "missing", "damage", "rosters"  # any hour may rest on any of their rows
 DECLARED = "survey", "start", "depths", "geography"
 ALWAYS_READ = *DECLARED, "rosters", "flights", "landings", "missing", "damage", "motes"
+# The default counts as 0 and is as long as a checksum, so that no row grows once it is placed.
+DEFINITIONS = {
+    table: f"TABLE {table} ({text}, checksum INT DEFAULT {SUM_MASK + 1})" for table, text in _TABLES.items()
+}
 SCHEMA = [
     "CREATE TABLE head (format INT, total INT, session BLOB, began_at_total INT, changes INT)",
     "CREATE TABLE totals (name TEXT, part INT, total INT, PRIMARY KEY (name, part))",
-    # The default counts as 0 and is as long as a checksum, so that no row grows once it is placed.
-    *(
-        f"CREATE TABLE {table} ({text}, checksum INT DEFAULT {SUM_MASK + 1})"
-        for table, text in _TABLES.items()
-    ),
+    *(f"CREATE {one}" for one in DEFINITIONS.values()),
     "CREATE INDEX readings_by_mote ON readings (mote, flight)",
     "CREATE INDEX blocks_by_mote ON blocks (mote, what, last_s, first_s)",
     "CREATE INDEX missing_by_name ON missing (name)",
@@ -292,6 +295,14 @@ def create_tables(connection: sqlite3.Connection) -> None:
         f" INSERT INTO head VALUES ({ARCHIVE_FORMAT}, 0, x'', 0, 0);"
         f" PRAGMA application_id = {APPLICATION_ID}; PRAGMA user_version = {ARCHIVE_FORMAT}; END"
     )
+
+
+def add_later_tables(connection: sqlite3.Connection, are_temporary: bool) -> None:
+    """Give an archive of format 8 or 9 the tables that it lacks. Temporary ones leave its file as it is."""
+    present = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
+    for table in SINCE_FORMAT_10:
+        if table not in present:
+            connection.execute(f"CREATE {'TEMP ' * are_temporary}{DEFINITIONS[table]}")
 
 
 def keep_checksums(connection: sqlite3.Connection) -> None:

@@ -22,7 +22,7 @@ from frostline.drone.archive.record import doubted, fingerprint_of, remembered
 from frostline.drone.archive.rows import Health, HealthRow, MissingBatch, MoteState
 from frostline.drone.archive.saves import Saver
 from frostline.drone.archive.series import BATCH, SERIES, STATE, Closer, HourCounts, period_of
-from frostline.drone.archive.tables import Row, Tables, into, select
+from frostline.drone.archive.tables import ARCHIVE_FORMAT, Row, Tables, into, select
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
 from frostline.drone.state import SurveyState
@@ -120,6 +120,7 @@ class Archive(Queries):
             last = Calendar.of(survey).when(last_s / HOUR_S, "g")
             raise UserError(f"{self.path} already has a later flight, at {last}; name another archive")
         self._run(f"INSERT {into('flights')}", (self._flight, *Cover(at_s), 0, 0, began_s, 0, 0))
+        self.tables.insert("flown_by", [(self._flight, ARCHIVE_FORMAT)])
         return int(self._flight)
 
     def keep_paused(self, record: bytes) -> None:
