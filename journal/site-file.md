@@ -17,6 +17,8 @@ Only the last was built. The others fail on an ordinary edit, or on a loss.
 The costs: a rename needs `formerly`, a wrong depth needs a correction, and the site file must be kept with the archive. The check is a CRC XOR the layout's digest, so one CRC finds a payload's layout among any number.
 Profiles of 0.3.0 name no borehole. They join a series by mote and time, so for those alone a wrong mote in the file gives a wrong borehole.
 
+Since 0.5.0 the check also covers [the logger and a revision](records-name-their-origin.md), and [the archive keeps the file](site-file-in-the-archive.md).
+
 ## Packing
 Mean bytes of a record without trailing zeros, with its headers, and in brackets its readings.
 

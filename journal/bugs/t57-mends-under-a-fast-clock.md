@@ -46,3 +46,5 @@ So the first record that is surely after the mend ends the correction, however o
 
 **A slow clock.** A later test of the clients followed the command's advice to mend `taken_until`, and gave the time of a mote that was five hours behind. The next flight corrected the stamps, so no wrong row was withdrawn.
 The advice was wrong, and is now to keep the true time and fly first. If the slow time is given all the same, exports name the lag. To go by the old stamps would let any later power cut withdraw sound rows.
+
+**Since 0.5.0** [a record names its logger and its revision](../records-name-their-origin.md), which closes this for new records. The rules above remain only for older ones, in `sites/earlier.py`, with their tests in `tests/sites/test_earlier_rows.py`.

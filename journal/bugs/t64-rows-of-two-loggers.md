@@ -1,6 +1,6 @@
 # T64: an old logger's rows pass for the new one's
 
-**Found by** an independent test of the clients. It is narrowed, and still open.
+**Found by** an independent test of the clients.
 
 **How it showed.** A logger was pulled, and logged on in the camp for a day. Its file went in, and only then did the site file get the swap. Its 18 °C counted as the new logger's, and that day's mean was 8.25 for -1.5, with no flag.
 
@@ -21,3 +21,5 @@ Steps of two records are checked too, since loggers that are half an interval ap
 **Cost.** If such a logger runs over a third faster than its `every` next to the swap, that spell has no values until `every` is mended. A sample that is added later costs its neighbours until it is discarded.
 
 **Tests.** `tests/sites/test_whose_rows.py`.
+
+**Since 0.5.0** [a record names its logger and its revision](../records-name-their-origin.md), which closes this for new records. The rules above remain only for older ones, in `sites/earlier.py`, with their tests in `tests/sites/test_earlier_rows.py`.

@@ -17,3 +17,5 @@ An independent test of the mend showed the same for `zone` and `columns`, where 
 **Tests.** `tests/sites/test_whose_rows.py`.
 
 **The same test** found that a row of only `NAN` stayed `UNREAD` on a mote that also served a mast, since no depths fit a sensor too. Only boreholes are now tried. If the mote serves two strings at once, nothing says whose that row is, and it stays `UNREAD`.
+
+**Since 0.5.0** [a record names its logger and its revision](../records-name-their-origin.md), which closes this for new records. The rules above remain only for older ones, in `sites/earlier.py`, with their tests in `tests/sites/test_earlier_rows.py`.
