@@ -45,7 +45,15 @@ Deleting the bits was not enough. The saves and the sorties' times also grow wit
 
 To compact only when the patches outweigh the record would spare a small survey that one write a flight. But a file that is cut short could then keep a sound record without its last flights, so every landed archive has one row, as before.
 
-FIGURES
+`python benchmarks/long_survey.py FOLDER --days 3650 --thin 1000 saving` measures the saves for 3,000 motes and two flights a day. Its made-up record had lacked both the bits and the saves. These are of one run each, on a busy machine.
+
+| | after a day | after ten years |
+| --- | --: | --: |
+| bytes that a visit's save writes | 25,049 | 25,173 |
+| its processor time | 3 ms | 16 ms |
+| bytes that the landing writes, once | 460,122 | 2,255,331 |
+
+A visit's bytes are six pages of SQLite's log. The processor time still grows, since each save encodes the whole state to find what has changed.
 
 ## An archive that has lost its last flights
 Nothing dates such a flight, so the merge now voids every cover as a recovery does. That costs true verdicts where no roll was called, and `unconfirmed` is false in neither history.
