@@ -7,11 +7,11 @@ from contextlib import closing
 
 import pytest
 
-from frostline.cli.sorties import read_paused
 from frostline.csv_files import rows_of
 from frostline.drone.archive import ARCHIVE, open_for_flight
 from frostline.drone.archive.file import awaits_upgrade
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
+from frostline.drone.sorties import read_paused
 from frostline.formats.survey_file import read_survey
 from tests.drone.archives import spoil, told
 from tests.drone.flights import EARLIER

@@ -143,8 +143,9 @@ def fly(
     if recover is not None and new_key_for is not None:
         raise UserError("--recover changes the key too; leave out --new-key-for")
     if radio:
-        from frostline.cli.flying_by_radio import Orders, fly_by_radio, radio_lines
-        from frostline.cli.sorties import Sortie
+        from frostline.cli.flying_by_radio import fly_by_radio, radio_lines
+        from frostline.drone.orders import Orders
+        from frostline.drone.sorties import Sortie
 
         if not 0 < wait_s < math.inf:
             raise UserError(f"--wait is {wait_s:g}; make it a number of seconds above 0")

@@ -11,6 +11,7 @@ from frostline.cli.flight_report import some, some_motes
 from frostline.cli.next_route import advice_of
 from frostline.drone.coverage import id_ranges
 from frostline.drone.flight import WAY_ON, why_old
+from frostline.drone.orders import MAY_LACK_RETIREMENTS, NAME_THE_MOTES
 from frostline.formats.survey import HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.geo.geography import UNKNOWN, Geography
@@ -18,12 +19,6 @@ from frostline.geo.geography import UNKNOWN, Geography
 # In the order in which to act: no flight helps while the clock or the archive is wrong.
 CLOCK, ARCHIVE, MOTES, AGAIN = KINDS = "CHECK CLOCK", "OLD ARCHIVE", "CHECK MOTES", "FLY AGAIN"
 
-MAY_LACK_RETIREMENTS = "the archive has missed a flight, which may have retired motes"
-NAME_THE_MOTES = (
-    "repeat any such --retire, and any --reinstate; to change the key, fly with the newest archive, or with"
-    " --new-key-for and the ids of all your motes (with --recover instead, if motes are yet to be met or a"
-    " newer archive is lost)"
-)
 _MEET_OR_RETIRE = "fly over them, and --retire those that are gone"
 
 _Facts = Mapping[str, Any]

@@ -1,12 +1,10 @@
 """A flight of several sorties, between which the drone's computer may be switched off (docs/drone.md)."""
 
 import re
-from collections.abc import Iterator, Mapping
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
-from frostline.cli.flight_report import some
 from frostline.device.drone_radio import Traffic
 from frostline.drone.archive import Archive
 from frostline.drone.flight import PausedFlight
@@ -118,9 +116,9 @@ def place_in(paused: Paused, sortie: Sortie, roll_call: bool) -> Sortie:
     paused = paused._replace(of=paused.of or sortie.of)
     if roll_call and sortie.is_last and (left_out := paused.left_out()):
         raise UserError(
-            f"the roll call lacks sorties {some(left_out)}, which were not flown to their end with a working"
-            f" radio; fly {paused.way_on} first, or if all its motes were met or are gone, give that within"
-            " reach of any mote and let it end by itself"
+            f"the roll call lacks sorties {', '.join(map(str, left_out))}, which were not flown to their end"
+            f" with a working radio; fly {paused.way_on} first, or if all its motes were met or are gone,"
+            " give that within reach of any mote and let it end by itself"
         )
     return sortie._replace(of=paused.of, number=paused.of if sortie.is_last else sortie.number)
 
@@ -145,15 +143,3 @@ def flight_to_repeat(
         f"the last flight has met {len(met):,} motes, and waits for another sortie; give"
         f" {paused.way_on} with no new orders, or --start-over to fly past them all again"
     )
-
-
-def paused_lines(facts: Mapping[str, Any]) -> Iterator[str]:
-    yield (
-        f"flight {facts['flight']} goes on: {facts['new_readings']:,} new readings so far;"
-        f" {facts['met']:,} of {facts['to_meet']:,} motes met, and {facts['current']:,} current"
-        f" (a quorum is {facts['quorum']:,})"
-    )
-    yield f"it has no verdicts, and calls no roll, until its last sortie; fly on with {facts['way_on']}"
-    yield f"the last sortie is due: {NextFlight(**facts['last_sortie']).describe()}"
-    if facts["lacks_numbers"]:
-        yield "its roll call will write nobody off unless the sorties have numbers, as in --sortie 2/3"
