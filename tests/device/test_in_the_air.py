@@ -20,6 +20,7 @@ from frostline.device.clock import SurveyClock
 from frostline.device.coprocessor.drone import CoprocessorDrone
 from frostline.device.drone_radio import DroneRadio
 from frostline.device.radio import BROADCAST, RadioDown
+from frostline.drone import real_sortie
 from frostline.drone.archive import open_archive
 from frostline.errors import UserError
 from frostline.formats.call import ANSWER, pack_call
@@ -219,7 +220,7 @@ def test_probes_of_the_dead_do_not_put_radios_that_lack_credit_to_sleep(air: Air
     air.stranger, air.passes = note, lambda to: to == BROADCAST or to == since_the_call[0]
     link = DroneRadio(lambda: air, SurveyClock(0))
     link._outages_real_s_max = CoprocessorDrone._outages_real_s_max
-    monkeypatch.setattr(flying_by_radio, "DIRECT", "not this survey's")
+    monkeypatch.setattr(real_sortie, "DIRECT", "not this survey's")
     monkeypatch.setattr(flying_by_radio, "_link_to", lambda *_: (link, 1))
     assert met(air.facts(wait_s=60)) == len(LIVING)
 
