@@ -181,6 +181,27 @@ def test_an_offset_by_taken_until_is_not_guessed_for_records_that_name_their_rev
     assert surface(camp) == {0: 2}
 
 
+def test_a_taken_until_that_is_moved_later_says_which_rows_it_does_not_reach(camp):
+    camp.site.write_text(ONE + correction(f"discard = true\ntaken_until = {iso(25)}"))
+    give(camp, {0: 1}, hour=26)
+    camp.fly(28)
+    assert "does not reach" not in camp.export()
+    camp.site.write_text(ONE + correction(f"discard = true\ntaken_until = {iso(27)}"))
+    assert "If they are wrong, add a correction with `discard` and `up_to_revision = 2`" in camp.export()
+
+
+def test_a_swap_without_labels_is_asked_about_and_the_advice_mends_it(camp):
+    give(camp, {23: -1, 24: IN_CAMP})
+    camp.site.write_text(ONE + SWAP)
+    give(camp, new := {25: -2})
+    camp.fly(81)
+    assert "count as one logger's" in camp.export()
+    camp.site.write_text(SWAPPED)
+    give(camp, new, "--for", "new")
+    camp.fly(82)
+    assert surface(camp) == {23: -1, 25: -2} and "count as one" not in camp.export()
+
+
 def test_a_new_label_needs_formerly(camp):
     camp.site.write_text(f'{ONE}logger = "a"')
     give(camp, {0: 1})
