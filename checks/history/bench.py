@@ -21,7 +21,6 @@ from checks.program import PROGRAM, call
 
 SPARES = 3  # motes that may be added
 _PARENT = rb"RoundJoined: round \d+, parent (\d+)\n"
-_REFUSED, _DISMISSED = 2, "frostline: another board"  # an exit status, and its reason
 _STALL_S = 100  # of survey time. A mote that wakes up to 120 late must see no gap
 _EMULATOR_SLOWER = 5  # times than the survey's speed, on a busy machine
 
@@ -212,8 +211,8 @@ class Bench(ExitStack):
             self.emulator = self.spawn(*words, stdout=log, stderr=log)
         wait_until(lambda: self.hour() > before, "the emulator", 30)
 
-    def launch(self, board, *options, is_twin=False):
-        words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board), *options
+    def launch(self, board, is_twin=False):
+        words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board)
         shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
         with board.log.open("a") as log:
             if board.mote < self.options.micro:
@@ -221,23 +220,21 @@ class Bench(ExitStack):
                 return self.spawn(*words, program=sys.executable, cwd=Path(__file__).parents[2], stderr=log)
             return self.spawn(*words, stderr=log, env=os.environ | shim)
 
-    def start(self, *boards, options=()):
+    def start(self, *boards):
         began = self.now()
         for board in boards:
-            board.process = self.launch(board, *options)
+            board.process = self.launch(board)
         for board in boards:
             wait_until(lambda one=board: one.process.poll() is not None or one.answers(), "a daemon", 60)
             self.note("start", began, mote=board.mote, status=board.process.poll())
 
-    def kill(self, *boards, how=signal.SIGKILL, may_have_left=False):
-        """A board that `may_have_left` exits once the drone has told it that its id is another's."""
+    def kill(self, *boards, how=signal.SIGKILL):
         began = self.now()
         running = [(board, board.process) for board in boards if board.process]
         waits = {board: _waits_of(process) for board, process in running}
         for board, process in running:
             board.process = None
-            has_left = may_have_left and process.poll() == _REFUSED and _DISMISSED in board.log.read_text()
-            if process.poll() is not None and not has_left:
+            if process.poll() is not None:
                 self.note("died", mote=board.mote, status=process.returncode)
             process.send_signal(how)
             process.send_signal(signal.SIGCONT)

@@ -35,15 +35,36 @@ def upgrade(bench, faults, drone):
     drone.fly("--trust-clock")
     bench.sleep(rng.uniform(1, 3))
     bench.program, order = PROGRAM, rng.sample(bench.boards, len(bench.boards))
+    new = _settings_with_addresses(bench)
     for group in order[::3], order[1::3], order[2::3]:
         bench.await_round(rng)
         with faults.holding("upgrade", group):
             bench.kill(*group)
+            for board in group if new else ():
+                shutil.copy(new / str(board.mote) / "mote.toml", board.folder)
             for thread in [bench.go(_cut_short, bench, one, random.Random(rng.random())) for one in group]:
                 thread.join()
             bench.start(*group)
     bench.note("upgrade")
     drone.fly()
+
+
+def _settings_with_addresses(bench):
+    """The changelog's step for motes that were never bound. An emulated co-processor needs none."""
+    if not bench.air:
+        return None
+    rows = "".join(f"{board.mote},{board.eui64()}\n" for board in bench.boards)
+    (table := bench.new_path("radios")).write_text(f"mote,eui64\n{rows}")
+    call(
+        "provision",
+        bench.survey.parent,
+        "--again",
+        "--eui64s",
+        table,
+        "--out",
+        new := bench.new_path("settings"),
+    )
+    return new
 
 
 def _cut_short(bench, board, rng):

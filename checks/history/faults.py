@@ -22,7 +22,6 @@ _LOSE_NOTHING = "kill", "term", "pause", "cut", "disk"
 _TURN_HOURS = 1.3  # in which a round seals
 _SLIDE_HOURS = 9  # for which too few motes are left to seal
 _STRANGER_S = 10  # real, that a daemon on another radio is left to run
-_TWIN_SERIALS = 1_000
 _RECONNECT_S = 3  # a daemon tries its line every two real seconds
 
 
@@ -176,42 +175,27 @@ class Faults:
     # Boards
 
     def copy(self, boards, hours, rng):
-        """Its folder is started on a second board, while the first runs on."""
-        twin = boards[0].copy_to(self._bench.new_path("twin"))
-        twin.radio_serial += _TWIN_SERIALS
-        self._try_another_radio(twin)
-
-    def twin(self, boards, hours, rng):
-        """As `copy`, but the operator says that the mote has moved, so both run side by side.
-
-        The drone may believe that, and stop the first board. So in the end the mote is moved back.
-        """
-        twin = boards[0].copy_to(self._bench.new_path("twin"))
-        twin.radio_serial += _TWIN_SERIALS
-        process = self._bench.launch(twin, "--moved-to", twin.eui64(), is_twin=True)
-        self._bench.sleep(hours + 3)
-        process.kill()
-        self._bench.kill(*boards, may_have_left=True)
-        self._bench.start(*boards, options=("--moved-to", boards[0].eui64()))
-
-    def move(self, boards, hours, rng):
-        """Its flash goes into a new board, and the operator says so only at the second try."""
-        self._bench.kill(*boards)
-        boards[0].radio_serial += 1
-        self._try_another_radio(boards[0])
-        self._bench.start(*boards, options=("--moved-to", boards[0].eui64()))
-
-    def _try_another_radio(self, board):
-        began, before = self._bench.now(), board.image()
-        process, limit, accepted = self._bench.launch(board), time.time() + _STRANGER_S, []
-        while process.poll() is None and time.time() < limit:
-            accepted += filter(None, [board.ask(do="submit", payload="00").get("reading")])
-            time.sleep(0.02)
-        status = process.poll()
+        """A copy of its folder is started on another radio, beside it."""
+        began, copy = self._bench.now(), boards[0].copy_to(self._bench.new_path("copy"))
+        copy.radio_serial += 1
+        process = self._bench.launch(copy, is_twin=True)
+        time.sleep(_STRANGER_S)
+        troubles, reply = copy.ask(do="status").get("troubles", []), copy.ask(do="submit", payload="00")
         process.kill()
         process.wait()
-        facts = {"status": status, "accepted": accepted, "has_written": board.image() != before}
-        self._bench.note("stranger", began, mote=board.mote, said=board.log.read_text()[-300:], **facts)
+        self._bench.note("stranger", began, mote=copy.mote, said=" ".join(troubles), reply=reply)
+
+    def twin(self, boards, hours, rng):
+        """As `copy`, but the radio has the same address, so both run side by side as the mote."""
+        process = self._bench.launch(boards[0].copy_to(self._bench.new_path("twin")), is_twin=True)
+        self._bench.sleep(hours + 3)
+        process.kill()
+
+    def move(self, boards, hours, rng):
+        """Its flash is tried in a spare board, and then put back."""
+        self._bench.kill(*boards)
+        self.copy(boards, hours, rng)
+        self._bench.start(*boards)
 
     # Links
 

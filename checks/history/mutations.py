@@ -137,13 +137,7 @@ def _leave_the_deadline(record):
 
 def _run_a_stranger(**facts):
     def run(record):
-        refused = {
-            "kind": "stranger",
-            "status": 2,
-            "accepted": [],
-            "has_written": False,
-            "said": "--moved-to",
-        }
+        refused = {"kind": "stranger", "reply": {"refused": "another board"}, "said": "another board"}
         record.events.append(_accepted(record) | refused | facts)
 
     return run
@@ -239,8 +233,8 @@ MUTATIONS = OF_CLIENTS | {
     "D34 consecutive readings leave no silence": _name_a_short_silence,
     "D34 each hole in the numbers is counted": _withhold(-60),
     "D34 no missing reading is made up": _name_a_source("missing", "1"),
-    "S22 another board exits, and says why": _run_a_stranger(status=None),
-    "S22 another board stores nothing": _run_a_stranger(has_written=True),
+    "S22 another board says why": _run_a_stranger(said=""),
+    "S22 another board accepts no reading": _run_a_stranger(reply={"reading": "0-0"}),
     "no crash or hang": lambda record: record.logs.update(planted="Traceback"),
 }
 

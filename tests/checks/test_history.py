@@ -39,8 +39,8 @@ def offer(**reply: object) -> dict[str, object]:
     return {"more": [event(0.3, "submit", mote=0, payload="cd", reply=reply)]}
 
 
-def stranger(status=2, accepted=()) -> dict[str, object]:
-    facts = {"status": status, "accepted": accepted, "has_written": False, "said": "give --moved-to"}
+def stranger(said="another board", outcome="refused") -> dict[str, object]:
+    facts = {"reply": {outcome: "s"}, "said": said}
     return {"more": [event(0.3, "stranger", mote=0, **facts)]}
 
 
@@ -119,8 +119,8 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         (tended(differing=["hours.csv"]), "X24 an export into an earlier one is as a new one"),
         ({"exported": []}, "D24 a deadline is true"),
         ({"due_at": 12}, "D24 a flight over all puts the deadline off"),
-        (stranger(status=None), "S22 another board exits, and says why"),
-        (stranger(accepted=["s"]), "S22 another board stores nothing"),
+        (stranger(said=""), "S22 another board says why"),
+        (stranger(outcome="reading"), "S22 another board accepts no reading"),
     ],
 )
 def test_a_planted_breach_is_caught(tmp_path: Path, planted: dict[str, object], name: str) -> None:

@@ -5,16 +5,17 @@ import shutil
 
 import pytest
 
-from frostline.drone.collector import Collector
-from tests.support.boards import FIRST, SECOND, break_off, started
+from frostline.drone.archive import open_archive
+from tests.drone.archives import spoil
+from tests.support.boards import FIRST, SECOND, started
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_at_commit
 
 
 class Boards(Field):
-    """Mote 0's folder is copied at hour 1. One of the two boards is in the mesh and in the drone's reach."""
+    """Mote 0 is bound to a second board at hour 1. One of the two is in the mesh and the drone's reach."""
 
-    def __init__(self, folder, patch, radios=("", "")) -> None:
+    def __init__(self, folder, patch, radios=(FIRST, SECOND)) -> None:
         super().__init__(folder, patch)
         copy = shutil.copytree(folder / "motes/0", folder / "copy/0")
         started(folder / "motes/0", radios[0], self.hosts[0])
@@ -47,7 +48,7 @@ class Boards(Field):
 
 
 def test_the_readings_of_a_board_with_another_radio_are_named(tmp_path, monkeypatch):
-    boards = Boards(tmp_path, monkeypatch, (FIRST, SECOND))
+    boards = Boards(tmp_path, monkeypatch)
     boards.log_on_both()
     assert "had a second board" in boards.fly("--trust-clock").stdout
     boards.hold()
@@ -57,39 +58,31 @@ def test_the_readings_of_a_board_with_another_radio_are_named(tmp_path, monkeypa
     assert not boards.kinds_from_now()
 
 
-def test_boards_that_the_drone_has_met_in_turn_are_silent_until_one_is_erased(tmp_path, monkeypatch):
-    boards = Boards(tmp_path, monkeypatch)
+def with_twins(folder, patch) -> Boards:
+    """Both boards have one address, and have found each other."""
+    boards = Boards(folder, patch, ("", ""))
     boards.log_on_both()
-    boards.fly()
-    boards.swap()
-    for _ in range(2):
+    for host in boards.hosts[0], boards.away:
+        host.mote.state.disown()
+    return boards
+
+
+def test_twins_are_silent_until_one_is_erased(tmp_path, monkeypatch):
+    boards = with_twins(tmp_path, monkeypatch)
+    for _ in range(3):
         boards.log_on_both()
         assert "had a second board" in (said := boards.fly().stdout) and "no report" not in said
         boards.hold()
+        boards.swap()
     boards.restart(0, wipes=True)
     boards.fly("--trust-clock")
     assert boards.kinds_from_now() == {"unchecked"}
 
 
-def with_two_lives(folder, patch, radios=("", "")) -> Boards:
-    """No flight has met either board."""
-    boards = Boards(folder, patch, radios)
-    shutil.rmtree(folder / "drone")
-    boards.forget_archives()
-    boards.restart(0, wipes=True)
-    boards.hosts[0].mote.attach_board(started(folder / "copy/0", radios[1]).answer_drone)
-    boards.fly("--trust-clock", route=range(1, 6))
-    boards.log_on_both()
-    return boards
-
-
 @pytest.mark.parametrize("options", [(), ("--trust-clock",)], ids=["told no time", "told"])
 def test_a_restart_ends_no_second_board(tmp_path, monkeypatch, options):
-    boards = with_two_lives(tmp_path, monkeypatch)
-    for _ in range(2):
-        boards.fly(*options, route=range(6))
-        boards.swap()
-        boards.log_on_both()
+    boards = with_twins(tmp_path, monkeypatch)
+    boards.fly(*options, route=range(6))
     boards.restart(0)
     for _ in range(2):
         boards.log_on_both()
@@ -97,9 +90,14 @@ def test_a_restart_ends_no_second_board(tmp_path, monkeypatch, options):
         boards.hold()
 
 
-@pytest.mark.parametrize("radios", [("", ""), (FIRST, SECOND)], ids=["alike", "with addresses"])
-def test_a_merge_shows_that_two_teams_have_met_two_boards(tmp_path, monkeypatch, radios):
-    boards = with_two_lives(tmp_path, monkeypatch, radios)
+def test_a_merge_shows_that_two_teams_have_met_two_boards(tmp_path, monkeypatch):
+    boards = Boards(tmp_path, monkeypatch)
+    shutil.rmtree(tmp_path / "drone")
+    boards.forget_archives()
+    boards.restart(0, wipes=True)
+    started(tmp_path / "copy/0", SECOND, boards.hosts[0])
+    boards.fly("--trust-clock", route=range(1, 6))
+    boards.log_on_both()
     shutil.copytree(tmp_path / "drone", tmp_path / "backup")
     boards.fly_with_the_backup("--trust-clock")
     boards.swap()
@@ -111,78 +109,111 @@ def test_a_merge_shows_that_two_teams_have_met_two_boards(tmp_path, monkeypatch,
     boards.hold()
 
 
-@pytest.mark.parametrize("radios", [("", ""), (FIRST, SECOND)], ids=["erased", "dismissed"])
-def test_a_visit_that_tells_no_time_ends_a_second_board_too(tmp_path, monkeypatch, radios):
-    boards = Boards(tmp_path, monkeypatch, radios)
+@pytest.mark.parametrize("how", ["erased", "dismissed"])
+def test_a_visit_that_tells_no_time_ends_a_second_board_too(tmp_path, monkeypatch, how):
+    boards = (with_twins if how == "erased" else Boards)(tmp_path, monkeypatch)
     for _ in range(2):
         boards.log_on_both()
-        boards.fly(route=range(6) if radios[0] else None)
+        boards.fly(route=range(6) if how == "dismissed" else None)
         boards.swap()
     assert boards.accounts()[0].shared
-    boards.swap() if radios[0] else boards.restart(0, wipes=True)
+    boards.swap() if how == "dismissed" else boards.restart(0, wipes=True)
     boards.fly(route=range(6))
-    assert boards.kinds_from_now() == (set() if radios[0] else {"unchecked"})
+    assert boards.kinds_from_now() == (set() if how == "dismissed" else {"unchecked"})
 
 
-@pytest.mark.parametrize("seed", [*range(12), 22, 23, 25, 39, 44])
-def test_one_board_never_passes_for_two(tmp_path, monkeypatch, seed):
-    field, rng, images = Field(tmp_path, monkeypatch), random.Random(seed), []
-    field.log(2, 0)
-    field.fly("--trust-clock")
-    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
-    for _ in range(12):
-        images.append(bytes(field.hosts[0].flash.image))
-        fly = rng.choice([field.fly, field.fly, field.fly_with_the_backup][: 2 + seed % 2])
-        with killed_at_commit(rng.randint(1, 200)):
-            fly(route=rng.sample(field.all, 6))
-        if lead_hours := rng.choice([0, 0, 0, 2.9, -1.3]):
-            field.wait(200)
-            fly("--trust-clock", lead_hours=lead_hours)
-        if rng.random() < 0.5:
-            field.hosts[0].flash.image[:] = rng.choice(images[-3:])
-            field.restart(0, wipes=rng.random() < 0.5)
-        field.log(rng.choice([0.5, 4]), 0)
-        if lead_hours:
-            field.fly("--trust-clock")
-    frostline("archive", "merge", field.survey.parent, tmp_path / "backup/archive.sqlite")
-    assert not any(account.shared for account in field.accounts().values())
-
-
-def test_nor_does_one_whose_wipe_a_recovered_backup_has_missed(tmp_path, monkeypatch):
-    field = Field(tmp_path, monkeypatch)
-    field.fly("--trust-clock")
-    backup = field.path.read_bytes()
-    field.restart(0, wipes=True, down_hours=1)
-    field.fly("--trust-clock")
-    field.path.write_bytes(backup)
-    field.log(1)
-    field.fly("--trust-clock", "--recover", "0-5")
-    assert not field.accounts()[0].unchecked
-
-
-def test_nor_one_that_was_wiped_before_the_other_teams_visit_broke_off(tmp_path, monkeypatch):
-    field = Field(tmp_path, monkeypatch)
-    field.fly("--trust-clock")
-    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
-    for fly in field.fly, field.fly_with_the_backup:
-        field.log(1)
-        fly()
-    field.restart(0, wipes=True, down_hours=1)
-    monkeypatch.setattr(Collector, "pull_own", break_off)
-    field.fly_with_the_backup("--trust-clock")
-    frostline("archive", "merge", field.survey.parent, tmp_path / "backup/archive.sqlite")
-    assert not field.accounts()[0].shared
-
-
-def test_a_slow_clock_ends_no_second_board_early(tmp_path, monkeypatch):
-    boards = with_two_lives(tmp_path, monkeypatch)
-    for _ in range(2):
-        boards.fly("--trust-clock")
-        boards.swap()
-        boards.log_on_both()
+@pytest.mark.parametrize(
+    "first", [("--trust-clock", -2), ("--json", 2_000)], ids=["slow", "fast and doubted"]
+)
+def test_a_wrong_clock_ends_no_second_board_early_or_late(tmp_path, monkeypatch, first):
+    boards = with_twins(tmp_path, monkeypatch)
+    boards.fly("--trust-clock")
+    boards.log_on_both()
     boards.restart(0, wipes=True)
     cured_s = boards.now_s
-    for lead_hours in -2, 0:
-        boards.fly("--trust-clock", lead_hours=lead_hours)
+    for option, lead_hours in first, ("--trust-clock", 0):
+        boards.fly(option, lead_hours=lead_hours)
         boards.log(1)
     assert cured_s <= boards.accounts()[0].shared[-1][1] < boards.now_s
+    assert boards.kinds_from_now() == {"unchecked"}
+
+
+def test_a_lost_record_does_not_make_their_time_whole(tmp_path, monkeypatch):
+    boards = with_twins(tmp_path, monkeypatch)
+    boards.fly("--trust-clock")
+    spoil(boards.path, b'"sightings"')
+    boards.fly("--trust-clock", "--recover", "0-5")
+    boards.hold()
+    assert boards.taken_s.keys() - boards.home
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_copy_that_never_ran_costs_its_original_nothing_and_speaks_for_none_of_its_readings(
+    tmp_path, monkeypatch, seed
+):
+    """The drone meets one or the other, in any order, while the original logs."""
+    field, rng = Field(tmp_path, monkeypatch), random.Random(seed)
+    original = field.hosts[0]
+    started(tmp_path / "motes/0", FIRST, original)
+    field.log(rng.choice([0, 2]), 0)
+    if seed % 2:
+        field.fly("--trust-clock")
+    copy = shutil.copytree(tmp_path / "motes/0", tmp_path / "copy/0")
+    (copy / "flash").write_bytes(original.flash.image)
+    field.start(0, out="copy")
+    started(copy, SECOND, spare := field.hosts[0])
+    for meets_the_spare in [*(rng.random() < 0.6 for _ in range(4)), False]:
+        field.hosts[0] = original
+        field.log(rng.choice([0.5, 3]), 0)
+        field.apart = {0}
+        field.log(1, 0)
+        field.hosts[0] = spare if meets_the_spare else original
+        facts = field.facts("--trust-clock")
+        assert bool(facts["other_boards"]) == meets_the_spare and not (facts["twins"] or facts["replaced"])
+        field.hold()
+        field.apart = set()
+    with open_archive(field.path) as archive:
+        assert not archive.rosters().members.doubted_until_s(0)
+    assert field.home == field.taken_s.keys() and not field.accounts()[0].shared
+
+
+def test_refusals_from_before_a_visit_to_a_copy(tmp_path, monkeypatch):
+    boards = Boards(tmp_path, monkeypatch)
+    boards.swap()
+    boards.refuse(0)
+    for _ in range(3):
+        boards.log_on_both()
+        boards.fly("--trust-clock")
+        boards.swap()
+    assert sum(one.readings for one in boards.accounts()[0].refusals) == 1
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_visit_to_a_copy_hides_no_wipe_of_its_original(tmp_path, monkeypatch, is_wiped):
+    boards = Boards(tmp_path, monkeypatch)
+    boards.log_on_both()
+    boards.fly("--trust-clock")
+    boards.swap()
+    if is_wiped:
+        (tmp_path / "motes/0/flash").unlink()
+        boards.start(0)
+        boards.hosts[0].mote.attach_board(started(tmp_path / "motes/0", FIRST).answer_drone)
+    assert boards.facts("--trust-clock")["replaced"] == [0] * is_wiped
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_wipes_alone_leave_no_doubt_that_lasts(tmp_path, monkeypatch, seed):
+    field, rng = Field(tmp_path, monkeypatch), random.Random(seed)
+    field.fly("--trust-clock")
+    for _ in range(10):
+        field.log(rng.choice([0.5, 4]), 0)
+        if rng.random() < 0.5:
+            field.restart(0, wipes=True)
+        field.log(rng.choice([0, 2]), 0)
+        with killed_at_commit(rng.randint(1, 200)):
+            field.fly(route=rng.sample(field.all, rng.choice([2, 6])), lead_hours=rng.choice([0, 0, 2_000]))
+    field.fly("--trust-clock")
+    field.log(1, 0)
+    field.fly()
+    account = field.accounts()[0]
+    assert not account.shared and all(until_s < field.now_s - 600 for _, until_s in account.unchecked)

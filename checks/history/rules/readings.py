@@ -17,10 +17,8 @@ def submissions(history):
 
 
 def _has_a_cause(history, submit):
-    """A full flash, a disk that has failed, a twin, or a long pause in which the request was waiting."""
+    """A full flash, a disk that has failed, or a long pause in which the request was waiting."""
     reply, mote = submit["reply"], submit["mote"]
-    if reply.get("refused", "").startswith("another board"):
-        return history.faults("twin", mote, submit["t0"], submit["t1"])
     if reply.get("held_up"):
         pauses = history.faults("pause", mote, submit["t0"], submit["t1"])
         least_s = _LONG_PAUSE_S / (history.survey.speed if submit.get("is_undated") else 1)

@@ -244,9 +244,9 @@ def _is_dated_well(history, flight, *readings):
 
 def an_id_is_bound_to_its_radio(history):
     for event in history.of["stranger"]:
-        text = f"mote {event['mote']} at hour {event['h0']}: {event['accepted']} {event['said']}"
-        yield "S22 another board stores nothing", not event["accepted"] and not event["has_written"], text
-        yield "S22 another board exits, and says why", event["status"] and "--moved-to" in event["said"], text
+        text = f"mote {event['mote']} at hour {event['h0']}: {event['reply']} {event['said']}"
+        yield "S22 another board accepts no reading", "refused" in event["reply"], text
+        yield "S22 another board says why", "another board" in event["said"], text
 
 
 def _counts(flight, kind):

@@ -20,7 +20,6 @@ from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.messengers import messengers
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
-from frostline.drone.rival_boards import Moment, Uptime, last_change
 from frostline.drone.state import SurveyState
 from frostline.drone.state.survey_state import RollCall
 from frostline.drone.state.visit_names import VisitName
@@ -39,7 +38,6 @@ from frostline.errors import Malformed, UserError
 from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import protocol_names
-from frostline.mote.time.clock import LAST_S
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
@@ -173,7 +171,6 @@ class Flight:
         self._replied: set[int] = set()  # to a probe, under their own keys
         self._near: set[int] = set()  # as in `Encounters`
         self._has_reported: set[int] = set()  # their health
-        self._has_a_copys_report: set[int] = set()  # of those. Their own boards' may replace it
         unplaced = [None] * (survey.motes - len(setup.positions_m))
         places_m = [*setup.positions_m, *unplaced]
         with archive.saving():
@@ -210,7 +207,6 @@ class Flight:
             flight=self.number,
             calls_roll=setup.calls_roll,
             nonce_lead_s=setup.nonce_lead_s,
-            last_report=self._last_report,
         )
         self.replaced.update(self.rosters.devices.newly_replaced)
         if paused:
@@ -505,29 +501,6 @@ class Flight:
         holders = set() if fetched_s >= self.at_s else rosters.deadline.holders or set()
         return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
 
-    def _last_report(self, mote: int, by_s: float) -> tuple[Moment, float] | None:
-        """As in a `VisitContext`. If a clock beside it has lost its dates, an earlier one stands in."""
-        reports = self._archive.health_of(mote)
-        place = max((place for place, one in enumerate(reports) if one.heard_s <= by_s), default=-1)
-        while by_s < inf and not all(one.is_dated for one in reports[: place + 1][-2:]):
-            place -= 1
-        if place < 0:
-            return None
-        last = self._archive.last_visit_to(mote)
-        clock_s = last.heard_s + (last.clock_error_s or 0) if last and last.heard_s <= by_s else -LAST_S
-        return Moment(reports[place].flight, reports[place].heard_s), clock_s
-
-    def _note_uptime(self, report: HealthRow, life: int, its_clock_s: int) -> None:
-        """The visit that first met this flash may have no date, so that its uptime shows too little."""
-        last = last_change(self.rosters.devices.sightings.get(report.mote, []))
-        if not (last and last.uptime and last.lives[1] == life and last.at.flight < self.number):
-            return
-        # This flight may yet show the clock of that first visit to be wrong.
-        if last.kind != "later" or not self._archive.is_dated(last.at):
-            at, uptime = Moment(self.number, report.heard_s), Uptime(report.vitals.up_s, last.uptime.other)
-            later = last._replace(at=at, its_clock_s=its_clock_s, kind="later", uptime=uptime)
-            self.rosters.devices.note_sightings(report.mote, later)
-
     def _emptied_s(self) -> dict[int, float]:
         """Not of a mote whose last visit was to another board."""
         pairs = self._archive.emptied_s().items()
@@ -751,7 +724,7 @@ class Flight:
         sealed_too |= client.mote in self.rosters.members.retired
         # A report stands for all that its source kept (sources.py), whatever the verdicts are.
         is_report_due = bool(client.report.has_health) and client.mote not in self._has_reported
-        is_report_due |= client.mote in self._has_a_copys_report and not client.is_another_board
+        is_report_due &= not client.is_another_board  # which knows nothing of what the mote has done since
         sealed_too |= is_report_due
         yield from decoder.pull_own(client, sealed_too)
         if client.report.has_health:  # at every visit, since the last may have been to another board
@@ -807,13 +780,9 @@ class Flight:
         if client.mote in self.clock.last_set.keys() - self.clock.agreeing and self._is_steady(report):
             self.clock.steady.add(client.mote)
             self._keep_news(False)
-        if not client.is_another_board:
-            self._note_uptime(report, client.report.life, client.report.wall_s)
         with self._archive.saving():
             self._archive.note_health(report, links)
         self._has_reported.add(client.mote)
-        self._has_a_copys_report -= {client.mote}
-        self._has_a_copys_report.update([client.mote] if client.is_another_board else ())
 
     def _is_steady(self, report: HealthRow) -> bool:
         """Whether the mote has had no restart and no step of its clock since it was last set."""

@@ -3,9 +3,9 @@
 A report, and the numbers of readings, speak only for the board that gave them. So from the last visit that
 both boards may have shared, until the other is known to have stopped, they account for nothing.
 
-Another flash than at the last visit is no sign by itself, since a wipe or a rollback leaves that too. But
-those take a restart. So there are two boards if this one was already running when the other was met.
-There may be two if a flash comes back. Only a dismissal shows that a board has stopped.
+An id has one board, so this is rare. A round may find a twin, or the drone may dismiss a board that was bound
+to an id which already had one. Another flash than at the last visit is no sign, since a wipe leaves that too.
+Release 0.5.0 also inferred copies from uptimes and from flashes that came back. Its sightings are still read.
 
 The record keeps what the visits saw. The stretches follow from that and from the dates that stand when it is
 read, so a clock that proves wrong takes nothing with it.
@@ -92,19 +92,6 @@ def renumbered(one: Sighting, numbers: Sequence[int]) -> Sighting:
 
     uptime = one.uptime and one.uptime._replace(other=moved(one.uptime.other))
     return one._replace(at=moved(one.at), uptime=uptime)
-
-
-def last_change(sightings: Sequence[Sighting]) -> Sighting | None:
-    return next((one for one in reversed(sightings) if len(one.lives) > 1), None)
-
-
-def has_come_back(sightings: Iterable[Sighting], life: int, visited_s: int, within_s: float) -> bool:
-    """Whether another flash has been met in place of one with this life and this last visit."""
-    return any(
-        one.lives[0] == life and (one.lives[1] != life or abs(one.visits_s[0] - visited_s) <= within_s)
-        for one in sightings
-        if one.visits_s
-    )
 
 
 def rivals_of(sightings: Iterable[Sighting], dating: Dating) -> list[Rival]:

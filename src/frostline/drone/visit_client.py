@@ -13,7 +13,7 @@ from frostline.drone.clock_check import ClockCheck
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import date_of
-from frostline.drone.rival_boards import Kind, Moment, Sighting, Uptime, has_come_back, last_change
+from frostline.drone.rival_boards import Kind, Moment, Sighting
 from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
 from frostline.drone.state.visit_names import VisitName
@@ -148,8 +148,6 @@ class VisitContext:
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
     nonce_lead_s: float = 0  # on a clock that is before the last flight, whose nonces would look recorded
     calls_roll: bool = True  # as far as it knows yet
-    # A mote's last report by that time, and its own clock at its last visit:
-    last_report: Callable[[int, float], tuple[Moment, float] | None] = lambda *_: None
 
     @property
     def valid_s(self) -> float:
@@ -187,10 +185,11 @@ class VisitClient:
         self.was_told_time = False
         self.mark = self._dismissal = b""  # as a `BoardRequest` says. Only a real drone asks
         self.is_another_board = False
-        self.had_stopped = False  # it is another board, and has not acted as the mote since an earlier visit
+        self.had_stopped = False  # it is another board, and the drone knows of all that it did as the mote
         self.voids_last_visit = False  # to its id, by showing another flash or a second board that has run
         self.has_newest_key = False
         self.opened_s = 0.0  # when the mote's reply to the opening came
+        self._was_awaited = False  # an earlier visit had left another board under this id unemptied
         self._are_boards_told_apart = False  # by their radios: this visit's and the last one's
         self._context = context
         self._own_key = context.survey.key_of(mote)
@@ -367,26 +366,26 @@ class VisitClient:
         return [*requests, visit.BoardRequest(own), visit.BoardRequest(visit.WHICH_BOARD)]
 
     def _is_another_board(self) -> Dialogue[bool]:
-        """The first radio that is met is the mote's, until the operator has told another that it moved."""
+        """A board knows that from its settings, or from being told the radio that the drone met first."""
         context, rosters = self._context, self._context.rosters
         told = (yield from self._ask(visit.BoardRequest(rosters.devices.boards_of(self.mote).own), Data)).raw
         is_another = self.is_another_board = any(told[:1])
         yield from self._ask_mark()
-        self.had_stopped = (
-            is_another and b"" != self._dismissal == rosters.devices.boards_of(self.mote).dismissal
-        )
+        noted = rosters.devices.boards_of(self.mote).dismissal
+        self._was_awaited = rosters.devices.boards_of(self.mote).is_awaited
+        self.had_stopped = is_another and self._dismissal in (b"", noted)
         own = rosters.devices.boards_of(self.mote).own
         parted_s = min((yield from self._last_visit_s()), rosters.clocks.set_s.get(self.mote, 0))
         follows_a_copy = rosters.devices.boards_of(self.mote).other is not None
-        if is_another:  # which has stopped by now
+        if is_another and not self.had_stopped:  # so it ran as the mote until it was dismissed
             own_life = None if follows_a_copy else rosters.devices.lives.get(self.mote)
             found = self._sighting("dismissed", parted_s, told[1:])._replace(own_life=own_life)
             rosters.devices.note_sightings(self.mote, found)
-        elif follows_a_copy and told[1:] == own:
+        elif not is_another and follows_a_copy and told[1:] == own:
             lives = [one.own_life for one in rosters.devices.sightings.get(self.mote, []) if one.own_life]
             if lives and lives[-1] != self.report.life:
                 self._note_replaced()
-        elif own and told[1:] not in (b"", own):
+        elif not is_another and own and told[1:] not in (b"", own):  # an earlier release has moved it
             rosters.devices.note_sightings(self.mote, self._sighting("moved", parted_s, own))
         self._are_boards_told_apart = is_another or rosters.devices.boards_of(self.mote).other is not None
         if not is_another and self.mote not in context.own_boards:
@@ -400,7 +399,7 @@ class VisitClient:
     def release_board(self) -> Dialogue[None]:
         """Once all that it holds is on disk, and dated."""
         if self.is_another_board and self.was_told_time:
-            word = visit.EMPTIED_AGAIN if self.had_stopped else visit.EMPTIED
+            word = visit.EMPTIED_AGAIN if self._was_awaited else visit.EMPTIED
             told = yield from self._ask(visit.BoardRequest(word), Data)
             self._context.rosters.devices.note_board_read(self.mote, self._dismissal, stays=not told.raw)
 
@@ -413,38 +412,13 @@ class VisitClient:
         return self._has_missed_a_visit(visited_s) and visited_s + _PROMPT_S < saved_s
 
     def _is_another_device(self) -> Dialogue[bool]:
-        """Whether it lacks a visit, though it may have the same life. Note any second board that it shows."""
-        context, rosters = self._context, self._context.rosters
-        lacks_a_visit = self._lacks_a_saved_visit(visited_s := (yield from self._last_visit_s()))
-        lives = rosters.devices.lives.get(self.mote, self.report.life), self.report.life
-        seen, set_s = rosters.devices.sightings.get(self.mote, []), rosters.clocks.set_s.get(self.mote, 0)
-        # A visit that told no time left nothing to remember, so the flash that it met still lacks that visit.
-        last = last_change(seen)
-        is_unset = last is not None and last.visits_s[:1] == (set_s,)
-        left_s = last.visits_s[1] if last and is_unset else set_s
-        is_new = lives[0] != lives[1]
-        differs = lacks_a_visit != self._lacks_a_saved_visit(left_s) and visited_s <= set_s + _PROMPT_S
-        if last and not lacks_a_visit:  # a kill may have kept that visit's setting from the record
-            differs &= abs(visited_s - set_s) <= _PROMPT_S < abs(visited_s - last.at.clock_s)
-        elif (
-            visited_s and sortie_at(rosters.clocks.in_the_air_s, visited_s) is None
-        ):  # another team's clock was slow
-            differs &= visited_s + self.opened_s - self.report.wall_s + _PROMPT_S < set_s
-        if self._are_boards_told_apart or not (is_new or (differs and not self._had_a_missed_visit)):
-            return lacks_a_visit
-        is_back = has_come_back(seen, lives[1], visited_s, _PROMPT_S)
-        is_back |= bool(is_new and visited_s and sortie_at(rosters.clocks.in_the_air_s, visited_s))
-        uptime = None
-        if met := context.last_report(self.mote, set_s + _PROMPT_S if lacks_a_visit and not is_new else inf):
-            vitals, _ = yield from self.fetch_health()
-            uptime = Uptime(vitals.up_s, *met)
-        shared_s = min(visited_s, last.shared_s) if last and is_back and not is_new else visited_s
-        found = self._sighting("back" if is_back else "changed", shared_s)
-        rosters.devices.note_sightings(
-            self.mote, found._replace(lives=lives, visits_s=(left_s, visited_s), uptime=uptime)
-        )
-        context.keep_news(not (is_new or lacks_a_visit))  # or else it is saved with the new flash
-        return lacks_a_visit
+        """Whether its flash lacks a visit, though it may have the same life. A new life is noted too."""
+        devices = self._context.rosters.devices
+        visited_s = yield from self._last_visit_s()
+        lives = devices.lives.get(self.mote, self.report.life), self.report.life
+        if lives[0] != lives[1] and not self._are_boards_told_apart:
+            devices.note_sightings(self.mote, self._sighting("changed", visited_s)._replace(lives=lives))
+        return self._lacks_a_saved_visit(visited_s)
 
     def _note_twin(self) -> None:
         rosters, lives = self._context.rosters, (self.report.life,)

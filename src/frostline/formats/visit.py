@@ -162,12 +162,12 @@ class BoardRequest(NamedTuple):
     a byte that is 1 if this board is not that mote, and then its own EUI-64, if it has one.
 
     Such a board has ceased to act as the mote before it replies, so no drone knows of one that goes on.
-    It answers drones until one has all that it holds, and says so with `EMPTIED` in place of an EUI-64.
-    If its flash may have kept something from that visit, the reply is empty, and it stays.
-    `EMPTIED_AGAIN` says that an earlier visit read it through too. Damage is then lasting, and lets it go.
+    `EMPTIED`, in place of an EUI-64, asks whether this visit has had all that the board holds. If its flash
+    may have kept something back, the reply is empty, and the next flight waits for the board.
+    `EMPTIED_AGAIN` asks the same at a later visit. Damage is then taken to be lasting.
 
     The reply to `WHICH_BOARD` is a *mark* that lasts for the boot, by which a flight tells apart any two
-    boards under one id. A dismissed board adds the name of its dismissal.
+    boards under one id. Another board that once ran as the mote adds the name of its dismissal.
     """
 
     eui64: bytes

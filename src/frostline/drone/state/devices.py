@@ -27,9 +27,9 @@ class Boards(NamedTuple):
     """The EUI-64s of the radios that have answered for one mote."""
 
     own: bytes = b""
-    left: tuple[bytes, ...] = ()  # on the operator's word
+    left: tuple[bytes, ...] = ()  # that it has had before, as after `--moved-to` of an earlier release
     other: bytes | None = None  # that of its last visit, if that board was not the mote
-    is_awaited: bool = False  # a board was dismissed, and no flight has yet fetched all that it holds
+    is_awaited: bool = False  # another board has answered, and no flight has yet fetched all that it holds
     dismissal: bytes = b""  # the name of the last whose board a dated visit has read through
 
 
@@ -100,7 +100,8 @@ class Devices(Struct):
 
     def note_board_read(self, mote: int, dismissal: bytes, stays: bool) -> None:
         if self.boards is not UNSET:
-            self.boards[mote] = self.boards_of(mote)._replace(is_awaited=stays, dismissal=dismissal)
+            before = self.boards_of(mote)
+            self.boards[mote] = before._replace(is_awaited=stays, dismissal=dismissal or before.dismissal)
 
     def _put_boards(self, mote: int, boards: Boards) -> None:
         self.boards = {} if self.boards is UNSET else self.boards
