@@ -138,10 +138,11 @@ COMMIT_0.5.0 := ffb2b433
 	git archive --output build/$*.tar $(COMMIT_$*) && tar -xf build/$*.tar -C build/$*
 	$(PIP) --no-build-isolation --no-deps --target $@ build/$*
 
-upgrade: .venv/0.2.0 .venv/0.3.0 .venv/0.4.0
+upgrade: .venv/0.2.0 .venv/0.3.0 .venv/0.4.0 .venv/0.5.0
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.2.0
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.3.0 --coded
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.4.0 --coded
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.upgrade .venv/0.5.0 --coded
 
 # Each is named for its release and its season.
 upgrade-fixtures: .venv/0.2.0 .venv/0.3.0 .venv/0.4.0 .venv/0.5.0

@@ -26,6 +26,6 @@ The contract wants a restored file to be refused or harmless, and the manual onl
 A snapshot restores inodes and change times, so `provision` reads just what it read the first time, when it had to give out the images. No rule on that disk can refuse the one and allow the other.
 
 - An archive on another disk is evidence, and only `--add` heeded it. `provision` now counts every mote that the archive has met as given.
-- A second first image of any other mote is as a copy of its folder. It vouches for nothing from before the drone met it. Two boards that run at once are [M4](one-id-one-board.md#what-no-device-can-tell).
+- A second first image of any other mote is as a copy of its folder. It vouches for nothing from before the drone met it. Two boards that run at once are [M4](late-binding.md#what-no-device-can-tell).
 
 The last two tests of `tests/device/test_half_made_survey.py` show both.

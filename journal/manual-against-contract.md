@@ -5,7 +5,7 @@ An independent reading of 0.4.0 listed where its pages promised less than the co
 ## Where the pages promised less
 | | what the page said | finding | what was done |
 | --- | --- | --- | --- |
-| a1 | Safety also assumes that no two devices have one id, and that randomness, flash and clock never all repeat | The first is a bug. The second is no exception, but the source of the chances that the contract allows | The sentence is gone. Two devices are [M4](one-id-one-board.md#what-no-device-can-tell) |
+| a1 | Safety also assumes that no two devices have one id, and that randomness, flash and clock never all repeat | The first is a bug. The second is no exception, but the source of the chances that the contract allows | The sentence is gone. Two devices are [M4](late-binding.md#what-no-device-can-tell) |
 | a2 | A blank mote still stores and votes | It helps no closed roster to seal, and is `behind`. That is the contract's rule for it | Already so in both pages |
 | a3 | A reboot may forget 20 frames | A bug | Already [M46](bugs/m46-frames-that-nothing-counts.md) |
 | a4 | A twin stays `behind` until its flash is erased | A bug, which repeated. A twin cannot tell whether the other is off or cut off, and safety waits on no timeout. Nor can a flight, which may miss a board | Moved to M4's row, with a test |

@@ -15,7 +15,7 @@ The shares that decode it are 333 a page, or about 2,100 s with a tenth of the f
 | rows in place of heads, for a section that another mote has listed | 444 | 329 | 115 |
 
 The last took a month from 3,999 s to 3,555 s. The benchmark's route meets motes row by row, so rank comes only after 890 of them.
-Asking each mote for [its radio's address](one-id-one-board.md) then added one exchange to a visit: 458 s, which misses the target, and 3,579 s for a month.
+Asking each mote for [its radio's address](late-binding.md) then added one exchange to a visit: 458 s, which misses the target, and 3,579 s for a month.
 
 Options that were only weighed:
 

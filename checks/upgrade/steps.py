@@ -151,7 +151,7 @@ def there_is_no_way_back(old, new, site):
     refusals.append(site.fly(old, exits=(2,)))
     refusals.append(run(old, "export", site.archive, "--out", site.folder / "exports", exits=(2,)).stderr)
     yield from (
-        f"the old one said {said!r}" for said in refusals if not re.search("up to [268]; upgrade", said)
+        f"the old one said {said!r}" for said in refusals if not re.search("up to [2689]; upgrade", said)
     )
     after = _contents(site.folder)
     yield from (

@@ -22,7 +22,7 @@ Nor does a report of the wrong board put the deadline off any more.
 An independent test, and `make history`, then broke this mend in plain use. It had taken every report for a visit that the mote must remember, but a visit that tells no time leaves nothing. So a wiped mote early on the route was `silent` for good, and true twins there were missed, or never ended.
 A change of `life` is now the sign, whether or not a time was told, and `test_one_board_never_passes_for_two` draws such histories. A refusal that waited for room had rested on the same mistake.
 
-**Still open.** A copy with the same radio address, or none, whose original the drone never meets again. [All that it says](../one-id-one-board.md#what-no-device-can-tell) a restarted mote says too. `tests/known/test_two_boards.py` shows it. Moves and dismissals that 0.4.0 recorded have no such row.
+**Still open.** A copy with the same radio address, or none, whose original the drone never meets again. [All that it says](../late-binding.md#what-no-device-can-tell) a restarted mote says too. `tests/known/test_two_boards.py` shows it. Moves and dismissals that 0.4.0 recorded have no such row.
 A second independent test found more. Two are mended: a merge took a wipe and a broken visit for two boards, and a slow clock ended a silence too early. The others are [mended too](m4-sightings.md), which changes the ends in this table.
 
 **Test.** `tests/device/test_rival_boards.py`.

@@ -1,6 +1,4 @@
-"""Makes earlier/0.5.0-boards.tar.xz. Run it from a checkout of release 0.5.0, with that release's Python:
-
-    PYTHONPATH=. python PATH/make_boards.py OUT.tar.xz
+"""Run by make_earlier.py under release 0.5.0, with the folder to fill.
 
 `folders` has what real daemons left after each way in which that release bound an id. `clones` has an archive
 that found two copies of one mote by their uptimes, with the `missing.csv` which that release exported.
@@ -9,9 +7,7 @@ that found two copies of one mote by their uptimes, with the `missing.csv` which
 import shutil
 import subprocess
 import sys
-import tarfile
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -65,8 +61,6 @@ def make_clones(home):
 
 
 if __name__ == "__main__":
-    with TemporaryDirectory() as scratch, tarfile.open(sys.argv[1], "w:xz") as kept:
-        for name, make in ("folders", make_folders), ("clones", make_clones):
-            (home := Path(scratch, name)).mkdir()
-            make(home)
-            kept.add(home, name)
+    for name, make in ("folders", make_folders), ("clones", make_clones):
+        (home := Path(sys.argv[1], name)).mkdir()
+        make(home)

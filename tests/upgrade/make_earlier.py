@@ -162,6 +162,10 @@ def full_flashes(folder):
     subprocess.run([sys.executable, Path(__file__).with_name("make_full_flashes.py"), folder], check=True)
 
 
+def boards(folder):
+    subprocess.run([sys.executable, Path(__file__).with_name("make_boards.py"), folder], check=True)
+
+
 def _without_owner(member):
     member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
     return member

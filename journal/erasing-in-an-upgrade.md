@@ -1,0 +1,35 @@
+# What an upgrade may erase
+
+## The problem
+An upgrade from 0.2.0 or 0.3.0 reads the whole flash, and then erases it. A block that was misread was lost with its readings (M35).
+Release 0.5.0 kept up to eight blocks that the ring's structure showed to be damaged. Its own tests listed what was left: a ninth block, the oldest block, several of the newest, and a block's last records, if those read as blank. And `unread.img` outlasted a replaced flash, since a blank block still looked missing from the ring.
+
+## The options
+| option | why not |
+| --- | --- |
+| Keep the whole old image until a flight has fetched everything | The image is made by the same read, so it has the misreading too |
+| Upgrade only after a flight | The flight reads the same flash, and a mote that no drone can reach would never be upgraded |
+| More rules from the ring's structure | A log whose last records read as blank is a sound log that is a little shorter. No rule can tell |
+| Read twice | A fault may last the whole start |
+| **Write a bit, and read it back** | Chosen |
+
+## The rule
+A block is erased only if each of its entries passes its checksum, and a bit that is cleared where its entries stop reads back as cleared. All others are kept, and tested again at each start.
+
+The bit is in the commit marker of the entry that would come next. If an entry is hidden there, its marker is already zero, so NOR flash is unchanged. In a file the marker is overwritten, but the entry's checksum does not cover it. If nothing is there, the bit looks like a torn write, which every release passes over.
+Clearing the whole marker would have turned a power cut in mid-test into damage.
+
+The rule looks at one block at a time, and `damaged_blocks` with its five cases is gone. A replaced flash needs no rule, since its blank blocks pass the test.
+
+## What the drawn tests showed
+Of 306 histories with up to three misread starts and power cuts, 15 failed at first.
+
+- In six, so many blocks were kept that the new image no longer fitted, and sealed readings were dropped to make room. I had guarded only pending ones. The upgrade now stops, with nothing erased, if the kept blocks would cost any reading or any page of the window.
+- In the other nine, a later start misread today's store while it took a kept block's readings in.
+
+A misreading that hid every block in use made the flash pass for a blank one. The format of the settings now says that an upgrade is due.
+
+## Costs
+- The first start makes 64 more writes of one byte.
+- A block whose last write was torn, with nothing after it, is kept for good, since that looks like a misreading. It takes a 64th of the flash until the operator gives it up.
+- A kept block's readings come back, but not its codewords, nor a newer key or clock setting. The mote doubts its roster and its clock if those may be hidden, until the next flight.
