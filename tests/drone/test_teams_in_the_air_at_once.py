@@ -297,3 +297,23 @@ def test_a_fast_flight_with_0_4_0_stays_its_own_once_it_is_put_right(tmp_path, m
     as_of_0_4_0(teams, "a")
     for motes in range(4), range(4, 8):
         assert "OLD ARCHIVE" not in teams.fly("a", over=motes).stdout
+
+
+@pytest.mark.parametrize("lead_hours", [0, 30, -0.9])
+@pytest.mark.parametrize("options", [["--trust-clock"], []], ids=["confirmed", "proved by the other motes"])
+def test_a_witness_takes_back_the_verdicts_of_flights_since_the_roll_call(
+    tmp_path, monkeypatch, lead_hours, options
+):
+    teams = Teams(tmp_path, monkeypatch, motes=14, quorum=4)
+    desk = teams.desk
+    teams.copy("a", "b")
+    desk.apart, written_off = set(range(1, 8)), range(8, 14)
+    desk.fly("--trust-clock", "--roll-call", out="a", route=range(8), lead_hours=lead_hours)
+    teams.fly("a", over=desk.apart)
+    desk.until(2.05)
+    assert teams.log(4.1, [1]) <= teams.sealed_by_s.keys()
+    teams.fly("b", over=written_off)
+    assert 2 in teams.lasting("b")  # falsely, and no mote that it met could know
+    teams.log(1, [])
+    assert "lacks a flight" in desk.fly(*options, out="b", route=[0, *written_off]).stdout
+    teams.assert_true("b")

@@ -12,7 +12,7 @@ from typing import TypeVar
 from frostline.drone.clock_check import ClockCheck
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.corrections import correction_of, doubt_of, is_out
-from frostline.drone.coverage import date_of
+from frostline.drone.coverage import SURELY_LATER_S, date_of
 from frostline.drone.rival_boards import Kind, Moment, Sighting
 from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
@@ -498,10 +498,17 @@ class VisitClient:
             )
 
     def _by_this_clock_s(self, visited_s: int) -> int:
-        """That visit may have had a wrong clock, which the mote then keeps."""
-        clock = self._context.clock
-        is_out = clock.is_trusted and self.mote in clock.last_set and self.mote not in clock.agreeing
-        return max(visited_s + floor(clock.leads_s[self.mote]), 0) if is_out else visited_s
+        """When the mote's last visit was. If that drone's clock was wrong, the mote's is still as far out.
+
+        Where the clocks cannot show it, it may have come at any time since the record's own last visit.
+        """
+        clock, set_s = self._context.clock, self._context.rosters.clocks.set_s.get(self.mote, 0)
+        if self.mote in clock.agreeing:
+            return visited_s
+        true_s = visited_s + floor(clock.leads_s[self.mote]) if self.mote in clock.last_set else None
+        if clock.is_trusted and true_s is not None:
+            return max(true_s, 0)
+        return max(true_s or 0, set_s + SURELY_LATER_S)
 
     def _note_report(self) -> None:
         """What the opening shows of the drone's own record."""
