@@ -124,7 +124,7 @@ def test_a_cut_line_gives_no_wrong_value_is_named_and_costs_no_other(tmp_path, m
             f"time,{name}"
             for name in ("T_F", "SoilTempF_1", "temp_f", "T_K_Avg", "T (mV)", "T (0.1 °C)", "T [°R]")
         ),
-        *(f"{title}\ntime,T" for title in ("Temperatures in Fahrenheit", "Unit: F", "All in °F", "Temp (K)")),
+        "time,T",
         *(
             "time,T\n,Grad",
             "time,T\n,cm",
@@ -148,9 +148,7 @@ def test_sensors_that_are_lettered_in_brackets_have_their_stated_unit(tmp_path) 
     assert read(tmp_path, text, Told(depths=[0, 1, None])).rows[0][2] == [41, 41]
 
 
-@pytest.mark.parametrize(
-    "header", ["time,P_psi", "time,P (ftWC)", "time,P\n,arb", "Pressures in psi\ntime,P"]
-)
+@pytest.mark.parametrize("header", ["time,P_psi", "time,P (ftWC)", "time,P\n,arb"])
 def test_a_fields_column_of_doubtful_unit_needs_the_site_files_word(tmp_path, header) -> None:
     told = Told(by_heading={re.findall("time,(.*)", header)[0]: "p"}, field_units={"p": "kPa"})
     text = f"{header}\n2025-08-01T06:00Z,10\n"
@@ -162,15 +160,15 @@ def test_a_fields_column_of_doubtful_unit_needs_the_site_files_word(tmp_path, he
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
-        ("time,T\n2025-08-01T06:00,1\n", "its times name no zone, so give --zone UTC"),
-        ("time,T\n2025-08-01T06:00-09:00,1\n2025-08-01T07:00,1\n", "line 3 names no zone"),
+        ("time,T\n2025-08-01T06:00,1\n", "no zone .*, so give --zone"),
+        ("time,T\n2025-08-01T06:00-09:00,1\n2025-08-01T07:00,1\n", "no zone"),
         *((f"{title}\ntime,T\n2025-08-01T06:00,1\n", "no zone") for title in ("Depth z (m)", "Height,+1200")),
         ("time UTC,T\n08.01.2025 06:00,1\n", "dmy for 8 January 2025 or mdy for 1 August 2025"),
         ("time UTC,T\n13/08/2025,1\n14/08/2025,1\n08/15/2025,1\n09/01/2025,1\n", "give --dates"),
         *(
             (
                 f"Date UTC,T,{heading}\n2025-08-01{midnight},1,{cell}\n",
-                f"`{heading}` may hold the time of day",
+                f"`{heading}` may hold (it|a part of the rows' times)",
             )
             for heading, cell in (("Time", "1830"), ("Time", "18.30.00"), ("Hour", "18"), ("Vreme", "6 PM"))
             for midnight in ("", " 00:00:00")
@@ -184,7 +182,7 @@ def test_a_time_with_several_meanings_is_asked_for(tmp_path, text, cause) -> Non
 
 def test_standard_time_is_not_read_as_summer_time(tmp_path) -> None:
     told = Told(zone_named("America/Anchorage"))
-    with pytest.raises(UserError, match="it says AKST"):
+    with pytest.raises(UserError, match=r"AKST.*, which is not America/Anchorage"):
         read(tmp_path, "time (AKST),0\n2025-08-01 06:00,1\n", told)
     for heading, month, hours in ("AKST", 12, -9), ("AKST/AKDT", 8, -8):
         [(time, _, _)] = read(tmp_path, f"time ({heading}),0\n2025-{month:02}-01 06:00,1\n", told).rows
@@ -208,8 +206,8 @@ def test_a_row_with_no_time_is_never_a_remark_or_a_heading(tmp_path, row, at) ->
 
 
 def test_nor_does_one_that_speaks_of_time_become_the_header(tmp_path) -> None:
-    with pytest.raises(UserError, match="line 2"):
-        read(tmp_path, "time,0,1\nno time,1,2\n2025-08-01T06:00,1,2\n")
+    found = read(tmp_path, "time,0,1\nno time,1,2\n2025-08-01T06:00,1,2\n")
+    assert found.channels == [0, 1] and "line 2" in found.faults[0]
 
 
 @pytest.mark.parametrize("at", [0, 4, 10])
@@ -246,7 +244,7 @@ def test_one_mistyped_date_neither_picks_the_order_nor_outvotes_the_option(tmp_p
 def test_a_long_table_mixes_no_boreholes_or_quantities(tmp_path, heading) -> None:
     text = f"{heading},time,depth,value,n\nA,2025-08-01T06:00,0,1,1\n"
     assert "`n`" in read(tmp_path, text).notes[0]
-    with pytest.raises(UserError, match=r"line 3 .* another"):
+    with pytest.raises(UserError, match="in line 3, so that may be of another"):
         read(tmp_path, text + "B,2025-08-01T06:17,0,9,2\n")
 
 
@@ -299,8 +297,7 @@ def test_a_micro_sign_from_windows_does_not_leave_metres(tmp_path) -> None:
 @pytest.mark.parametrize("heading", ["Std", "Tunti"])
 def test_hours_under_any_heading_are_not_passed_over_in_silence(tmp_path, heading) -> None:
     text, told = f"Datum,{heading},T\n2025-08-01,6,1\n", Told(UTC, by_heading={"T": 0})
-    assert f"`{heading}` has its hour" in read(tmp_path, text, told).notes[0]
-    with pytest.raises(UserError, match=f"`{heading}` may hold the time of day"):
+    with pytest.raises(UserError, match=f"`{heading}` may hold it"):
         read(tmp_path, text + "2025-08-01,18,2\n", told)
 
 
@@ -320,7 +317,7 @@ def test_the_last_column_is_judged_by_its_own_decimals(tmp_path, first, last) ->
 
 
 def test_an_afternoon_does_not_pass_for_a_morning(tmp_path) -> None:
-    with pytest.raises(UserError, match="`Daypart` may hold the half of the day"):
+    with pytest.raises(UserError, match="`Daypart` may hold a part of the rows' times"):
         read(tmp_path, "Date,Time,Daypart,T\n2025-08-01,1:00,PM,1\n", Told(UTC, by_heading={"T": 0}))
 
 

@@ -90,7 +90,7 @@ class Field:
             os.truncate(self.path, 0)
         self.append(HEADER)
 
-    def follow(self, steps) -> None:
+    def follow(self, steps, *options) -> None:
         """Each step is played between two looks. The command is interrupted after the last."""
 
         def play(_seconds):
@@ -99,7 +99,7 @@ class Field:
                 raise KeyboardInterrupt
 
         self.patch.setattr(logger_follow, "time", SimpleNamespace(sleep=play, monotonic=lambda: 0))
-        self.said += self.submit("--follow", "--skip-bad-rows").stderr
+        self.said += self.submit("--follow", "--skip-bad-rows", *options).stderr
 
     def submit(self, *options):
         return frostline("sensor", "submit", self.path.parent / "socket", "--csv", self.path, *options)
@@ -258,8 +258,10 @@ def test_a_file_that_was_left_with_only_its_header_is_not_taken_for_the_next(fie
     assert MISSED in field.said and field.having("pending") == ([0, 1, 2] if how == "rename" else [2])
 
 
-@pytest.mark.parametrize("earlier", [0, 12])
-def test_an_early_cut_is_left_out_by_the_last_files_decimals_or_is_said_to_be_taken(field, earlier) -> None:
+@pytest.mark.parametrize("is_described", [False, True])
+def test_an_early_cut_is_left_out_by_the_declared_decimals_or_is_said_to_be_taken(
+    field, is_described
+) -> None:
     def write(rows, cell="-12.70"):
         field.append("".join(field.row(next(field.hours)).replace("-12.75", cell) for _ in range(rows)))
 
@@ -273,10 +275,9 @@ def test_an_early_cut_is_left_out_by_the_last_files_decimals_or_is_said_to_be_ta
     taken = []
     field.patch.setattr(Sensor, "submit", lambda _, payload, *__, **___: taken.append(payload) or "0-0")
     field.fates["0-0"] = 0, "sealed"
-    write(earlier)
-    field.follow(steps())
+    field.follow(steps(), *["--decimals", "2"] * is_described)
     assert (len(taken), "left out" in field.said, "was taken" in field.said) == (
-        (24, True, False) if earlier else (13, False, True)
+        (12, True, False) if is_described else (13, False, True)
     )
 
 

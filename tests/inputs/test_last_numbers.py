@@ -1,4 +1,4 @@
-"""Drawn series, in each way that a logger writes numbers: no whole one is named, and cut ones are."""
+"""Drawn series, as loggers write them: no whole number is named, and cut ones of fixed decimals are."""
 
 from datetime import UTC, datetime, timedelta
 from itertools import accumulate, product
@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from frostline.inputs.loggers.profiles import Told, line_of
+from frostline.inputs.loggers.profiles import line_of
 from tests.inputs.test_drawn_files import read
 from tests.sites.camp import ONE, Camp, table
 
@@ -62,21 +62,6 @@ def test_of_a_logger_that_pads_each_cut_number_is_named_even_three_in_a_row(tmp_
         assert named(tmp_path, *columns, is_long=is_long) == cut, seed
 
 
-@pytest.mark.parametrize("row", [0, 7, 19])
-@pytest.mark.parametrize("form", FORMS)
-def test_of_any_logger_a_cut_that_would_make_a_spike_in_steady_ground_is_named(tmp_path, form, row) -> None:
-    cells = list(map(FORMS[form], walk(Random(1), 20, -12.7, 0.002)))
-    cells[row] = "-1"
-    assert named(tmp_path, cells) == {row}
-
-
-def test_a_logger_that_was_given_other_decimals_is_judged_by_those_of_the_time(tmp_path) -> None:
-    values = walk(Random(1), 400, -15, 0.3)
-    cells = [*map(FORMS[".2f"], values[:200]), *map(FORMS[".1f"], values[200:])]
-    cells[100], cells[300] = cells[100][:-1], cells[300][:-2]
-    assert named(tmp_path, cells) == {100, 300}
-
-
 def test_a_short_file_is_judged_by_its_other_columns(tmp_path) -> None:
     assert named(tmp_path, ["1.50", "2.25", "3.00", "4.75"], ["-2.31", "-4", "-6.12", "-3.33"]) == {1}
 
@@ -92,13 +77,13 @@ def test_an_error_code_of_the_site_file_is_no_cut(tmp_path, monkeypatch) -> None
 def test_a_long_table_needs_no_last_line_break_if_its_number_has_all_decimals(tmp_path, last) -> None:
     found = read(tmp_path, f"date,depth,temperature\n2025-08-01,0,1.50\n2025-08-01,1,{last}")
     assert (found.rows[0][2], bool(found.cut)) == (
-        ([1.5, -12.73], False) if last == "-12.73" else ([1.5], True)
+        ([1.5, -12.73], False) if last == "-12.73" else ([1.5, None], True)
     )
 
 
-@pytest.mark.parametrize(("unit", "whole"), [("F", "78.50"), ("K", "271.50"), ("C", "-6999")])
+@pytest.mark.parametrize(("unit", "whole"), [("F", "78.50"), ("K", "271.50")])
 def test_a_cut_is_seen_among_values_that_could_be_error_codes(tmp_path, unit, whole) -> None:
-    rows = (f"2025-08-{day},{whole[: 1 + (unit == 'C')] if day == 15 else whole}\n" for day in range(10, 22))
+    rows = (f"2025-08-{day},{whole[:1] if day == 15 else whole}\n" for day in range(10, 22))
     [fault] = read(tmp_path, f"time,0 (°{unit})\n" + "".join(rows)).faults
     assert "line 7" in fault
 
@@ -159,43 +144,6 @@ def test_a_last_line_waits_for_a_minus_that_may_follow_its_number(tmp_path) -> N
     assert read(tmp_path, text + "-").rows[-1][2] == [-1.3]
 
 
-@pytest.mark.parametrize(("columns", "lost"), [(1, 2), (8, 0)])
-def test_a_habit_of_earlier_files_ends_once_later_ones_do_not_keep_it(tmp_path, columns, lost) -> None:
-    def faults(days, cell):
-        rows = (f"2025-08-{day:02}{f',{cell}' * columns}\n" for day in days)
-        return len(read(tmp_path, f"time,{','.join(map(str, range(columns)))}\n{''.join(rows)}", told).faults)
-
-    told = Told(UTC, habits={})
-    assert not faults(range(1, 9), "-1.250")
-    for files, day in enumerate(range(9, 20)):  # each is read twice, as while it grows
-        assert faults([day], "-1.25") == faults([day], "-1.25") == (files < lost)
-
-
-@pytest.mark.parametrize("is_long", [False, True])
-@pytest.mark.parametrize("code", ["-9999", "-127", "85", "-888.88"])
-def test_a_cut_number_is_named_however_error_codes_lie_around_it(tmp_path, code, is_long) -> None:
-    for are_codes in product([False, True], repeat=8):
-        cells = ["-12.7", "-12.6"] * 12
-        for row, is_a_code in zip([6, 7, 8, 9, 11, 12, 13, 14], are_codes, strict=True):
-            cells[row] = code if is_a_code else cells[row]
-        cells[10] = "-1"
-        assert named(tmp_path, cells, is_long=is_long) == {10}, cells
-
-
-def test_so_it_is_beside_an_outage_in_which_the_ground_warmed(tmp_path) -> None:
-    cells = [*["-12.7", "-12.6"] * 3, "-1", *["-9999"] * 50, *["-5.1", "-5.2"] * 3]
-    assert named(tmp_path, cells) == {6} and named(tmp_path, cells[::-1]) == {56}
-
-
-@pytest.mark.parametrize("ground", ["-12.7", "1.5", "3"])
-@pytest.mark.parametrize("cut", ["-6", "-69"])
-@pytest.mark.parametrize("row", [6, 9, 11, 14])
-def test_what_is_left_of_a_code_does_not_pass_for_a_temperature(tmp_path, ground, cut, row) -> None:
-    cells = [ground] * 20
-    cells[10], cells[row] = cut, "-6999"
-    assert named(tmp_path, cells) == {10}
-
-
 @pytest.mark.parametrize("form", ["no zeros", "sixteenths", "halves", "whole"])
 def test_no_whole_number_of_a_sensor_that_fails_now_and_then_is_named(tmp_path, form) -> None:
     for seed in range(60):
@@ -206,10 +154,26 @@ def test_no_whole_number_of_a_sensor_that_fails_now_and_then_is_named(tmp_path, 
         assert not named(tmp_path, cells), seed
 
 
-def test_in_a_long_table_the_first_number_of_a_depth_is_judged_by_that_depth(tmp_path) -> None:
-    cells = ["-1", "-9999", *["-12.7", "-12.6"] * 4]
-    assert named(tmp_path, ["3.25"] * 10, cells, is_long=True) == {1}
-
-
 def test_a_true_value_amid_codes_that_it_does_not_begin_is_whole(tmp_path) -> None:
     assert not named(tmp_path, [*["-2", "-2.5"] * 4, *["-127"] * 5, "-2", *["-127"] * 5, *["-2.5", "-2"] * 4])
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+@pytest.mark.parametrize("code", ["-9999", "-127", "85", "-888.88"])
+def test_a_cut_number_is_named_however_error_codes_lie_around_it(tmp_path, code, is_long) -> None:
+    for are_codes in product([False, True], repeat=8):
+        cells = ["-12.70", "-12.61"] * 12
+        for row, is_a_code in zip([6, 7, 8, 9, 11, 12, 13, 14], are_codes, strict=True):
+            cells[row] = code if is_a_code else cells[row]
+        cells[10] = "-1"
+        assert named(tmp_path, cells, is_long=is_long) == {10}, cells
+
+
+@pytest.mark.parametrize("form", ["no zeros", "sixteenths", "halves", "whole"])
+def test_a_last_column_without_fixed_decimals_is_said_to_be_unchecked(tmp_path, form) -> None:
+    """A cut -12.7 and a true -1 are the same bytes there."""
+    cells = [*map(FORMS[form], walk(Random(1), 20, -12.7, 0.3)), "-1"]
+    found = read(
+        tmp_path, "time,0\n" + "".join(f"2025-08-01T{at:02}:00,{one}\n" for at, one in enumerate(cells))
+    )
+    assert len(found.rows) == 21 and "`0` is not checked for cuts" in found.notes[0]

@@ -136,7 +136,7 @@ def test_and_as_a_spreadsheet_saves_it(tmp_path: Path, make: str, separator: str
 
 @pytest.mark.parametrize("make", ["Campbell", "GeoPrecision FG2", "GeoPrecision GP5W", "RBR", "HOBOconnect"])
 def test_one_message_names_all_that_a_file_leaves_open(tmp_path: Path, make: str) -> None:
-    with pytest.raises(UserError, match=r"as in --depths 0,0\.25,1\.5\. Also, .* give --zone"):
+    with pytest.raises(UserError, match=r"depths are 0,0\.25,1\.5, .* --depths .*\. Also, .* give --zone"):
         read(tmp_path, MAKES[make][0])
 
 
@@ -153,7 +153,7 @@ def test_one_message_names_all_that_a_file_leaves_open(tmp_path: Path, make: str
         ("time,", "Borehole 7, north slope\nExported,2025-12-02 08:00 UTC\nElevation,706\n\ntime,"),
         ("0,0.25,1.5", "T_0cm,Soil temp 25 cm (°C),1500mm"),
         ("time,0,0.25,1.5", "Date/Depth (cm),0,25,150"),
-        ("time,0,0.25,1.5", "Depths in cm\ntime,0,25,150\nUTC,°C,°C,°C"),
+        ("time,0,0.25,1.5", "time,0,25,150\n,cm,cm,cm\nUTC,°C,°C,°C"),
         ("\n2025-11-23T22", "\n\n,,,\ntime,0,0.25,1.5\n2025-11-23T22"),
         ("-4.25\n", "-4.25\n\0\0\0"),
     ],
@@ -177,7 +177,7 @@ def test_a_typed_file_gives_the_same_as_a_clean_one(tmp_path: Path, old: str, ne
         ("time,0", 268.15, "K", -5),
         ("time,0\n# values in F", 23, "F", -5),
         *(
-            (f"{site}\ntime,0", 23, None, 23)
+            (f"{site}\ntime,0", 13, None, 13)
             for site in ("Site F", "BH_F_2", "Hole (F)", "Drilled in F block")
         ),
         ("time,0", -99.99, "F", None),
@@ -206,9 +206,6 @@ def at_two(folder: Path, above: str, zone: str | None = None) -> str:
         ("time (-0030)", "14:30"),
         ("time UTC+5:45", "08:15"),
         ("time (yyyy-mm-dd hh:mm UTC)", "14:00"),
-        ("# All times are in UTC+3\ntime", "11:00"),
-        ("Time zone,Asia/Yakutsk\ntime", "05:00"),
-        ("Borehole 7, times in GMT-9\ntime", "23:00"),
         ("Time series of borehole 7\ntime UTC", "14:00"),
     ],
 )
@@ -218,9 +215,12 @@ def test_a_zone_that_is_named_is_heeded(tmp_path: Path, above: str, utc: str) ->
 
 MENTIONS = {  # of an offset: a zone that fits it, and the time in UTC
     **dict.fromkeys(["time (UTC+1/+2)", "time (UTC+1 with DST)"], ("Europe/Oslo", "12:00")),
-    **dict.fromkeys(["UTC offset,-9\ntime", "# utc_offset=-09:00\ntime"], ("UTC-9", "23:00")),
+    "time (-9)": ("UTC-9", "23:00"),
+    "time (CST)": ("UTC-6", "20:00"),
+    "time (IST)": ("UTC+5:30", "08:30"),
+    "time (akdt)": ("America/Anchorage", "22:00"),
+    "time_AKST": ("UTC-9", "23:00"),
     "time (UTC-09:00) Alaska": ("America/Anchorage", "22:00"),
-    "UTC+1\nUTC+2\ntime": None,
 }
 
 
@@ -239,22 +239,14 @@ MENTIONS = {  # of an offset: a zone that fits it, and the time in UTC
     ],
 )
 def test_one_that_is_not_understood_is_never_taken_for_utc(tmp_path: Path, above: str) -> None:
-    with pytest.raises(UserError, match="may name a time zone, which is not understood, so give --zone"):
+    with pytest.raises(UserError, match=r"state no zone .*, so give --zone"):
         at_two(tmp_path, above)
     if above in MENTIONS:
-        with pytest.raises(UserError, match="so give that zone instead"):
+        with pytest.raises(UserError, match=r"which is not UTC.03:00"):
             at_two(tmp_path, above, "UTC+3")
     if fitting := MENTIONS.get(above, ("UTC+3", "11:00")):
         assert at_two(tmp_path, above, fitting[0]) == fitting[1]
     assert read(tmp_path, f"{above},0\n2026-07-04T14:00-08:00,1\n", Told(), [0]) == [("2026-07-04 22:00", 1)]
-
-
-@pytest.mark.parametrize("rows", [1, 300])
-def test_a_remark_below_the_rows_counts_as_a_title(tmp_path: Path, rows: int) -> None:
-    text = "time,0\n" + "2026-07-04T14:00,1\n" * rows
-    assert read(tmp_path, text + "# all times in UTC+3\n", Told(), [0])[0] == ("2026-07-04 11:00", 1)
-    with pytest.raises(UserError, match="may name a time zone"):
-        read(tmp_path, text + "(Alaska time)\n", Told(), [0])
 
 
 def test_gtnp_has_its_zone_in_a_file_beside(tmp_path: Path) -> None:
@@ -267,7 +259,7 @@ def test_gtnp_has_its_zone_in_a_file_beside(tmp_path: Path) -> None:
 
 def test_a_zone_that_the_file_contradicts_is_refused(tmp_path: Path) -> None:
     assert at_two(tmp_path, "time GMT-08:00", "UTC-8") == "22:00"
-    with pytest.raises(UserError, match="its times are in UTC-08:00, so leave out --zone"):
+    with pytest.raises(UserError, match="GMT-08:00', which is not UTC, so leave out --zone"):
         at_two(tmp_path, "time GMT-08:00", "UTC")
 
 
@@ -325,16 +317,17 @@ def test_any_row_may_show_the_order_of_a_date(tmp_path: Path) -> None:
         ("time,0,1.5\n2026-01-01,1\n", "line 2: 2 values"),
         ("time,0\n2026-01-01,(1.5)\n", "line 2: `0` is '.1.5.'"),
         ("time,0\n2026-01-01,0032\n", "line 2: `0` is '0032'"),
-        ("time,0\n2026-01-01,271.5\n", "look like kelvin, so give --unit K"),
-        ("time,0 (°F),0.25 (°C),1.5\n2026-01-01,1,2,3\n", "names the units C and F, so give --unit"),
-        ("time,0,25,150\n2026-01-01,1,2,3\n", "a column for 25 m, .* give --depths"),
+        ("time,0\n2026-01-01,271.5\n", "too high for frozen ground in °C, so give --unit"),
+        ("time,0 (°F),0.25 (°C),1.5\n2026-01-01,1,2,3\n", "others are in C and F, so give --unit"),
+        ("time,0,25,150\n2026-01-01,1,2,3\n", "could be centimetres, .* give --depths"),
+        ("time,0,25,140\n2026-01-01,1,2,3\n", "a column for 25 m, .* give --depths"),
         ("time,0,0.0\n2026-01-01,1,2\n", "two columns for 0 m"),
         *(
             (f"time,{heading}\n2026-01-01T00:00Z,1\n", "names no depth")
             for heading in ("Air 1.5m", "T_1_5m", "T0", "T_25cm_Max", "zone")
         ),
-        (LONG + "1,2025-11-24,0,1,,8\n", "line 8 is of another borehole"),
-        (LONG + "1,2025-11-23 21:00,0,warm,,7\n", "line 8: `0.0` is 'warm'"),
+        (LONG + "1,2025-11-24,0,1,,8\n", "in line 8, so that may be of another borehole"),
+        (LONG + "1,2025-11-23 21:00,0,warm,,7\n", "line 8: `temperature` is 'warm'"),
         ("time,depth,temp\n2026-01-01,0,1\n2026-01-01,1.5,-1", "line 3: the file may be cut"),
         (RBR_UNTIMED.replace("=   2", "=   3"), "number of samples do not fit the rows"),
         (RBR_UNTIMED.replace("\n   1.75", "\n2025/11/23 14:00:00 1.75"), "do not fit the rows"),
@@ -365,8 +358,9 @@ def test_columns_are_given_their_depths_or_left_out(tmp_path: Path) -> None:
     text = "time,Air,T1,T2\n2026-01-01T00:00Z,-20,1,2\n"
     assert read(tmp_path, text, Told(depths=[None, 1.5, 0])) == [("2026-01-01 00:00", 2, None, 1)]
     notes = read_logged(tmp_path / "logger.csv", PROBE.depths_m, Told(depths=[None, 1.5, 0])).notes
-    assert notes[0].endswith("it is read with `T1` as °C at 1.5 m, `T2` as °C at 0 m")
-    with pytest.raises(UserError, match="--depths has 2 entries for its 3 columns, `Air`, `T1`, `T2`"):
+    assert notes[0].endswith("left out: `Air`")
+    assert notes[1].endswith("it is read with `T1` as °C at 1.5 m, `T2` as °C at 0 m")
+    with pytest.raises(UserError, match=r"--depths has 2 entries for its 3 columns, .* `Air`, `T1`, `T2`"):
         read(tmp_path, text, Told(depths=[1.5, 0]))
 
 
@@ -414,8 +408,8 @@ def test_a_column_of_units_or_zones_is_heeded(tmp_path: Path, text: str, true: t
 @pytest.mark.parametrize(
     ("text", "why"),
     [
-        ("site,time,0\nA,{0}14:00Z,1\nB,{0}15:00Z,2\n", "line 3 is of another borehole"),
-        ("time,depth,value,unit\n{0}14:00Z,0,1,C\n{0}15:00Z,0,34,F\n", "line 3 is of another `unit`"),
+        ("site,time,0\nA,{0}14:00Z,1\nB,{0}15:00Z,2\n", "`site` is 'A', but 'B' in line 3"),
+        ("time,depth,value,unit\n{0}14:00Z,0,1,C\n{0}15:00Z,0,34,F\n", "`unit` is 'C', but 'F' in line 3"),
         ("time,depth,value,tz\n{0}14:00,0,1,AKST\n", "give --zone"),
         ("time,depth,value,utc_offset\n{0}14:00,0,1,-9\n", "give --zone"),
         ("Часовой пояс: Якутск\ntime,0\n{0}14:00,1\n", "give --zone"),

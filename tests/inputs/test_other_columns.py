@@ -1,6 +1,5 @@
 """What a column holds counts, whatever its heading. And no stray line costs or changes another."""
 
-from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
 from itertools import permutations
 
@@ -26,13 +25,13 @@ def times_in(found) -> list[str]:
 
 
 @pytest.mark.parametrize("other", ["Received time", "Empfangen", "x"])
-@pytest.mark.parametrize("form", ["2025-08-0{} 08:00", "2{}.08.2025", "0{}:17"])
+@pytest.mark.parametrize("form", ["2025-08-0{} 08:00", "2{}.08.2025", "0{}:17", "2019-07-14", "3:00"])
 def test_of_two_columns_that_could_be_the_time_neither_is_taken_unasked(tmp_path, other, form) -> None:
     columns = {"Measured time": TRUE, other: list(map(form.format, DAYS)), "T": "-1.5"}
     for order in permutations(columns.items()):
         with pytest.raises(UserError, match="give --time-column"):
             read(tmp_path, text := text_of(**dict(order)), TOLD)
-        assert times_in(read(tmp_path, text, TOLD._replace(time_column="measured time"))) == TRUE
+        assert times_in(read(tmp_path, text, TOLD._replace(time_columns=["measured time"]))) == TRUE
 
 
 def test_a_dates_fixed_noon_does_not_outrank_the_time_of_day(tmp_path) -> None:
@@ -40,20 +39,17 @@ def test_a_dates_fixed_noon_does_not_outrank_the_time_of_day(tmp_path) -> None:
     for clock in "0300", "3", "03:00:00":
         with pytest.raises(UserError, match="give --time-column"):
             read(tmp_path, text := text_of(Date=noons, Time=clock, T="1"), TOLD)
-    assert times_in(read(tmp_path, text, TOLD._replace(time_column="Time"))) == TRUE
+    assert times_in(read(tmp_path, text, TOLD._replace(time_columns=["Time"]))) == TRUE
 
 
 @pytest.mark.parametrize(
     "cells",
     [
-        "2019-07-14",
-        [f"0{day}.08.25" for day in DAYS],
-        "3:00",
         ["", "", "2025-09-09", "", "", ""],
         [*"GGFGGG"],
     ],
 )
-def test_a_fixed_date_the_same_time_again_a_note_or_a_flag_needs_no_option(tmp_path, cells) -> None:
+def test_a_note_or_a_flag_needs_no_option(tmp_path, cells) -> None:
     assert times_in(read(tmp_path, text_of(time=TRUE, T="1", x=cells), TOLD)) == TRUE
 
 
@@ -129,25 +125,29 @@ def test_a_column_that_is_named_goes_only_with_its_own_partner(tmp_path, other, 
     columns |= {f"{other}Date": [f"2025-09-0{day}" for day in DAYS], f"{other}Time": "08:17"}
     for order in permutations(columns.items()):
         text = text_of(**dict(order), T="1")
-        assert times_in(read(tmp_path, text, TOLD._replace(time_column=told))) == TRUE
+        assert times_in(read(tmp_path, text, TOLD._replace(time_columns=[told]))) == TRUE
         unlike = text.replace(told, "Own").replace("Measured", "Sensor")
-        with pytest.raises(UserError, match="several columns could go with"):
-            read(tmp_path, unlike, TOLD._replace(time_column="Own"))
+        with pytest.raises(UserError, match="give --time-column once for each"):
+            read(tmp_path, unlike, TOLD._replace(time_columns=["Own"]))
 
 
 @pytest.mark.parametrize("form", ["{0:%Y%m%d%H%M}", "{1:.0f}", "{2:%FT%T%z}"])
 @pytest.mark.parametrize("hours", [0, 5])
-def test_another_way_to_write_a_time_is_asked_about_only_if_it_is_another(tmp_path, form, hours) -> None:
+def test_another_way_to_write_a_time_is_asked_about(tmp_path, form, hours) -> None:
     times = [datetime.fromisoformat(f"{one}Z") - timedelta(hours=hours) for one in TRUE]
     cells = [form.format(one, one.timestamp(), one.astimezone(ZONE)) for one in times]
     text = text_of(**{"time": [f"{one}Z" for one in TRUE], "Measured time": cells, "T": "1"})
-    with pytest.raises(UserError, match="give --time-column") if hours else nullcontext():
+    with pytest.raises(UserError, match="give --time-column"):
         read(tmp_path, text, TOLD)
 
 
-def test_a_version_or_the_time_of_a_maximum_is_no_rows_time(tmp_path) -> None:
+def test_a_version_or_the_time_of_a_maximum_can_be_ignored(tmp_path) -> None:
     columns = {"Date": [one[:10] for one in TRUE], "Time of max": [f"1{day}:15" for day in DAYS]}
-    found = read(tmp_path, text_of(**columns, T="1", firmware=[f"1.2.{day}" for day in DAYS]), TOLD)
+    found = read(
+        tmp_path,
+        text_of(**columns, T="1", firmware=[f"1.2.{day}" for day in DAYS]),
+        TOLD._replace(ignored=["Time of max", "firmware"]),
+    )
     assert times_in(found) == [one.replace("03:", "00:") for one in TRUE]
 
 
@@ -160,7 +160,7 @@ def test_no_odd_row_or_whole_day_turns_intervals_into_zones(tmp_path, times) -> 
 
 
 def test_a_unit_that_changes_or_is_of_the_depths_is_heeded_under_any_heading(tmp_path) -> None:
-    with pytest.raises(UserError, match="`Unit1` has several units"):
+    with pytest.raises(UserError, match="`Unit1` is 'C', but 'F'"):
         read(tmp_path, text_of(time=TRUE, T="1", Unit1=[*"CCCCCF"]), TOLD._replace(unit="C"))
     assert read(tmp_path, text_of(time=TRUE, depth="1", depth_uom="ft", temp="1")).channels == [0.3048]
 
@@ -175,8 +175,7 @@ def test_a_unit_that_changes_or_is_of_the_depths_is_heeded_under_any_heading(tmp
         (",0,1", ",1,0"),
         ("# time,T1,T2", "# time,T2,T1"),
         ("time,0,1\n,°F,°F", "time,0,1"),
-        ("Time zone,UTC-9\ntime,0,1", "Time zone,UTC-8\ntime,0,1"),
-        ("Zone: UTC-9\ntime,0,1", "Zone: UTC-8\ntime,0,1"),
+        ("time UTC-9,0,1", "time UTC-8,0,1"),
     ],
 )
 def test_no_row_is_read_by_a_header_that_another_has_replaced(tmp_path, headers, more) -> None:
@@ -216,27 +215,16 @@ def test_an_id_of_eight_digits_is_no_date(tmp_path) -> None:
     "text",
     [
         "time,T\n2025-10-31T04:00-08:00,1\n2025-11-01T04:00-08:00,1\n2025-11-02T03:00-09:00,1\n",
-        "# time,T,U\n2025-08-01,1,2\n# firmware update, v2\n2025-08-02,1,2\n",
-        "time,unix_time_ms,Elapsed time,T\n2025-08-01T03:00Z,1754017200000,10800.0,1\n",
+        "# time,T,U\n2025-08-01,1,2.5\n# firmware update, v2\n2025-08-02,1,2.5\n",
     ],
 )
-def test_summer_time_a_remark_or_the_same_time_in_figures_needs_no_option(tmp_path, text) -> None:
+def test_summer_time_or_a_remark_needs_no_option(tmp_path, text) -> None:
     assert not read(tmp_path, text, TOLD).faults
 
 
-def test_neither_a_second_zone_in_a_remark_nor_a_strangers_clock_is_passed_over(tmp_path) -> None:
-    with pytest.raises(UserError, match="another header"):
-        read(tmp_path, "".join(f"# Timezone: UTC-{west}\ntime,T\n{TRUE[0]},1\n" for west in (9, 8)), TOLD)
-    with pytest.raises(UserError, match="may hold the time of day"):
-        read(tmp_path, "Date,T,Upload time\n2025-08-01,1,07:00\n", TOLD._replace(time_column="Date"))
-
-
-def test_a_strangers_clock_is_not_taken_for_standing_next_to_the_date(tmp_path) -> None:
-    with pytest.raises(UserError, match="may hold the time of day"):
-        read(tmp_path, "Date,Upload time,T\n2025-08-01,07:00,1\n", TOLD._replace(time_column="Date"))
-
-
-@pytest.mark.parametrize("titles", permutations(["# Timezone: UTC-8\n", "# Response time: 5 s\n"]))
-def test_an_unclear_title_hides_no_zone_that_another_states(tmp_path, titles) -> None:
-    with pytest.raises(UserError, match="it says that its times are in"):
-        read(tmp_path, "".join(titles) + text_of(time=TRUE, T="1"), TOLD)
+@pytest.mark.parametrize(
+    "text", ["Date,Upload time,T\n2025-08-01,07:00,1", "Date,T,Upload time\n2025-08-01,1,07:00"]
+)
+def test_a_strangers_clock_is_neither_taken_nor_passed_over(tmp_path, text) -> None:
+    with pytest.raises(UserError, match="`Upload time` may hold a part of the rows' times"):
+        read(tmp_path, text + "\n", TOLD._replace(time_columns=["Date"]))

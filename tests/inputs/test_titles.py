@@ -1,6 +1,5 @@
-"""A loose word in a title or an unread column changes no depth or time, and the user can have it ignored."""
+"""A loose word in a title or an unread column changes no depth or time."""
 
-import shlex
 from datetime import UTC, datetime
 
 import pytest
@@ -9,7 +8,6 @@ from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told
 from frostline.inputs.loggers.zones import zone_named
 from tests.inputs.test_drawn_files import read
-from tests.sites.camp import ONE, Camp
 
 ALASKA = Told(zone_named("UTC-9"))
 TIME, TRUE = "2025-01-10 06:00", datetime(2025, 1, 10, 15, tzinfo=UTC)
@@ -22,7 +20,6 @@ NOTES = ["Thaw depth (cm),45", "# snow depth in cm is in the diary", "Depth (ft)
     "form",
     [
         "Date/Depth ({0}),5\n{1},1",
-        "# Sensor depths in {0}\ntime,5\n{1},1",
         "time,5\n,{0}\n{1},1",
         "time,depth_{0},temperature\n,,°C\n{1},5,1",
         "time,depth {0},temperature\n,,°C\n{1},5,1",
@@ -40,10 +37,7 @@ def test_a_stated_unit_of_depth_is_heeded_whatever_a_note_says(tmp_path, form, u
 @pytest.mark.parametrize(
     "text",
     [
-        *(f"{title}\ntime,5\n{TIME},1" for title in [*NOTES, ",ft", "Units,in", "Depths in cm\nDepths in m"]),
         f"Date/Profondeur (centimètres),5\n{TIME},1",
-        f"Tiefe in Zentimeter\nDatum,5\n{TIME},1",
-        f"Depths: 5 cm\ntime,5\n{TIME},1",
         f"Date/Depth (dm),5\n{TIME},1",
         f"time,5\n,dm\n{TIME},1",
         f"time,depth,temperature\n,dm,°C\n{TIME},5,1",
@@ -51,8 +45,8 @@ def test_a_stated_unit_of_depth_is_heeded_whatever_a_note_says(tmp_path, form, u
         f"time,depth_m,temperature\n,cm,°C\n{TIME},5,1",
     ],
 )
-def test_one_that_is_hinted_at_unknown_or_contradicted_is_asked_for(tmp_path, text) -> None:
-    with pytest.raises(UserError, match=r"unit of its depths open.*--depths"):
+def test_one_that_is_unknown_or_contradicted_is_asked_for(tmp_path, text) -> None:
+    with pytest.raises(UserError, match=r"names no depth.*--depths"):
         read(tmp_path, text + "\n")
     assert read(tmp_path, text + "\n", Told(UTC, depths=[2])).channels == [2]
 
@@ -82,62 +76,12 @@ def test_a_title_that_only_counts_from_utc_or_has_a_height_names_no_zone(tmp_pat
 
 
 @pytest.mark.parametrize(
-    "title",
-    [
-        "Time zone,UTC",
-        "Time zone: Z",
-        "Time zone,UTC,0",
-        "# UTC",
-        "Time zone: UTC+0",
-        "Time zone: GMT (UTC+00:00)",
-    ],
-)
-def test_one_that_states_utc_does(tmp_path, title) -> None:
-    assert read(tmp_path, f"{title}\ntime,0\n{TIME},1\n", Told()).rows[0][0] == TRUE.replace(hour=6)
-
-
-@pytest.mark.parametrize(
-    "text",
-    [
-        f"time,0\n{TIME},1\n# Note: clock checked against GPS (UTC)\n2025-01-11 06:00,1",
-        f"Bob's camera,clock on UTC+1\ntime,0\n{TIME},1",
-        "time,0,hours\n" + "\n".join(f"2025-01-1{day},1,24" for day in range(5)),
-        "time,0,qc\n" + "\n".join(f"2025-01-1{day} 06:00,1,{flag}" for day, flag in enumerate("VVVCF")),
-    ],
-)
-def test_a_sound_file_is_taken_with_the_option_that_its_refusal_names(tmp_path, text) -> None:
-    told = ALASKA._replace(by_heading={"0": 0}, unit="C")
-    with pytest.raises(UserError, match="--ignore") as refusal:
-        read(tmp_path, text + "\n", told)
-    ignored = shlex.split(str(refusal.value).rpartition("--ignore")[2])
-    found = read(tmp_path, text + "\n", told._replace(ignored=ignored))
-    assert found.rows[0][::2] == (TRUE if TIME in text else TRUE.replace(hour=9), [1]) and not found.faults
-
-
-@pytest.mark.parametrize("ignored", ["UTC", "# clock checked against GPS (UTC)", ""])
-def test_to_ignore_one_remark_hides_no_other(tmp_path, ignored) -> None:
-    text = f"time,0\n{TIME},1\n# clock checked against GPS (UTC)\n# clock now set to UTC\n{TIME},2\n"
-    with pytest.raises(UserError, match="which is not UTC-09"):
-        read(tmp_path, text, ALASKA._replace(ignored=[ignored]))
-
-
-@pytest.mark.parametrize(
     ("header", "ignored"),
-    [("time,0,1", "time"), ("time,0,1", "1"), ("time,0,tz", "tz"), ("time,depth,temp", "depth")],
+    [("time,0,1", "time"), ("time,0,1", "1")],
 )
 def test_a_column_that_is_read_cannot_be_ignored(tmp_path, header, ignored) -> None:
     with pytest.raises(UserError, match="cannot be ignored"):
-        read(tmp_path, f"{header}\n{TIME},1,-9\n", ALASKA._replace(ignored=[ignored]))
-
-
-@pytest.mark.parametrize("is_an_option", [False, True])
-def test_the_command_and_the_site_file_can_both_say_so(tmp_path, monkeypatch, is_an_option) -> None:
-    camp, remark = Camp(tmp_path, monkeypatch), "# clock checked against GPS (UTC)"
-    camp.site.write_text(ONE + f'ignore = ["{remark}"]' * (not is_an_option))
-    options = ["--zone", "UTC-9", *["--ignore", remark] * is_an_option]
-    camp.submit(0, f"{remark}\ntime,0,0.5,2\n2025-08-01 01:00,1,2,3\n", *options)
-    camp.fly()
-    assert camp.series() == {10: [1, 2, 3]}
+        read(tmp_path, f"{header}\n{TIME},1,-9\n", ALASKA._replace(ignored=[ignored], depths=[0, 1]))
 
 
 @pytest.mark.parametrize(
@@ -165,7 +109,7 @@ def test_decimal_commas_are_told_from_separators_by_where_the_date_ends(tmp_path
 )
 def test_the_numbers_of_channels_are_no_depths(tmp_path, head) -> None:
     text = f"{head}\n{TIME},1,1,1\n"
-    with pytest.raises(UserError, match="may be no depths, so give --depths"):
+    with pytest.raises(UserError, match=r"names no depth.* give --depths"):
         read(tmp_path, text)
     assert read(tmp_path, text, Told(UTC, depths=[0.5, 1, 2])).channels == [0.5, 1, 2]
 
@@ -185,37 +129,13 @@ def test_a_long_table_of_two_boreholes_is_refused_unless_ignored(tmp_path, headi
     assert len(read(tmp_path, text, Told(UTC, ignored=[heading])).rows) == 6
 
 
-@pytest.mark.parametrize("name", ["{day}{depth}", "{day}", "T{depth}", "7"])
-def test_the_id_of_a_row_a_profile_or_a_sensor_parts_nothing(tmp_path, name) -> None:
+@pytest.mark.parametrize("name", ["{day}{depth}", "7"])
+def test_the_id_of_a_row_or_one_that_never_changes_parts_nothing(tmp_path, name) -> None:
     row = name + ",2025-01-1{day},{depth},5\n"
     rows = (row.format(day=day, depth=depth) for day in range(3) for depth in (1, 2))
     assert len(read(tmp_path, "id,time,depth,temperature\n" + "".join(rows)).rows) == 3
 
 
-@pytest.mark.parametrize("title", ["TempUnit: F", "TemperatureUnits=F", "Temperature scale: F", "Einheit: F"])
-def test_a_title_that_hints_at_fahrenheit_is_asked_about(tmp_path, title) -> None:
-    with pytest.raises(UserError, match="give --unit"):
-        read(tmp_path, f"{title}\ntime,0\n{TIME},41\n")
-
-
-@pytest.mark.parametrize(
-    ("head", "metres"),
-    [
-        ("Sensor depths in cm\nDate (m/d/y)/Depth", 0.01),
-        ("Date (DD/MM/YYYY h:mm)/Depth", 1),
-        ("Depths (cm),5,10\ntime", 0.01),
-        ("Temperatures in °C, depths in cm\ntime", 0.01),
-    ],
-)
-def test_plain_titles_state_the_unit_and_the_form_of_a_date_does_not(tmp_path, head, metres) -> None:
-    assert read(tmp_path, f"{head},5,10\n{TIME},1,1\n").channels == [5 * metres, 10 * metres]
-
-
-def test_the_depth_of_a_sites_soil_gives_its_sensors_no_unit(tmp_path) -> None:
-    with pytest.raises(UserError, match="--depths"):
-        read(tmp_path, f"Soil depth (cm),\ntime,5,10\n{TIME},1,1\n")
-
-
-def test_a_long_table_may_have_a_column_of_codes_and_a_gap_in_its_units(tmp_path) -> None:
+def test_a_long_table_may_have_a_column_of_flags_and_a_gap_in_its_units(tmp_path) -> None:
     rows = "".join(f"2025-01-1{day},5,1,{day % 2}\n" for day in range(4))
-    assert len(read(tmp_path, f"time,depth_m,temperature,code\n,NA,degC,\n{rows}").rows) == 4
+    assert len(read(tmp_path, f"time,depth_m,temperature,flag\n,NA,degC,\n{rows}").rows) == 4

@@ -148,7 +148,7 @@ def test_a_live_meshs_report_takes_what_came_home_from_the_archive(tmp_path: Pat
 @pytest.mark.parametrize(
     ("text", "mend"),
     [
-        ("time,deep\n2026-08-01,1\n", "such as time,0"),
+        ("time,deep\n2026-08-01,1\n", "`deep` names no depth"),
         ("time UTC,1,0.5\n2026-08-01,1,2\n", "each deeper"),
         ("time,0\n", "no temperatures"),
         ("2026-02-01T00:00,-8.5,-5.1\n2026-02-01T01:00,-8.4,-5.1\n", "each deeper"),

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from pymavlink import mavutil, mavwp
 
+from frostline.drone.mission_path import path_of
 from frostline.errors import UserError
 from frostline.formats.origin import Origin
 from frostline.geo.terrain import load_terrain
@@ -191,3 +192,15 @@ def test_a_file_that_is_cut_or_has_lost_a_line_is_refused(tmp_path: Path) -> Non
     path.write_text(path.read_text()[:-9])
     with pytest.raises(UserError, match="not a plan"):
         flown(path)
+
+
+@pytest.mark.parametrize(
+    ("separator", "mark"), [("\t", ","), (" ", ","), (",", "."), (", ", "."), (" , ", ".")]
+)
+def test_a_mission_has_the_same_path_whatever_its_separator_and_decimal_mark(
+    tmp_path, separator, mark
+) -> None:
+    path = as_text(tmp_path, [step(16, A), step(16, B)])
+    true = path_of(path)
+    path.write_text(path.read_text().replace(".", mark).replace("\t", separator))
+    assert path_of(path) == true

@@ -11,7 +11,7 @@ from tests.watch.watching import Watched
 @pytest.mark.parametrize(("taken_until", "left"), [(23, {"0": 41, "2": 5}), (25, {"2": 5})])
 def test_a_withdrawn_value_is_no_metric_and_load_warns_of_it(tmp_path, monkeypatch, taken_until, left):
     camp = Camp(tmp_path, monkeypatch, (0, 0.5, 2))
-    camp.submit(0, table("0,2", {20: "41,5"}), site=False)
+    camp.submit(0, table("0,2", {20: "41,5"}), "--unit", "C", site=False)
     camp.site.write_text(
         f'{ONE}[[borehole.correction]]\nname = "F"\ndiscard = true\ndepths_m = [0]\n'
         f"taken_until = {iso(taken_until)}\n"

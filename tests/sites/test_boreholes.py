@@ -98,7 +98,7 @@ def test_a_file_need_only_fit_the_deployment_of_its_rows(camp):
     )
     camp.submit(0, table("Old", {0: 1}))
     camp.submit(0, table("New", {1: 2}))
-    with pytest.raises(UserError, match="no columns headed `New`"):
+    with pytest.raises(UserError, match="no column headed `New`"):
         camp.submit(0, table("Old", {0: 1, 2: 3}))
     camp.fly()
     assert camp.series() == {0: [1], 1: [2]}
@@ -124,8 +124,8 @@ def test_two_loggers_of_one_borehole_merge_by_depth(camp):
     ("mote", "header", "options", "mend"),
     [
         (3, "0", (), "no deployment on mote 3"),
-        (0, "7", (), "a column for 7 m, which Ridge lacks"),
-        (0, "T1", (), "give `columns` in the site file"),
+        (0, "7", (), "a column for 7 m, and the deployment's depths are 0,0.5,2"),
+        (0, "T1", (), "each of `T1` in the site file's `columns`"),
         (0, "0", ("--depths", "0"), "--depths means nothing with --site"),
         (0, "0", ("--zone", "UTC+1"), "the site file says UTC-09:00"),
         (0, "0", (), "the site file does not have Ridge on mote 0 then"),

@@ -135,7 +135,7 @@ def test_a_slip_in_a_deployment_is_told_though_its_rows_are_empty_for_another(ca
     camp.site.write_text(
         f"{first}[[borehole.deployment]]\nmote = 0\nfrom = {iso(1)}\ncolumns = {{ T_2 = 0 }}"
     )
-    with pytest.raises(UserError, match="no columns headed `T_2`"):
+    with pytest.raises(UserError, match="no column headed `T_2`"):
         camp.submit(0, table("T1,T2", {0: "1,", 1: ",2"}))
 
 

@@ -20,7 +20,11 @@ def test_a_day_in_which_the_interval_changes(tmp_path, monkeypatch, old, new, ch
     )
     for mote, every in enumerate([old, new]):
         camp.submit(
-            mote, table("0", {hour: 24 * mote for hour in range(0, 72, every) if hour != lost}), hour=72
+            mote,
+            table("0", {hour: 24 * mote for hour in range(0, 72, every) if hour != lost}),
+            "--unit",
+            "C",
+            hour=72,
         )
     camp.fly(73)
     first, mean, last = camp.load().site.means("A", "1D")[0]

@@ -43,7 +43,7 @@ def test_they_join_no_borehole_that_lacks_one_of_their_columns_nor_one_of_two(ca
 def test_those_that_0_5_0_brought_home_join_none_that_says_how_to_read_its_files(camp, how):
     camp.pack_as_0_5_0()
     camp.site.write_text(ONE + how if how else ONE.replace("depths_m = [0, 0.5, 2]", "columns = [2, 0.5, 0]"))
-    camp.submit(0, table("0,0.5,2", {0: "30,31,32"}), site=False)
+    camp.submit(0, table("0,0.5,2", {0: "30,31,32"}), "--unit", "C", site=False)
     camp.fly()
     assert camp.series() == {} and "UNREAD: 1 readings" in camp.export()
 

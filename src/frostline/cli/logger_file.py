@@ -15,6 +15,7 @@ from frostline.cli.options import limit_s
 from frostline.cli.progress import status_line
 from frostline.errors import UserError
 from frostline.inputs.loggers.cuts import name_lines
+from frostline.inputs.loggers.description import Undescribed
 from frostline.inputs.loggers.profiles import UNTOLD, Logged, LoggedRow, Told, line_of, read_logged
 from frostline.inputs.loggers.table import lines_in
 from frostline.inputs.loggers.taken import Taken
@@ -25,6 +26,10 @@ _TELL_EVERY_S = 60.0  # of a wait, where no terminal shows the progress
 _CHECK_S_MIN = 30.0  # to ask after earlier rows, however short the timeout
 _DRAW_EVERY_ROWS = 50
 _FAULTS_NAMED = 5  # with their causes
+_TO_DESCRIBE = (
+    "to describe this logger once, correct these lines, replace each ?, and paste them into its deployment in"
+    " a site file, in place of any `depths_m`:"
+)
 _KEEP_FLYING = "keep flying meanwhile: a row is kept for the survey's window after its mote took it"
 
 
@@ -97,7 +102,14 @@ class LoggerFile:
         self.taken = taken or Taken()
         self._new = 0
         self._lines = lines_in(path)
-        self._logged = self._read(path, self._lines)
+        try:
+            self._logged = self._read(path, self._lines)
+        except Undescribed as error:
+            tell(f"{_TO_DESCRIBE}\n" + "\n".join(f"  {line}" for line in error.proposal))
+            also = (
+                f". Also, {error.fault}, or give --skip-bad-rows" if error.fault and not skip_bad_rows else ""
+            )
+            raise UserError(f"{error}{also}") from error
         if (faults := self._logged.faults) and not skip_bad_rows:
             others = f" (and {len(faults) - 1:,} more)" if len(faults) > 1 else ""
             rest = ". --skip-bad-rows takes the other rows" if self._logged.rows else ""

@@ -11,12 +11,15 @@ from frostline.errors import UserError
 
 if TYPE_CHECKING:
     from frostline.cli.logger_file import LoggerFile
+    from frostline.inputs.loggers.description import Decimals
 
 _NAMES = {
     "zone",
     "dates",
     "time_column",
     "depths",
+    "column",
+    "decimals",
     "unit",
     "ignore",
     "skip_bad_rows",
@@ -48,14 +51,28 @@ csv_options = all_of(
     click.option(
         "--dates", type=click.Choice(["ymd", "dmy", "mdy"]), help="The order in a date as 08/01/26."
     ),
-    click.option("--time-column", metavar="HEADING", help="Of the rows' times, if several could be."),
+    click.option(
+        "--time-column",
+        metavar="HEADING",
+        multiple=True,
+        help="The column of the rows' times. Give it again for a time of day that has its own.",
+    ),
+    click.option(
+        "--column",
+        metavar="HEADING=M",
+        multiple=True,
+        help="The depth of one column in metres, or - to leave it out. Give it once for each.",
+    ),
     click.option("--depths", metavar="M,M,...", help="Of the file's columns in turn; - leaves one out."),
     click.option("--unit", type=click.Choice(["C", "F", "K"]), help="Of the file's temperatures."),
     click.option(
         "--ignore",
-        metavar="TEXT",
+        metavar="HEADING",
         multiple=True,
-        help="A whole remark that only seems to name the rows' zone, or the heading of an unread column.",
+        help="A column to leave out. Give it once for each.",
+    ),
+    click.option(
+        "--decimals", metavar="N", help="How many the logger gives each value, so that a cut shows; or `any`."
     ),
     click.option("--skip-bad-rows", is_flag=True, help="Name rows that cannot be read, and take the others."),
     click.option(
@@ -71,9 +88,11 @@ def check_csv_options(is_csv: bool, in_hex: bool, of_csv: dict[str, Any]) -> Non
     elif in_hex:
         raise UserError("a logger's file is not hex; leave --hex out")
     elif of_csv["site"]:
-        refuse_options({"depths"}, "with --site")
+        refuse_options({"depths", "column"}, "with --site")
     else:
         refuse_options({"station"}, "without --site")
+    if of_csv["column"]:
+        refuse_options({"depths"}, "with --column")
     if of_csv["follow"]:
         refuse_options({"wait", "timeout"}, "with --follow")
 
@@ -94,27 +113,32 @@ def logger_file(
             f"--zone is {of_csv['zone']!r:.40}; give an offset or a place, such as {ZONE_EXAMPLES}, since an"
             " abbreviation may mean several zones"
         )
-    depths = None if of_csv["depths"] is None else list(map(_depth_in, of_csv["depths"].split(",")))
-    if depths and set(depths) == {None}:
-        raise UserError("--depths leaves every column out; give a depth for one at least")
+    entries = [] if of_csv["depths"] is None else of_csv["depths"].split(",")
+    depths = [_depth_in(entry, "--depths") for entry in entries]
+    by_heading = _columns_in(of_csv["column"])
+    for option, given in ("--depths", depths), ("--column", by_heading.values()):
+        if set(given) == {None}:
+            raise UserError(f"{option} leaves every column out; give a depth for one at least")
+    ignored = [*of_csv["ignore"], *(name for name, depth_m in by_heading.items() if depth_m is None)]
     logger, taken = None, Taken(record_for(*mote))
     told = Told(
         zone,
         of_csv["dates"],
-        depths,
+        depths or None,
         of_csv["unit"],
+        {name: depth_m for name, depth_m in by_heading.items() if depth_m is not None} or None,
+        ignored if ignored or by_heading else None,
+        of_csv["time_column"],
+        _decimals_in(of_csv["decimals"]),
         shown=ShownOrder(),
-        habits={},
-        time_column=of_csv["time_column"],
-        ignored=of_csv["ignore"],
         is_taken=taken.get,
     )
     if of_csv["site"]:
         from frostline.sites.logger_rows import SiteLogger
-        from frostline.sites.site_file import read_site
+        from frostline.sites.versions import read_and_copy
 
         logger = SiteLogger(
-            read_site(of_csv["site"]), mote[-1], of_csv["station"], told, taken, of_csv["again"]
+            read_and_copy(of_csv["site"]), mote[-1], of_csv["station"], told, taken, of_csv["again"]
         )
     return LoggerFile(
         given_or_shipped(path),
@@ -129,9 +153,29 @@ def logger_file(
     )
 
 
-def _depth_in(entry: str) -> float | None:
+def _columns_in(entries: Sequence[str]) -> dict[str, float | None]:
+    columns: dict[str, float | None] = {}
+    for entry in entries:
+        name, _, depth = entry.rpartition("=")
+        if not name or name in columns:
+            raise UserError(
+                f"--column has {entry!r:.60}; give each heading once, with its metres, as in T1=0.5"
+            )
+        columns[name] = _depth_in(depth, "--column")
+    return columns
+
+
+def _decimals_in(given: str | None) -> "Decimals | None":
+    if given is None or given == "any":
+        return "any" if given else None
+    if not (given.isdecimal() and len(given) == 1):
+        raise UserError(f"--decimals is {given!r:.20}; give a count from 0 to 9, or `any`")
+    return int(given)
+
+
+def _depth_in(entry: str, option: str) -> float | None:
     from frostline.inputs.loggers.columns import depth_in
 
     if (depth_m := depth_in(entry)) is None and entry.strip() != "-":
-        raise UserError(f"--depths has {entry!r:.20}; give metres, or - to leave a column out, as in 0,-,0.5")
+        raise UserError(f"{option} has {entry!r:.20}; give metres, or - to leave a column out")
     return depth_m

@@ -159,7 +159,10 @@ def _read_text(text: str, path: Path) -> MissionFile:
 
 
 def _item_in(line: str, count: int, where: str) -> Item:
-    fields = re.split(r"\s*,\s*|\s+", line)
+    """If spaces or tabs alone part all of its values, any comma in them is a decimal one."""
+    fields = line.replace(",", ".").split()
+    if len(fields) != _FIELDS or any(one.endswith(".") or one.startswith(".") for one in fields):
+        fields = re.split(r"\s*,\s*|\s+", line)
     if len(fields) != _FIELDS:
         raise UserError(f"{where}{len(fields)} values, where an item has {_FIELDS}; save the mission again")
     try:

@@ -25,7 +25,7 @@ from frostline.inputs.loggers.profiles import (
 from frostline.inputs.loggers.table import lines_in
 from frostline.inputs.loggers.taken import Taken
 from frostline.sites import records, serials
-from frostline.sites.stations import Channel, Deployment, Site, name_channel
+from frostline.sites.stations import Channel, Deployment, Site
 
 _ROWS_AT_ONCE = 512
 _NOISE = 1e-12  # as a part of its column's median value
@@ -49,6 +49,9 @@ class SiteLogger:
     ) -> None:
         self._taken, self._is_again = taken or Taken(), again
         deployed = site.by_mote.get(mote, [])
+        self._of_others = {
+            name for _, one in deployed if isinstance(one.columns, dict) for name in one.columns
+        }
         chosen = [(station, one) for station, one in deployed if {station.name, one.logger} >= set(names)]
         if not chosen:
             of = "".join(f" of {name!r:.70}" for name in names)
@@ -162,20 +165,22 @@ class SiteLogger:
         )
 
     def _values(self, path: Path, one: Deployment, read_as: Callable[[Told], Values]) -> Values:
-        told = Told(
-            _either(self._told.zone, one.zone, "zone"),
-            _either(self._told.dates, one.dates, "dates"),
-            one.columns if isinstance(one.columns, list) else None,
-            _either(self._told.unit, one.unit, "unit"),
-            one.columns if isinstance(one.columns, dict) else None,
-            "`columns` in the site file",
-            {name: field.unit for name, field in self._station.fields.items()},
-            one.trust_units,
-            self._told.shown,
-            time_column=_either(self._told.time_column, one.time_column, "time-column"),
-            ignored=(*self._told.ignored, *one.ignored),
-            habits=self._told.habits,
-            codes={channel: field.error_codes for channel, field in self._station.fields.items()},
+        given, fields = self._told, self._station.fields
+        told = given._replace(
+            zone=_either(given.zone, one.zone, "zone"),
+            dates=_either(given.dates, one.dates, "dates"),
+            unit=_either(given.unit, one.unit, "unit"),
+            decimals=_either(given.decimals, one.decimals, "decimals"),
+            time_columns=_either(given.time_columns or None, one.time_columns or None, "time-column") or (),
+            depths=one.columns if isinstance(one.columns, list) else None,
+            by_heading=one.columns if isinstance(one.columns, dict) else None,
+            ignored=(*(given.ignored or ()), *one.ignored) if one.ignored is not None else given.ignored,
+            in_site_file=True,
+            depths_m=one.channels if self._station.kind == "borehole" else (),
+            of_others=self._of_others,
+            field_units={name: field.unit for name, field in fields.items() if isinstance(name, str)},
+            trust_units=one.trust_units,
+            codes={channel: field.error_codes for channel, field in fields.items()},
         )
         values = read_as(told)
         has_codes = any(field.error_codes for field in self._station.fields.values())
@@ -183,11 +188,6 @@ class SiteLogger:
             raise UserError(
                 f"{path} is in {units[0]}, and once in °C an error code could pass for a temperature; add"
                 f' `unit = "{units[0]}"` to the deployment of {self._station.name} on mote {one.mote}'
-            )
-        if others := [channel for channel in values.channels if channel not in one.channels]:
-            raise UserError(
-                f"{path} has a column for {name_channel(others[0])} m, which {self._station.name} lacks on"
-                f" mote {one.mote}; check that it is that borehole's file, or give `columns` in the site file"
             )
         return values
 
@@ -262,6 +262,6 @@ def _without_noise(value: float | None, median: float) -> float | None:
 
 
 def _either(given: _Option | None, declared: _Option | None, key: str) -> _Option | None:
-    if given and declared and given != declared:
+    if given is not None and declared is not None and given != declared:
         raise UserError(f"--{key} is {given}, and the site file says {declared}; leave it out, or mend that")
-    return given or declared
+    return declared if given is None else given

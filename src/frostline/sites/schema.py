@@ -54,6 +54,9 @@ Revision = Annotated[
     int, Meta(ge=0, le=REVISIONS_MAX, description="the revision that `frostline site` shows, such as 1")
 ]
 Switch = Annotated[bool, Meta(description="true or false")]
+Decimals = Annotated[
+    Annotated[int, Meta(ge=0, le=99)] | Literal["any"], Meta(description='a count such as 2, or "any"')
+]
 DepthColumns = Annotated[
     list[_Depth | Literal["-"]] | dict[str, _Depth],
     Meta(
@@ -77,8 +80,11 @@ class DeploymentTable(Struct, kw_only=True):
     serial: Name | None = None
     zone: Line | None = None
     dates: Annotated[Literal["ymd", "dmy", "mdy"], Meta(description='"ymd", "dmy" or "mdy"')] | None = None
-    time_column: Line | None = None
-    ignore: Annotated[list[str], Meta(description='remarks or headings, such as ["qc"]')] | None = None
+    time_column: Annotated[str | list[str], Meta(description='headings, such as ["Date", "Time"]')] | None = (
+        None
+    )
+    ignore: Annotated[list[str], Meta(description='headings, such as ["Air"]')] | None = None
+    decimals: Decimals | None = None
 
 
 class StringTable(DeploymentTable, kw_only=True):

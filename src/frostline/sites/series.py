@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.formats.probe import MEASURED_C_MAX, STEPS_PER_DEGREE
-from frostline.inputs.loggers.columns import CONVERTED_DECIMALS, celsius
+from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius
 from frostline.sites.earlier import Sides, may_be_of_two_loggers, sides_in
 from frostline.sites.raw import SEVERAL_RUNS, Raw
 from frostline.sites.stations import UNNAMED, Channel, Correction, Station

@@ -48,15 +48,16 @@ class Deployment:
     dates: str | None
     unit: str | None
     trust_units: bool = False  # that its columns are in their fields' units, where a file leaves a doubt
-    time_column: str | None = None
-    ignored: tuple[str, ...] = ()
+    time_columns: tuple[str, ...] = ()
+    ignored: tuple[str, ...] | None = None  # the columns that are left out, if the site file lists them all
+    decimals: int | Literal["any"] | None = None
     formerly: tuple[str, ...] = ()  # its logger's earlier labels. "" stands for a time when it had none
     serial: str | None = None  # its logger's serial number
     has_unnamed_rows: bool = False  # the user says that its mote's rows without a site file are its own
 
     @property
     def says_how_to_read(self) -> bool:
-        return any([self.columns, self.zone, self.dates, self.time_column, self.unit not in (None, "C")])
+        return any([self.columns, self.zone, self.dates, self.time_columns, self.unit not in (None, "C")])
 
     def covers(self, times_s: Any) -> Any:
         return (self.from_s <= times_s) & (times_s < self.until_s)

@@ -1,5 +1,6 @@
 """A logger's file of ground temperatures, as payloads for a mote (docs/loggers.md).
 
-Makers differ in their title rows and headings, and all write a table. So there is one reader, and no make is
-named to it. What a file leaves open is asked for by an option, and is never guessed.
+A logger is described once (`description`), and each of its files is checked against that (`reading`). A
+heading supplies a depth, a unit or a zone only in a few exact forms, and titles are never read. Whatever
+stays open is asked, and is never guessed.
 """

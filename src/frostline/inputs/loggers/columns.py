@@ -1,113 +1,80 @@
-"""A column: whether its heading says that it holds temperatures, at which depth and in which unit."""
+"""What a heading says of its column, in the exact forms that docs/loggers.md lists, and what a cell holds."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from math import isfinite
-from typing import Any, NamedTuple
+from typing import Any
 
-from frostline.inputs.loggers.units import is_of_a_depth, unit_spelt, without_units
+from frostline.inputs.loggers.units import unit_spelt, without_degrees
 from frostline.inputs.tables import number_in
 
-CONVERTED_DECIMALS = 4
-# Converted to °C, these would pass for measurements.
-_CODES = {"F": {99.99, 99.999}, "K": {327.67, 327.68}}
-_COLDEST_F = -88  # so HOBO's -88.88 is a code, as are -99 and -100
-_METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "feet": 0.3048, "in": 0.0254, "inch": 0.0254}
-_LENGTH = r"(cm|mm|m|ft|feet|inch|in)(?:es)?(?![a-z])"
-_DEPTH = re.compile(rf"(?P<number>(?:(?<![a-z_])-)?\d*[.,]?\d+(?:e[-+]\d+)?)[ _(\[]*(?:{_LENGTH})?")
-_LENGTH_ALONE = re.compile(
-    r"(?:(?<![^\W_])|(?<=depth)|(?<=tiefe))(?<!\d )"
-    r"([cdm]?m|(?:[cz]enti|d[eé][cz]i|mill?[ií]|centí)m[eè]t[a-z]*|met(?:re|er)s?"
-    r"|ft|feet|foot|inch(?:es)?|in(?=\.? ?(?:[)\],]|$)))(?![^\W_])"
+METRES = {"m": 1, "cm": 0.01, "mm": 0.001, "ft": 0.3048, "in": 0.0254}
+
+_WORDS = r"(?:soil|ground|temp(?:erature)?|t[sg]?|[sg]t|depth|at|avg|mean|smp)"
+# A fraction or a sign must follow a separator: R writes `T1 5m` as `T1.5m`, and `T-5m` may be either side.
+_DEPTH = re.compile(
+    rf"(?:{_WORDS}[ _]*)*[(\[]?"
+    r"(?P<number>(?<![a-z])\d+[.,]\d+|^-\d+(?:[.,]\d+)?|0|[1-9]\d*|\d+(?=[ _]?[cm]m))"
+    rf"[ _]?[(\[]?(?P<unit>[cm]?m|ft|in)[)\]]?(?:[ _]+{_WORDS})*"
 )
-_OF_DEPTHS = re.compile("depths?|tiefen?|profondeurs?")
-_LISTED = re.compile(r"(depths|tiefen|profondeurs)\b.*\d ?([cm]m|ft|feet|inch)")
-_FORM_OF_A_DATE = re.compile(
-    r"(?<![a-z])[ymdhsjta]{1,4}(?:[-/:.][ymdhsjta]{1,4})+(?![a-z])|(?:yy|dd|hh)\W?mm|mm\W?(?:yy|dd|ss)"
-)
-# Any other word may make it another depth, as of snow or of the hole.
-_STATING_WORDS = re.compile(
-    r"all|the|are|is|in|en|of|given|sensors?|thermistors?|below|ground|surface|units?|uom"
-    r"|temperatures?|and|[cfk]"
-)
-_DEPTH_WORDS = re.compile(r"(soil|ground|temp(eratures?)?|t[sg]?|[sg]t|depth|[sgdz]$|at|avg|mean|smp)*")
+_BARE_DEPTH = re.compile(r"-?\d*[.,]?\d+(e-\d+)?")
+_LABEL = re.compile(r"LBL: ([^,)]*(?:,\d+[^,)]*)?)")  # HOBO's
+_OF_DEPTHS = re.compile(r"(?:depth|tiefe|profondeur)[sn]?(.*)", re.IGNORECASE)
 _MISSING = re.compile(
     r"|[-–—?*.]+|[-+]?(nan|inf(inity)?)|n\.?/?a\.?|null|none|nil|missing|no ?data|#[a-z/0]+[!?]?|\(?err.*",
     re.IGNORECASE,
 )
 _NO_MARK = re.compile(r"-?0\d\d+-?")
 _LEADING_ZERO = re.compile(r" -?0\d")
-_NO_TEMPERATURE = re.compile(
-    r"^(#|no\.?|nr\.?|record|index|id|line|unnamed: 0|notes?|comments?|remarks?|site|station|borehole)"
+# `--depths` counts the columns that this leaves, so a change here would shift the depths of users' commands.
+_HOUSEKEEPING = re.compile(
+    r"^(#|no\.?|nr\.?|record|recnbr|index|id|line|unnamed: 0|notes?|comments?|remarks?|site|station|borehole)"
     r"( \(.*)?$"
     r"|^#?hk-|^bat|volt|^ptemp|^panel|coupler|host conn|^st(opp|art)ed|end of file|^button|^(good|bad) batt"
     r"|\brh\b|%|^dew|lux\b|^intensity|^(pres|cond)\b"
     r"|(?<![a-z])(std?(ev|dev)|std|sd)(?![a-z])"
 )
-# Loggers and people end a row before these if they are empty.
 _OPTIONAL = re.compile(
     r"^$|^#?hk|note|comment|remark|flag|event|coupler|host conn|^st(opp|art)ed|end of file|^button|batt\b"
 )
 
 
-class Column(NamedTuple):
-    """One that may hold temperatures. Its depth and unit are None until they are known."""
-
-    place: int
-    heading: str
-    depth_m: float | None
-    unit: str | None
-    field: str = ""  # of another kind of sensor, if it holds that instead
-
-
-def column_headed(place: int, heading: str, below: Sequence[str], metres: float | None) -> Column | None:
-    """None for a counter, a battery or the like. `below` is from any rows of units, and a bare number is so
-    many `metres`."""
-    if _NO_TEMPERATURE.search(heading.lower()):
-        return None
-    words = " ".join([without_units(heading), *filter(is_of_a_depth, below)])
-    label = re.search(r"LBL: ([^,)]*(?:,\d+[^,)]*)?)", heading)  # HOBO's
-    return Column(place, heading, depth_in(label[1] if label else words, metres), None)
+def is_housekeeping(heading: str) -> bool:
+    """Whether it is a maker's heading for a counter, a battery, an event or the like."""
+    return bool(_HOUSEKEEPING.search(heading.lower()))
 
 
 def is_optional(heading: str) -> bool:
+    """Whether it heads notes or events, before which loggers and people end a row that has none."""
     return bool(_OPTIONAL.search(heading.lower()))
 
 
-def depth_in(heading: str, metres: float | None = 1) -> float | None:
-    """A number is a depth if it stands alone or has a unit. In T2 or #2 it may count the sensors."""
-    text = heading.strip().lower().replace("\N{MINUS SIGN}", "-")
-    if not (found := _DEPTH.search(text)) or (number := number_in(found["number"])) is None:
+def depth_in(heading: str, bare_m: float | None = 1) -> float | None:
+    """The depth in metres that a heading states. A number alone counts in steps of `bare_m`, if any."""
+    label = _LABEL.search(heading)
+    text = without_degrees(label[1] if label else heading).lower().replace("\N{MINUS SIGN}", "-")
+    text = re.sub(r"[(\[] *[)\]]| +(?=[)\]])", "", text).strip(" _,")
+    if _BARE_DEPTH.fullmatch(text):
+        number, step_m = text, bare_m
+    elif found := _DEPTH.fullmatch(text):
+        number, step_m = found["number"], METRES[found["unit"]]
+    else:
         return None
-    rest = text[: found.start()] + text[found.end() :]
-    if not found[2]:
-        return None if metres is None or rest.strip(" ()[]") else number * metres
-    return number * _METRES[found[2]] if _DEPTH_WORDS.fullmatch(re.sub(r"[\W_]", "", rest)) else None
+    may_have_thousands = step_m == METRES["mm"] and re.search(r"[.,]\d{3}$", number)
+    if step_m is None or may_have_thousands or (value := number_in(number)) is None:
+        return None
+    return round(value * step_m, 4) + 0.0
 
 
-def metres_of_a_bare_depth(heading: str, titles: Iterable[str]) -> tuple[float | None, str]:
-    """Or None, and the words that leave it open.
+def steps_of_depths(heading: str, cells: Sequence[str] = ()) -> set[float | None]:
+    """The units of bare depths, in metres, that a heading such as `Date/Depth (cm)` and any cells name.
 
-    A heading such as `Date/Depth (cm)` states it, and so does a title that says nothing else. Any other title
-    can only hint at it, which matters if nothing is stated.
+    None stands for a unit that is not known.
     """
-    stated: dict[float | None, str] = {}
-    hint = ""
-    for at, text in enumerate([heading, *titles]):
-        words = _FORM_OF_A_DATE.sub(" ", text.lower())
-        units = {_METRES.get(unit_spelt(one)) for one in _LENGTH_ALONE.findall(words)}
-        rest, is_of_depths = _OF_DEPTHS.subn(" ", _LENGTH_ALONE.sub(" ", words))
-        is_plain = all(map(_STATING_WORDS.fullmatch, re.findall(r"[^\W_]+", rest)))
-        if not units and re.match(r"\W*depth[ _]?(units?|uom)\W+[^\W\d]", words):
-            stated[None] = text
-        elif is_of_depths and (is_plain or not at):
-            stated |= dict.fromkeys(units, text)
-        elif (units - {1} and (is_of_depths or is_plain)) or _LISTED.search(words):
-            hint = hint or text
-    if len(stated) > 1:
-        return None, " and ".join(dict.fromkeys(stated.values()))
-    return next(iter(stated.items()), (None if hint else 1, hint))
+    found = _OF_DEPTHS.search(heading)
+    words = [re.sub(r"^[\W_]*(in )?|[\W_]+$", "", found[1] if found else ""), *cells]
+    return {METRES.get(unit_spelt(one.rstrip("."))) for one in words if not is_missing(one)}
 
 
 def value_in(cell: str) -> float | None:
@@ -129,11 +96,3 @@ def values_in(cells: list[str]) -> list[float | None]:
 
 def is_missing(cell: str) -> bool:
     return bool(_MISSING.fullmatch(cell))
-
-
-def celsius(value: float, unit: str) -> float | None:
-    if unit == "C":
-        return value
-    if value in _CODES[unit] or (unit == "F" and value <= _COLDEST_F):
-        return None
-    return (value - 32) / 1.8 if unit == "F" else value - 273.15

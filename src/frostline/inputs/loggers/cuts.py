@@ -1,7 +1,7 @@
 """The signs that a line was cut, as by a power cut. Such a line is named, and costs no other line.
 
-A cut leaves the start of a cell, which may be a whole value too. So being short never condemns a last cell.
-It is named only if a longer one that begins with it would fit its place in the file, and change the result.
+A cut leaves the start of a cell, which may be a whole value too. So a short number at the end of a line is
+known to be cut only if its logger writes fixed decimals. The size of a value is never taken as a sign.
 """
 
 import csv
@@ -9,13 +9,16 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from itertools import groupby, pairwise
-from statistics import mode
+from statistics import median_low, mode
 
 from frostline.inputs.loggers.times import Written, begins_as_a_date
+from frostline.inputs.tables import TITLE_ROWS_MAX, Record, number_in
 
 RARE_ROWS = 3  # more that end alike were not cut
 _CELL_LINES_MAX = 50
+_PADDED = re.compile(r"[.,]\d*0([eE].*|-?)$")
 _WHOLE_START = re.compile(
     r"\D|\d{4}|\d\d\W\w+\W\d{4}|\d+[,;\t]"
 )  # where 1.8.2026 may be the end of 21.8.2026
@@ -55,6 +58,82 @@ def without_open_quotes(lines: Sequence[str], separator: str, broken: dict[int, 
             kept[at] = ""
         at += count or 1
     return kept
+
+
+def without_run_ons(rows: list[Record], date: int, width: int, broken: dict[int, str]) -> list[Record]:
+    """A row that follows a cut one on its line ends a cell with its date, where most rows have none.
+
+    That, or any other cell too many, also moves the later ones to the right.
+    """
+    firsts, kept = [one.cells for one in rows[:TITLE_ROWS_MAX]], []
+    dated = Counter(at for cells in firsts for at, cell in enumerate(cells) if begins_as_a_date(cell))
+    usual = median_low(map(len, firsts or [[]]))
+    ends_empty = 2 * sum(any(cells[width - 1 :]) for cells in firsts) < len(firsts)
+    for line, cells in rows:
+        form = _form_of(re.sub(r"\d", "0", "".join(cells[date : date + 1])))
+        if (
+            form
+            and form.search("\n".join(cells[date + 1 :]))
+            and any(
+                (found := form.search(cell))
+                and (len(cells) > usual or " " not in cell[: found.start()])
+                and any(number_in(one) is not None for one in cells[at + 1 :])  # or it is a note
+                and 2 * dated[at] <= len(firsts)
+                for at, cell in enumerate(cells[date + 1 :], date + 1)
+            )
+        ):
+            broken[line] = "it has a second time, so a row was cut and the next ran on; part them"
+        elif ends_empty and len(cells) > max(usual, width) and cells[width - 1] and not any(cells[width:]):
+            broken[line] = f"{len(cells)} cells, where the others have {usual}, so its values may be shifted"
+        else:
+            kept.append(Record(line, cells))
+    return kept
+
+
+@lru_cache(maxsize=256)
+def _form_of(date: str) -> re.Pattern[str] | None:
+    """It finds a text that ends in a date which is written like this one, whose digits are zeros."""
+    if not begins_as_a_date(date):
+        return None
+    parts = re.findall(r"0+|[A-Za-z]+|.", date)
+    figures = {"0": r"\d\d?", "00": r"\d\d?"}
+    form = (
+        "[A-Za-z]+" if one.isalpha() else figures.get(one) or re.escape(one).replace("0", r"\d")
+        for one in parts
+    )
+    return re.compile("(?=(19|20)..[01].[0-3])" * date.isdecimal() + "".join(form) + "$", re.MULTILINE)
+
+
+def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
+    """Whether a cell that should repeat the `first` is a part of it, perhaps with the next row's after it."""
+    return (ends_its_line or cell.endswith(first)) and first.startswith(cell.removesuffix(first))
+
+
+def decimals_in(cell: str) -> int:
+    """The characters after a number's decimal mark, so that an exponent which is cut off counts too."""
+    return len(re.sub(r"^[^.,]*[.,]?|-$", "", cell))
+
+
+def fixed_decimals(cells: Sequence[str]) -> int | None:
+    """The decimals to which these numbers are padded, if they show that.
+
+    They do if one ends in a needless zero, none has more decimals, and nearly all have as many. A logger
+    that keeps a count of digits instead, as in -9.990 and -10.01, has no fixed decimals.
+    """
+    counts = Counter(map(decimals_in, cells))
+    most = max(counts, default=0)
+    full = {one for one in cells if decimals_in(one) == most}
+    if not any(map(_PADDED.search, full)) or counts[most] < RARE_ROWS * (len(cells) - counts[most]):
+        return None
+    digits = max(len(one.strip("+-")) for one in full)
+    return (
+        None if any(len(one.strip("+-")) >= digits for one in set(cells) - full if decimals_in(one)) else most
+    )
+
+
+def is_nearly_fixed(cells: Sequence[str]) -> bool:
+    """Whether all of these numbers but one at most have as many decimals."""
+    return max(Counter(map(decimals_in, cells)).values(), default=0) >= len(cells) - 1
 
 
 def cut_times(cells: Mapping[int, str], read: Mapping[int, Written]) -> dict[int, str]:

@@ -47,6 +47,10 @@ def begins_as_a_date(cell: str) -> bool:
     return bool(_BEGINS_AS_A_DATE.match(cell))
 
 
+def names_a_zone(cell: str) -> bool:
+    return bool(re.search(r":\d\d.*([-+−]\d|UTC|GMT|Z)", cell))
+
+
 def read_times(
     cells: Sequence[str], order: str | None, shown: ShownOrder | None = None
 ) -> list[Written | None]:

@@ -1,0 +1,3 @@
+# A logger is described once
+
+## Real files

@@ -1,0 +1,410 @@
+"""Checks a logger's file against its description, and reads its rows.
+
+Each row is given back or is named as left out, and so is each column. If anything is open, no row is given
+back, and one message asks every question.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from datetime import UTC, datetime, tzinfo
+from pathlib import Path
+from typing import NamedTuple
+
+from frostline.formats.probe import DEPTHS_MAX, is_error_code
+from frostline.inputs.loggers import columns
+from frostline.inputs.loggers.channels import check_fields, chosen, offered, temperature_units
+from frostline.inputs.loggers.cuts import RARE_ROWS, cut_times, decimals_in, fixed_decimals, is_nearly_fixed
+from frostline.inputs.loggers.description import OPEN, Decimals, Told, Undescribed, named
+from frostline.inputs.loggers.labels import Labels, is_a_label
+from frostline.inputs.loggers.long_form import Line, depths_offered, gathered, long_form, with_depths
+from frostline.inputs.loggers.table import Table, read_table
+from frostline.inputs.loggers.time_columns import CLOCK, ask_about_hours, time_columns, time_in, timelike
+from frostline.inputs.loggers.times import (
+    ShownOrder,
+    UnclearDates,
+    Written,
+    came_twice,
+    in_zone,
+    interval_among,
+    names_a_zone,
+    read_times,
+)
+from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius, without_degrees
+from frostline.inputs.loggers.zones import contradicts, stated_in
+from frostline.inputs.tables import Record, doubt_of_thousands, number_in
+from frostline.inputs.text import read_text
+
+_UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
+_HOW_ZONED = (
+    "the offset that the logger's clock keeps all year, such as UTC or UTC-9, or as a place if it follows"
+    " summer time, such as America/Anchorage"
+)
+_SAMPLED_ROWS = 200
+_VALUES_MIN = 8  # that show a logger's decimals. Fewer are often typed
+
+
+class Values(NamedTuple):
+    """All of a file, before it is packed. Each text names the file, and the line if it is of one."""
+
+    channels: list[float | str]  # the depth or field of each column
+    rows: list[tuple[datetime, int, list[float | None]]]  # each with its line. Temperatures are in °C
+    faults: list[str]  # of the rows that cannot be read
+    cut: str  # of a last line that was left out, since it may not be whole
+    notes: list[str]
+    units: list[str | None]  # in which each column of temperatures was written
+    events: list[int]  # the lines that have no value in these columns
+
+
+def read_values(path: Path, told: Told, text: list[str] | None = None) -> Values:
+    """Raises `Undescribed` if the file leaves questions open. An error code stays as it was written.
+
+    `text` is the file's lines, if they have been read.
+    """
+    return _Reader(read_table(path, text), told).values()
+
+
+class _Reader:
+    """Settles the columns when it is made, and reads the rows by them."""
+
+    def __init__(self, table: Table, told: Told) -> None:
+        self._table, self._told, self._faults = table, told, table.broken
+        self._questions: list[str] = []
+        self._notes: list[str] = []
+        self._events: list[int] = []
+        self._keys: dict[str, object] = {}  # of the description that is proposed
+        self._unread: list[int] = []  # the headed columns that are neither times nor values
+        self._signs_last = False  # whether a minus follows its number, as HOBOware may have it
+        self._ends_early = False  # whether just one row ends at its last value, and the others go on
+        self._is_sure = False  # whether the decimals are declared, or shown by enough numbers
+        self._is_cut = False  # whether the last line is left out, since the file may end within it
+        of_times: list[str] = []
+        self._times = time_columns(table, told, of_times)
+        self._long = form = long_form(table, told)
+        self._is_time_open = bool(of_times)
+        if form:
+            self._places = [form.value]
+            rows = with_depths(table, self._whole_rows(*form), form, self._times)
+            self._labels = self._labels_in(rows, form)
+            offers = depths_offered(table, self._sound(rows), form, self._times, self._labels.lengths, told)
+            self._channels = chosen(table, offers, told, self._questions) if offers else []
+        else:
+            offers = offered(table, told)
+            self._channels = chosen(table, offers, told, self._questions)
+            self._places = [one.place for one in self._channels]
+            self._labels = self._labels_in(rows := self._whole_rows(*self._places), self._places)
+        self._rows = self._sound(rows)
+        self._questions += self._labels.questions + of_times
+        self._units: list[str | None] = [None] * len(self._channels)
+        if told.field_units:
+            check_fields(table, self._channels, self._labels, told, self._questions)
+        else:
+            self._units = temperature_units(table, self._channels, self._labels, told, self._questions)
+        self._last = self._places.index(max(self._places))  # the channel that is furthest to the right
+        taken = {one.name for one in self._channels}
+        self._left_out = [one.name for one in offers if one.name not in taken and not one.has_words]
+
+    def values(self) -> Values:
+        table, lines = self._table, self._lines()
+        if self._long:
+            lines = gathered(lines, self._rows, self._long, self._channels)
+        timed = self._timed(lines)
+        faults = [f"{table.path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
+        if self._questions:
+            fault = next(iter(faults), "").removeprefix(f"{table.path}: ")
+            raise Undescribed(table.path, self._questions, self._proposal(), fault)
+        self._note_the_columns()
+        rows = self._in_celsius(timed)
+        cut = (
+            f"{table.path}: line {table.unended}: the file may be cut within this line, so it is left out; if"
+            " the line is whole, end it with a line break"
+        )
+        return Values(
+            [one.field or one.depth_m or 0.0 for one in self._channels],
+            rows,
+            faults,
+            cut * self._is_cut,
+            [f"{table.path}: {note}" for note in self._notes],
+            self._units,
+            self._events,
+        )
+
+    def _sound(self, rows: list[Record]) -> list[Record]:
+        return [one for one in rows if one.line not in self._faults]
+
+    def _whole_rows(self, *places: int) -> list[Record]:
+        """The rows that have the right number of cells.
+
+        A last line with no line break must not end in a time, a depth or a label, which may be cut unseen.
+        """
+        table, rows = self._table, []
+        width, needed = len(table.headings), max(*places, *self._times) + 1
+        labels = [at + 1 for at in range(width) if is_a_label(table, at)]
+        least = max(table.least_width(), needed, *labels)
+        open_ends = {*labels, max(self._times) + 1, *([self._long.depth + 1] if self._long else [])}
+        unheaded = [
+            at for at in range(self._times[0], width) if not table.headings[at] and at not in self._times
+        ]
+        for line, cells in table.rows:
+            if line == table.unended and (len(cells) < least or len(cells) in open_ends):
+                self._is_cut = True
+            elif len(cells) < least or any(cells[width:]) or any(any(cells[at : at + 1]) for at in unheaded):
+                self._faults[line] = f"{len(cells)} values; give one for each of {named(table.names):.600}"
+            else:
+                rows.append(Record(line, cells))
+        return rows
+
+    def _labels_in(self, rows: list[Record], places: Sequence[int]) -> Labels:
+        table, told = self._table, self._told
+        self._unread = [
+            at for at, name in enumerate(table.names) if name and at not in (*self._times, *places)
+        ]
+        for at in self._times:
+            if told.ignores(table.names[at]):
+                self._questions.append(f"`{table.names[at]:.60}` cannot be ignored while it is read")
+        heeded = [at for at in self._unread if not told.ignores(table.names[at])]
+        if not self._is_time_open:
+            unknown = [
+                at for at in heeded if not (is_a_label(table, at) or table.names[at] in told.of_others)
+            ]
+            times = [time_in(cells, self._times) for _, cells in rows]
+            ask_about_hours(table, times, unknown, bool(self._long), self._questions)
+        return Labels(table, rows, heeded, self._times, bool(self._long))
+
+    def _lines(self) -> list[Line]:
+        """The values of each row. A faulty row is kept too, since its time may raise a question."""
+        table, times, lines = self._table, self._times, []
+        last, decimals = max(self._places), self._decimals()
+        grouping = table.grouping() if self._told.field_units else ""  # no temperature has thousands
+        for line, cells in self._rows:
+            own = [cells[at] for at in self._places]
+            values = columns.values_in(own)
+            if len(cells) == last + 1 and not self._ends_whole(line, cells[last], decimals):
+                continue
+            if (
+                not any(own)
+                and any(cells[max(last, *times) + 1 :])
+                and not (self._told.with_events or self._long)
+            ):
+                self._events.append(line)  # as HOBO notes an event
+                continue
+            if not all(cells[at] for at in times[1:]):
+                self._faults[line] = "its time of day is lacking; write it as 14:00"
+            elif times[1:] and cells[times[1]][0].isdecimal() and not CLOCK.match(cells[times[1]]):
+                self._faults[line] = (
+                    f"`{table.names[times[1]]:.50}` is {cells[times[1]]!r:.20}; write it as 14:00"
+                )
+            for at, cell, value in (
+                zip(self._places, own, values, strict=True) if grouping or None in values else ()
+            ):
+                if value is None and not columns.is_missing(cell):
+                    mend = f"make it a {'number' if grouping else 'temperature'}, or leave it empty"
+                    self._faults.setdefault(line, f"`{table.names[at]:.50}` is {cell!r:.20}; {mend}")
+                elif grouping and value and (doubt := doubt_of_thousands(cell, value, grouping)):
+                    self._faults[line] = f"`{table.names[at]:.50}` {doubt}"
+            if not (self._long and line in self._faults):
+                lines.append(Line(line, time_in(cells, times), values))
+        return lines
+
+    def _decimals(self) -> Decimals:
+        """The decimals of the last column that is taken, by the description or else by its own numbers."""
+        last, ended = max(self._places), [cells for line, cells in self._rows if line != self._table.unended]
+        numbers = [cells[last] for cells in ended if self._is_measured(cells[last])]
+        shown = fixed_decimals(numbers)
+        if len(numbers) < _VALUES_MIN or (
+            not shown and is_nearly_fixed(numbers)
+        ):  # other columns may show it
+            others = (cells[at] for cells in ended[:_SAMPLED_ROWS] for at in self._places if at != last)
+            shown = fixed_decimals(numbers := numbers + list(filter(self._is_measured, others)))
+        widths = Counter(map(len, ended))
+        self._ends_early = (
+            last + 1 < len(self._table.headings) and widths[last + 1] == 1 < len(ended) - RARE_ROWS + 1
+        )
+        self._signs_last = any(cells[at][1:].endswith("-") for cells in ended for at in self._places)
+        self._is_sure = self._told.decimals is not None or len(numbers) >= _VALUES_MIN
+        decimals = self._told.decimals if self._told.decimals is not None else shown or "any"
+        self._keys["decimals"] = decimals if self._is_sure else None
+        if any(len(cells) == last + 1 for cells in ended) and self._is_sure and decimals in ("any", 0):
+            name = self._table.names[last]
+            self._notes.append(f"`{name:.60}` is not checked for cuts, since it has no fixed decimals")
+        return decimals
+
+    def _is_measured(self, cell: str) -> bool:
+        """Whether a cell of the last column is a number, and no error code, which has a length of its own."""
+        if (value := columns.value_in(cell)) is None or not self._channels:
+            return False
+        channel, unit = self._channels[self._last], self._units[self._last]
+        if value in (self._told.codes or {}).get(channel.field or channel.depth_m or 0.0, ()):
+            return False
+        if not is_error_code(value) or (channel.field and value > 0):
+            return True
+        value_c = celsius(value, unit or "C")
+        return value_c is not None and not is_error_code(value_c)
+
+    def _ends_whole(self, line: int, cell: str, decimals: Decimals) -> bool:
+        """Whether a value that ends its line may be taken. If not, the line is named."""
+        is_fixed = isinstance(decimals, int) and decimals > 0
+        is_short = isinstance(decimals, int) and decimals_in(cell) < decimals
+        if line == self._table.unended:
+            may_grow = is_short or not is_fixed or (self._signs_last and not cell.endswith("-"))
+            self._is_cut = (
+                may_grow or (decimals == 1 and self._told.decimals is None) or not self._is_measured(cell)
+            )
+            return not self._is_cut
+        if is_short and self._is_sure and (cell == "-" or self._is_measured(cell)):
+            self._faults[line] = (
+                f"{cell!r:.20} has fewer decimals than {decimals}, so it may be cut; if it is whole, add"
+                f" zeros, or make {self._told.option('decimals')} any"
+            )
+        elif self._ends_early and (is_short or not is_fixed):
+            self._faults[line] = (
+                "it ends before the other rows do, so it may be cut; if it is whole, add its empty cells"
+            )
+        return line not in self._faults
+
+    def _timed(self, lines: list[Line]) -> list[tuple[datetime, Line]]:
+        table, times = self._table, self._times
+        for at in timelike(table) if self._is_time_open else ():  # so that no answer leads to a new question
+            if at not in times and table.mostly(at, lambda cell: not CLOCK.match(cell)):
+                self._written(table.column(at), [at])
+        written, zone = self._written([line.time for line in lines], times)
+        which = f"`{table.names[times[0]]:.50}`" if times[0] else "the first column"
+        read = [(time, line) for time, line in zip(written, lines, strict=False) if time]
+        for time, line in zip(written, lines, strict=False):
+            if not time:
+                cause = ", which may be a spreadsheet's count of days" if number_in(line.time) else ""
+                fault = f"{which} is no time, but {line.time!r:.40}{cause}; write it as 2026-08-01T14:00"
+                self._faults.setdefault(line.number, fault)
+        if max(times) > max(self._places):
+            self._name_cut_times(read)
+        if not zone:
+            return []
+        timed = []
+        for placed, (time, line) in zip(in_zone([time for time, _ in read], zone), read, strict=True):
+            if isinstance(placed, str):
+                self._faults.setdefault(line.number, placed)
+            elif line.may_be_mixed and came_twice(time, zone):
+                self._faults[line.number] = (
+                    f"{time.time} came twice in {zone}, and not every depth has both; add the offsets"
+                )
+            elif line.number not in self._faults:
+                timed.append((placed, line))
+        return timed
+
+    def _name_cut_times(self, read: list[tuple[Written, Line]]) -> None:
+        """A cut spoils one line, which in a table with a row for each depth is one value."""
+        last, rows = max(self._times), dict(self._rows)
+        cut = cut_times(
+            {one.number: rows[one.number][last] for _, one in read}, {one.number: time for time, one in read}
+        )
+        for _, (line, _, values, _) in read:
+            if (
+                line in cut
+                and len(rows[line]) == last + 1
+                and not (self._long and len(values) - values.count(None) > 1)
+            ):
+                self._faults[line] = cut[line]
+
+    def _written(self, cells: list[str], places: Sequence[int]) -> tuple[list[Written | None], tzinfo | None]:
+        """Each time as it is written, and the zone of those that name none. A question leaves these empty."""
+        told, written = self._told, list[Written | None]()
+        shown = told.shown or ShownOrder()
+        if interval := interval_among(cells, told.zone):
+            self._questions.append(
+                f"{interval!r:.40} may be an interval, so give each row one time, such as its end"
+            )
+            return [], None
+        try:
+            written = read_times(cells, told.dates, shown)
+            self._keys.setdefault("dates", told.dates or shown.order)
+            zoneless = [one for one in written if one and not one.time.tzinfo]
+            # A rare word after a time is that row's fault, and no reason to ask.
+            zoneless = [one for one in zoneless if not one.zone_word or 2 * len(zoneless) > len(written)]
+            needs_a_zone = bool(zoneless)
+        except UnclearDates as error:
+            self._questions.append(str(error).replace("--dates", told.option("dates")))
+            self._keys["dates"] = OPEN
+            zoneless, needs_a_zone = [], not all(map(names_a_zone, cells))
+        if not needs_a_zone:
+            return written, told.zone or UTC
+        return written, self._zone_of(places, [one.time for one in zoneless if not one.zone_word])
+
+    def _zone_of(self, places: Sequence[int], times: Sequence[datetime]) -> tzinfo | None:
+        table, told = self._table, self._told
+        cells = (row[at] for row in (table.headings, *table.below) for at in places)
+        words = without_degrees(
+            " ".join(filter(None, [*cells, *self._labels.zones, *_zone_beside(table.path)]))
+        )
+        stated, option = stated_in(words), told.option("zone")
+        zone = told.zone or stated
+        if told.zone and contradicts(words, told.zone, times):
+            mend = f"leave out {option}" if stated else f"give {option} the zone that it means"
+            self._questions.append(
+                f"its times are headed {words!r:.80}, which is not {told.zone}, so {mend}"
+                + f", as {_HOW_ZONED}" * (not stated)
+            )
+            zone = None
+        elif not zone:
+            self._questions.append(
+                f"its times state no zone in a known form, so give {option}, as {_HOW_ZONED}"
+            )
+        self._keys["zone"] = str(zone or stated or OPEN)
+        return zone
+
+    def _in_celsius(
+        self, timed: list[tuple[datetime, Line]]
+    ) -> list[tuple[datetime, int, list[float | None]]]:
+        units = [(place, unit) for place, unit in enumerate(self._units) if unit]
+        codes, is_in_celsius = [], all(unit == "C" for _, unit in units)
+        for _, (number, _, values, _) in timed:
+            if is_in_celsius and not is_error_code(max(map(abs, filter(None, values)), default=0)):
+                continue
+            for place, unit in units:
+                if (value := values[place]) is None:
+                    continue
+                value_c = celsius(value, unit)
+                if value_c is None or is_error_code(value_c):
+                    codes.append((value, number))
+                if value_c is not None and unit != "C":
+                    values[place] = round(value_c, CONVERTED_DECIMALS)
+        if codes:
+            self._notes.append(
+                f"error codes count as missing, such as {codes[0][0]:g} in line {codes[0][1]} ({len(codes):,}"
+                " in all)"
+            )
+        return [(time, line.number, line.values) for time, line in timed]
+
+    def _note_the_columns(self) -> None:
+        """Says how each column is read, unless the file is a plain table or the description says it all."""
+        told, notes = self._told, []
+        names = [self._table.names[at] for at in self._unread] + self._left_out * bool(self._long)
+        if others := [one for one in names if not told.ignores(one) and one not in told.of_others]:
+            notes.append(f"these columns are left out: {named(others)}")
+        both = list(zip(self._channels, self._units, strict=True))
+        if any(unit and (unit != "C" or number_in(one.name) != one.depth_m) for one, unit in both):
+            words = [f"`{one.name:.60}` as {_UNIT_NAMES[unit]} at {one.depth_m:g} m" for one, unit in both]
+            words = words if len(words) <= DEPTHS_MAX else [*words[:3], "and so on", words[-1]]
+            notes.append(f"it is read with {', '.join(words)}")
+        self._notes[:0] = notes
+
+    def _proposal(self) -> dict[str, object]:
+        """The keys of a deployment that describe this file, as far as it and the user have said."""
+        table, told, units = self._table, self._told, set(self._units)
+        rivals = [table.names[at] for at in timelike(table) if at in self._unread and not self._is_time_open]
+        unit = OPEN if None in units else told.unit or (units.pop() if len(units) == 1 else None)
+        return {
+            "columns": {
+                one.name: one.field or (OPEN if one.depth_m is None else one.depth_m)
+                for one in self._channels
+            },
+            "ignore": list(dict.fromkeys([*(told.ignored or ()), *self._left_out, *rivals])),
+            "time_column": [OPEN] if self._is_time_open else [table.names[at] for at in self._times],
+            "unit": None if told.field_units else unit,
+        } | self._keys
+
+
+def _zone_beside(path: Path) -> list[str]:
+    """GTN-P's download has the zone in a second file, and so has an export for it."""
+    borehole = path.stem.partition("-Dataset_")[0]
+    if not (beside := path.with_name(f"{borehole}.metadata.txt")).is_file():
+        return []
+    return [line for line in read_text(beside, errors="replace").split("\n") if line.startswith("Timezone:")]
