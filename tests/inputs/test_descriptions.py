@@ -17,7 +17,7 @@ from frostline.inputs.loggers import zones
 from frostline.inputs.loggers.columns import depth_in
 from frostline.inputs.loggers.profiles import Told, read_values
 from frostline.inputs.loggers.zones import zone_named
-from tests.sites.camp import ONE, Camp, at
+from tests.sites.camp import JOINED, ONE, Camp, at
 from tests.support.commands import frostline
 
 DEPTHS = 0, 0.5, 2
@@ -120,7 +120,7 @@ def test_whoever_follows_the_first_message_gets_every_value_right(tmp_path, monk
     for seed in range(60):
         (folder := tmp_path / str(seed)).mkdir()
         logger, camp = Logger(Random(seed)), Camp(folder, monkeypatch, DEPTHS)
-        camp.site.write_text(ONE)
+        camp.site.write_text(JOINED)
         (file := folder / "logger.csv").write_text(logger.text)
         if message := submit(*["--site", camp.site] * (way == "pasted")):
             asked += 1
