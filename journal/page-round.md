@@ -105,6 +105,7 @@ An owner is *still* when no child is awaited, and 300 s have brought fewer than 
     The owner solves each row and then each batch, checks the digests, and serves the page under its old name, with no receipts. So **any mote can rebuild a page,** and none need keep one.
 27. **Release.** If a fresh page could seal on those present and this one cannot, or if it cannot be rebuilt, the outcome is `RELEASED` and its readings are free. Only then is a stored page of Q holders stored again.
 
+Rules 25 to 27 were never built. [The late seal](late-seal.md) replaces them.
 Newest first, one late turn for each fresh one clears a backlog within its own wait, or twice that after a split into halves.
 
 ## What else can happen

@@ -1,5 +1,7 @@
 # When a pending reading goes again
 
+[A census](census.md) has since replaced the sample of ids that this page chose.
+
 ## The problem
 While nothing can seal, a reading is stored once. If its holders are later replaced, and its source then dies, it is lost though the source had hours in which to send it again (M21).
 A source knew only the size of a round and its own neighbours. Four histories lost a reading on the new store, or could: distant holders were replaced; neighbours were replaced twice in a window;

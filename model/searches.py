@@ -39,6 +39,10 @@ _RETIRED = "ROLL_CALLS=1 RETIREMENTS=2 ADDED=2 NEED_MAX=1 TALLIES=1"
 _GIVEN_UP = "GIVES_UP=1 PAGES=2 TALLIES=1 FAULTY=1"
 _RELAPSES = "RELAPSES=1 NEED_MAX=1 TALLIES=1"
 _FEW_ECHOES = "ECHOES=1 FAILS=1 VISITS=1 JOINS=1"
+_TOPPED_UP = "TOPS_UP=1 FAULTY=1"
+_WRITTEN_OFF = "ROLL_CALL=1 FAULTY=1"
+_LATER = "ROLL_CALL=1 FAULTY=1 LONG=1"
+_STANDINGS = "STANDINGS=1 TOPS_UP=1 FAULTY=1"
 
 _BLIND = "cannot decode"
 _DISORDER = "out of order"
@@ -46,6 +50,8 @@ _DOUBLED = "a sound mote is doubled"
 _VOTE_LOST = "neither had nor awaited"
 _HIDDEN = "a pending reading is hidden"
 _FALSE_COMPLETE = "`complete` is false"
+_FALSE_CURRENT = "falsely `current`"
+_UNCOUNTED = "without its exception"
 
 SEARCHES = (
     _holds("pages", "overlap-and-a-roll-call", "PAGES=2 ROLL_CALLS=1 NEED_MAX=1"),
@@ -179,6 +185,46 @@ SEARCHES = (
     _finds("verdicts", "mutant-mark-outlasts-a-boot", _UNTOLD, "is told no time", _FALSE_COMPLETE),
     _finds("verdicts", "goal-restarts-in-turn", "FAULTY=3", "boots", "boots", "boots"),
     _finds("verdicts", "goal-frontier-moves", _CARRIED),
+    _holds("late", "a-roll-call-and-a-later-page", _LATER),
+    _holds("late", "top-ups", _TOPPED_UP),
+    _holds("late", "top-ups-two-faulty", "TOPS_UP=1 FAULTY=2"),
+    _holds("late", "top-ups-and-a-later-page", f"{_TOPPED_UP} LONG=1"),
+    _holds("late", "a-roll-call", _WRITTEN_OFF),
+    _holds("late", "a-roll-call-and-top-ups", f"{_WRITTEN_OFF} TOPS_UP=1"),
+    _holds("late", "standings", _STANDINGS),
+    _holds("late", "standings-two-faulty", "STANDINGS=1 TOPS_UP=1 FAULTY=2"),
+    _holds("late", "standings-and-a-roll-call", f"{_WRITTEN_OFF} STANDINGS=1"),
+    _finds("late", "mutant-late-vote-leaves-no-record", _WRITTEN_OFF, "frontier moves", _FALSE_COMPLETE),
+    _finds("late", "mutant-hole-leaves-the-vote", _WRITTEN_OFF, "frontier moves", _FALSE_COMPLETE),
+    _finds("late", "hole-leaves-a-standing", f"{_STANDINGS} MUTANT_HOLE_LEAVES_THE_VOTE", _FALSE_CURRENT),
+    _finds("late", "mutant-index-is-not-read-back", _TOPPED_UP, "frontier moves", _FALSE_COMPLETE),
+    _finds("late", "mutant-late-vote-out-of-order", f"{_TOPPED_UP} LONG=1", "out of order", _FALSE_COMPLETE),
+    _finds("late", "mutant-old-votes-count", _STANDINGS, _FALSE_CURRENT),
+    _finds("late", "mutant-list-is-counted-under-a-later-roster", _LATER, "writes off", _FALSE_COMPLETE),
+    _finds("late", "goal-seals-behind-the-frontier", _WRITTEN_OFF, "frontier moves", "votes late"),
+    _finds("late", "goal-current-after-a-restart", _STANDINGS, "boots", "votes late"),
+    _holds("lacking", "a-reboot", ""),
+    _finds("lacking", "mutant-counts-are-sent-as-news", "", "goes again", _UNCOUNTED),
+    _finds(
+        "lacking", "mutant-last-report-replaces", "", "report 1 is taken", "report 0 is taken", _UNCOUNTED
+    ),
+    _finds("lacking", "mutant-children-merge-by-maximum", "", _UNCOUNTED),
+    _finds("lacking", "mutant-replaced-child-is-forgotten", "", "reboots", _UNCOUNTED),
+    _finds("lacking", "mutant-new-wave-forgets-the-counts", "", "floods again", _UNCOUNTED),
+    _finds("lacking", "goal-count-is-exact", "", "is taken"),
+    _holds("held", "a-quorum-of-two", "QUORUM=2"),
+    _holds("held", "a-quorum-of-three", ""),
+    _holds("held", "a-quorum-of-four", "QUORUM=4"),
+    _finds("held", "mutant-source-counts-itself", "", "held by too few"),
+    _finds("held", "mutant-held-needs-no-quorum-bound", "QUORUM=2", "keepers .* cannot decode"),
+    _finds("held", "mutant-held-needs-no-three-fifths", "", "keepers .* cannot decode"),
+    _finds("held", "mutant-stored-is-enough", "", "erased with no proof"),
+    _finds("held", "mutant-held-shares-go-first", "", "drops an unsealed share", _BLIND),
+    _finds("held", "mutant-receipt-goes-with-the-reading", "", "fate is unknown"),
+    _finds("held", "mutant-one-bound-for-the-list", "", "a late round", _BLIND),
+    _finds("held", "mutant-any-page-makes-a-voter", "", "a late round", _BLIND),
+    _finds("held", "mutant-outcome-is-a-span-of-time", "", "bits 5", _BLIND),
+    _finds("held", "goal-seals-after-its-erasure", "QUORUM=2", "erases", "a late round"),
     _holds("keys", "two-changes", ""),
     _finds("keys", "mutant-gossip-while-changing", ""),
     _finds("keys", "mutant-key-with-any-roster", ""),
