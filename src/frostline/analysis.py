@@ -484,7 +484,7 @@ def _compact(readings: Readings) -> Readings:
         tuple(states),
         ("",) * count,
         tuple(readings.is_corrected),
-        tuple(readings.is_doubted),
+        tuple(readings.between_s),
         array("i", readings.flight),
     )
 

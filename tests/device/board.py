@@ -13,11 +13,10 @@ from frostline.device.flash import open_flash
 from frostline.device.folder import MoteFolder
 from frostline.device.radio import radio_opener
 from frostline.device.settings_file import MoteSettings
-from frostline.drone.corrections import correction_of
-from frostline.drone.decode import Recovered
+from frostline.drone.clock_errors import Correction
 from frostline.drone.state import SurveyState
 from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
-from frostline.formats.reading import stamp_s_of
+from frostline.formats.reading import IN_DOUBT, salt_of, stamp_s_of
 from frostline.formats.survey import Survey
 from tests.support.bench import free_radio
 from tests.support.mote_host import SEGMENT_READINGS, _OneKey
@@ -99,7 +98,8 @@ class Board:
         )
         dialogue = visit_mote(context, CONFIG.mote, business)
         told = run_dialogue(dialogue, lambda frame: list(self.mote.handle_request(frame, time.time())))
-        return correction_of(told, round(true_s), round(true_s), False)
+        is_marked = told.run_readings and told.run_salt & IN_DOUBT
+        return Correction.of(told, round(true_s), round(true_s)) if is_marked else None
 
     def lose_side_files(self):
         for path in self.folder.fates, self.folder.clock_setting:
@@ -122,5 +122,4 @@ class Board:
 
 def dated_s(reading, correction):
     at_s = stamp_s_of(reading)
-    found = Recovered(**dict.fromkeys(Recovered._fields) | {"reading": reading, "at_s": at_s})
-    return at_s + correction.step_s if correction and correction.covers(found) else at_s
+    return at_s + correction.step_s if correction and correction.covers(salt_of(reading), at_s) else at_s

@@ -2,7 +2,9 @@
 
 from pathlib import Path
 
+import pandas as pd
 import pytest
+import xarray
 
 from frostline import analysis
 from frostline.csv_files import rows_of
@@ -69,14 +71,21 @@ def exported(desk: Desk) -> dict[str, dict[str, str]]:
 
 
 def dating_of(desk: Desk, *offers: tuple[str, float]) -> list[str]:
-    """After a flight. Whatever is not in doubt must be right."""
+    """After a flight. Each time is right, or is in doubt and lies within its bounds.
+
+    One that a visit has moved to the right time counts as corrected, whether or not it is in doubt too.
+    """
     desk.fly("--trust-clock")
-    rows = exported(desk)
+    rows, datings = exported(desk), []
     for reading, at in offers:
-        assert (
-            abs(float(rows[reading]["at"]) - at) < MINUTE_HOURS or rows[reading].get("dating") == "in doubt"
-        )
-    return [rows[reading]["dating"] for reading, _ in offers]
+        row = rows[reading]
+        is_right = abs(float(row["at"]) - at) < MINUTE_HOURS
+        if row["dating"] == "in doubt":
+            assert float(row["earliest"]) <= at <= float(row["latest"])
+        else:
+            assert is_right and not row["earliest"]
+        datings.append("corrected" if is_right and row["at"] != row["stamped_at"] else row["dating"])
+    return datings
 
 
 @pytest.mark.parametrize("lead_hours", [5, 0, -400_000])
@@ -132,17 +141,32 @@ def test_a_time_that_cannot_be_corrected_is_marked_in_every_export(tmp_path, mon
     else:
         desk._leads_s[2] = 7 * HOUR_S
     assert dating_of(desk, before, offer(desk)) == ["in doubt", "corrected"]
-    time, exports = exported(desk)[before[0]]["time"], tmp_path / "exports"
-    said = frostline("export", tmp_path / "drone/archive.sqlite", "--out", exports, "--netcdf")
-    assert "TIME IN DOUBT: 1 " in said.stdout
-    assert f"# times_in_doubt={time}\n" in (exports / "boreholes/mote-2.csv").read_text()
-    assert b"time_in_doubt" in (exports / "boreholes/mote-2.nc").read_bytes()
-    assert (exports / "motes.geojson").read_text().count('"times_in_doubt": 1') == 1
+    rows, exports = [row for row in exported(desk).values() if row["earliest"]], tmp_path / "exports"
+    assert len(rows) == 30  # the two profiles, and all that it had taken by its wrong clock before
+    bounds = {
+        row["time"]: f"{row['earliest_time']}/{row['latest_time']}"
+        for row in rows
+        if row["payload"] == PROFILE.hex()
+    }
+    said = frostline("export", tmp_path / "drone/archive.sqlite", "--out", exports, "--netcdf", "--parquet")
+    assert "TIME IN DOUBT: 30 " in said.stdout
+    lines = f"# times_in_doubt={' '.join(bounds)}\n# their_bounds={' '.join(bounds.values())}\n"
+    assert lines in (exports / "boreholes/mote-2.csv").read_text()
+    assert (exports / "motes.geojson").read_text().count('"times_in_doubt": 30') == 1
+    with xarray.open_dataset(exports / "boreholes/mote-2.nc") as dataset:
+        tables = [dataset[["time_in_doubt", "earliest", "latest"]].to_dataframe()]
+    tables.append(pd.read_parquet(exports / "temperatures.parquet").query("depth_m == 0"))
+    for table in tables:
+        assert table["time_in_doubt"].all()
+        assert [f"{a:%FT%TZ}/{b:%FT%TZ}" for a, b in zip(table.earliest, table.latest, strict=True)] == [
+            *bounds.values()
+        ]
+    assert pd.read_parquet(exports / "readings.parquet")["latest_time"].count() == 30
     with pytest.warns(analysis.SurveyWarning) as warned:
         data = analysis.load(tmp_path / "drone")
-        assert list(data.readings.query("time_in_doubt")["reading"]) == [before[0]]
-        assert data.temperatures["time_in_doubt"].sum() == 2
-        assert data.to_xarray()["time_in_doubt"].sum() == 1
+        assert {*data.readings.query("time_in_doubt")["reading"]} == {row["reading"] for row in rows}
+        assert data.temperatures["time_in_doubt"].sum() == 4
+        assert data.to_xarray()["time_in_doubt"].sum() == 2
     assert any("TIME IN DOUBT" in str(one.message) for one in warned)
 
 
@@ -157,6 +181,29 @@ def test_a_step_that_may_be_later_drift_moves_no_reading(tmp_path, monkeypatch) 
         desk.wait(24 * HOUR_S)
         desk._leads_s[2] += 6
     assert dating_of(desk, taken) == dating_of(desk, taken) == ["in doubt"]
+
+
+@pytest.mark.parametrize("rate", [0.02, -0.02])
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_a_crystal_that_is_far_out_leaves_each_time_within_its_bounds(
+    tmp_path, monkeypatch, rate, has_rebooted
+):
+    """After a reboot with no real-time clock, its drift looks just like an outage."""
+    desk = begun(tmp_path, monkeypatch, 0)
+    desk.wait(HOUR_S)
+    desk.fly("--trust-clock")
+    if has_rebooted:
+        desk.awake()[2].mote.doubt_clock()
+    taken = []
+    for _ in range(8):
+        taken.append(offer(desk))
+        desk.wait(HOUR_S + 7)
+        desk._leads_s[2] += rate * HOUR_S
+    dating_of(desk, *taken)
+    rows = [exported(desk)[reading] for reading, _ in taken]
+    assert {row["dating"] for row in rows} == {"in doubt"}
+    if rate > 0 and not has_rebooted:  # so the mote has seen no step
+        assert all(float(row["latest"]) - float(row["earliest"]) < 0.2 for row in rows)
 
 
 def test_a_time_is_in_doubt_until_its_own_mote_is_visited(tmp_path, monkeypatch) -> None:

@@ -166,3 +166,64 @@ def test_an_old_stall_makes_no_restart_of_a_later_hole(field: Field, logs_after_
     field.log(1, 2)
     field.fly("--trust-clock")
     assert [one.readings for one in field.accounts()[2].holes] == [lost]
+
+
+@pytest.mark.parametrize("logs_after_it", [False, True])
+@pytest.mark.parametrize("restarts", [1, 3])
+@pytest.mark.parametrize("stalls", ["the last boot", "every boot"])
+def test_a_boot_that_stalls_silences_no_other(field: Field, stalls, restarts, logs_after_it):
+    """The last boot may have taken no reading, and then the last that has any is not the one that stalled."""
+
+    def stall() -> None:
+        field.frozen = {2}
+        field.wait(540)
+        field.frozen = set()
+        field.wait(300)
+
+    field.fly("--trust-clock")
+    whole = []
+    for _ in range(restarts):
+        from_s = field.now_s
+        field.log(1, 2)
+        if stalls == "every boot":
+            stall()
+        field.log(1, 2)
+        whole.append((from_s + 60, field.now_s - 1_900))
+        field.restart(2)
+        field.wait(300)
+    stall()
+    field.log(logs_after_it, 2)
+    for _ in range(2):
+        field.fly("--trust-clock")
+        assert all(field.accounts()[2].is_whole(*span) for span in whole)
+        field.log(1, 2)
+
+
+def test_nor_is_a_boot_silent_whose_readings_only_a_later_flight_brings(field: Field):
+    field.fly("--trust-clock")
+    field.log(3, 2)
+    field.log(2)
+    field.restart(2, wipes=True)
+    field.apart = {2}
+    field.fly("--trust-clock", route=[2])
+    assert not field.accounts()[2].is_whole(60, 2 * HOUR_S)
+    field.fly("--trust-clock")
+    assert field.accounts()[2].is_whole(60, 2 * HOUR_S)
+
+
+@pytest.mark.parametrize("then", ["is met again", "dies"])
+def test_a_loss_under_a_slow_clock_that_a_flight_left_unset_is_named_at_its_true_time(field: Field, then):
+    field.log(6, 2)
+    field.fly("--trust-clock")
+    field.jump(-3, 2)
+    field.log(1, 2)
+    assert field.facts(route=[2, 0, 1, 3, 4, 5])["is_dated"]  # only once it has left mote 2 behind
+    field.log(1, 2)
+    lost_s = field.now_s
+    field.hosts[2].mote.source.next_number += 1
+    field.log(1, 2)
+    field.log(2)
+    field.kill(*[2] * (then == "dies"))
+    field.fly("--trust-clock")
+    [hole] = field.accounts()[2].holes
+    assert 6 * HOUR_S < hole.from_s <= lost_s <= hole.until_s < inf

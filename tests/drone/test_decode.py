@@ -31,7 +31,7 @@ def test_a_quorum_gives_back_every_reading_exactly(rng):
     ]
     decoded = decode(SURVEY, honest_files(rng, QUORUM, 3.5, batches))
     expected = {
-        (reading_id(raw), source, at_s, payload, "sealed", str(batch.name), False, False)
+        (reading_id(raw), source, at_s, payload, "sealed", str(batch.name), False, None)
         for batch in batches
         for raw in batch.readings
         for _, source, at_s, payload in [describe_reading(raw)]

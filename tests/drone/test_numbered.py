@@ -193,9 +193,14 @@ def test_a_clock_that_was_slow_does_not_end_an_outage_early(desk):
     desk.fly("--trust-clock")
     desk.export()
     *_, outage, _ = (row for row in rows_of(desk.folder / "exports/missing.csv") if row["mote"] == "0")
-    assert float(outage["from"]) <= 2 and float(outage["until"]) == pytest.approx(5, abs=0.01)
+    assert (float(outage["from"]), float(outage["until"])) == pytest.approx((0, 8), abs=0.01)
 
 
-def test_nor_does_it_cost_the_proof_of_readings_from_before_its_jump(desk):
-    test_a_clock_that_was_slow_does_not_end_an_outage_early(desk)
+def test_an_outage_of_a_clock_that_was_right_costs_no_proof_of_the_readings_before_it(desk):
+    offer(desk, 1.5, 2)
+    desk.kill(0)
+    desk.until(5)
+    desk.start(0)
+    offer(desk, 5.1, 6)
+    desk.fly("--trust-clock")
     assert ("silent", 2.0, "", "") in rows_of_mote_0(desk)

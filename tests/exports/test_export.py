@@ -88,7 +88,13 @@ def test_survey_hours_become_utc_times(export):
     export(*DECLARED)
     assert len(rows("readings.csv")) == 31
     last = ["1-3620", "1", "1.00556", PROBE.pack([1, 2, 3, None]).hex(), "sealed", "batch"]
-    assert list(rows("readings.csv")[-1].values()) == [*last, "2024-02-28T23:00:20Z", "stamped", "1.00556"]
+    assert list(rows("readings.csv")[-1].values()) == [
+        *last,
+        "2024-02-28T23:00:20Z",
+        "stamped",
+        "1.00556",
+        *4 * [""],
+    ]
     assert [list(row.values()) for row in rows("hours.csv")] == [
         ["0", "unconfirmed", "30", "0", "2024-02-28T22:00:00Z", "", "", "0", "0", "2", "0"],
         ["1", "complete", "1", "0", "2024-02-28T23:00:00Z", "0", "1.5", "0", "0", "2", "0"],

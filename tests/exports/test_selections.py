@@ -13,7 +13,7 @@ from frostline.analysis import load
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Readings, open_for_flight, queries
 from frostline.drone.archive.merge import merge_archives
-from frostline.drone.corrections import Correction, Doubt
+from frostline.drone.clock_errors import Correction, Doubt
 from frostline.errors import UserError
 from frostline.exports import bulk, cells, drafts, profiles
 from frostline.exports.boreholes import measurements_of
@@ -212,7 +212,8 @@ def test_payloads_that_are_unpacked_at_once_give_what_the_rules_do():
             payload = rarely(
                 PROBE.pack(values, rarely(at(5 - hour), None, at(1), at(60), at(-2e5))), bytes(64)
             )
-            rows.append((*reading(0, hour, salt=rarely(hour, IN_DOUBT), payload=payload), 0))
+            one = reading(0, hour, salt=rarely(hour, IN_DOUBT), payload=payload)
+            rows.append((*one._replace(between_s=(0, 9_000) if one.is_in_doubt else None), 0))
         readings, left_out = Readings(*zip(*rows, strict=True)), Counter()
         found = measurements_of(readings.rows(), metadata, PROBE, left_out)
         quick = profiles.profiles_of(readings, metadata, PROBE, its_left_out := Counter())

@@ -9,6 +9,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 
 _STEADY_WITHIN_S = 10
+_SLIPS_S_MAX = 40  # in all. With a stamp's rounding, more would put a reading over a minute out
 _RATE_MIN = 0.08  # at 0.1 a daemon was seen to hold up no round, and at 0.05 to do so
 _DRIFT_MAX = 200e-6  # of one cheap crystal on another
 
@@ -45,6 +46,13 @@ class Pace:
         self._drift_max = _DRIFT_MAX if has_own_crystal else 0
         self._read_s = 0.0  # the uptime at which it was last read
         self._least_s = self._most_s = inf  # of its lead when it was last found unsteady, and its drift since
+        self._slips_s = 0.0  # their sum, since `has_stepped` last said so
+
+    def has_stepped(self) -> bool:
+        """Whether the clock has lately slipped by enough to misdate a reading. It says so once."""
+        if has_stepped := abs(self._slips_s) > _SLIPS_S_MAX:
+            self._slips_s = 0.0
+        return has_stepped
 
     def read(self, read_clock: Callable[[], float]) -> tuple[float, bool]:
         """The time, and whether the clock has kept pace since this last returned False."""
@@ -59,6 +67,7 @@ class Pace:
             if most_s - least_s < self._most_s - self._least_s - _STEADY_WITHIN_S:
                 self._least_s, self._most_s = least_s, most_s
             return clock_s, True
+        self._slips_s += slip_s - drift_s if self._least_s < inf else 0
         self._least_s, self._most_s = least_s, most_s
         return clock_s, False
 

@@ -38,13 +38,13 @@ class Recovered(NamedTuple):
     payload: bytes
     state: Literal["sealed", "pending"]
     batch: str  # empty if only its source gave it
-    is_corrected: bool = False  # `at_s` is by a later visit (corrections.py), and not by its stamp alone
-    is_doubted: bool = False  # by the drone, though its source did not mark it
+    is_corrected: bool = False  # `at_s` is by a later visit's measurement, and not by its stamp alone
+    between_s: tuple[float, float] | None = None  # its earliest and latest true time, if `at_s` is in doubt
 
     @property
     def is_in_doubt(self) -> bool:
-        """Whether its time may be wrong by any amount, since its source may have lost its setting."""
-        return not self.is_corrected and (self.is_doubted or is_marked_in_doubt(self.reading))
+        """Whether `at_s` may be wrong. Outside an archive, only the source's own mark tells."""
+        return self.between_s is not None or (not self.is_corrected and is_marked_in_doubt(self.reading))
 
     @property
     def stamp_s(self) -> float:
@@ -52,7 +52,7 @@ class Recovered(NamedTuple):
 
     @property
     def dating(self) -> Literal["stamped", "corrected", "in doubt"]:
-        return "corrected" if self.is_corrected else "in doubt" if self.is_in_doubt else "stamped"
+        return "in doubt" if self.is_in_doubt else "corrected" if self.is_corrected else "stamped"
 
 
 class HourSummary(NamedTuple):

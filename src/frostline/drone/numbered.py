@@ -1,7 +1,7 @@
 """What the numbers of one source's readings prove, with no quorum and no report (formats/numbers.py).
 
-Times are the readings' own. One whose time is in doubt still has its number, but bounds nothing.
-Nor does one that is stamped after the drone fetched it. placing.py says how far those times are true.
+Times are the readings' own. A reading whose time is in doubt proves no time whole, and bounds a hole only by
+its earliest and latest time. One that is stamped after the drone fetched it bounds nothing.
 
 Two numbers prove something only within one boot. Each boot draws its first at random, so among many boots
 some are near each other. A hole is therefore named only where nothing tells of a restart across it.
@@ -54,6 +54,7 @@ class Numbered(NamedTuple):
     at_s: float | None
     is_bridged: bool = False  # those since the one before are left out by `condensed`, and are not missing
     flight: int = 0  # the first to bring it, or any that it bridges
+    between_s: Span | None = None  # as in `Recovered`
 
 
 class Boot(NamedTuple):
@@ -75,14 +76,16 @@ def numbered(reading: Recovered, fetched_by_s: float, flight: int = 0) -> Number
     salt = salt_of(reading.reading)
     is_dated = not reading.is_in_doubt and reading.at_s <= fetched_by_s + RIGHT_TO_S
     at_s = reading.at_s if is_dated else None
-    return Numbered(numbers.number_in(salt), numbers.follows_refusal(salt), at_s, flight=flight)
+    return Numbered(
+        numbers.number_in(salt), numbers.follows_refusal(salt), at_s, False, flight, reading.between_s
+    )
 
 
 def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[Numbered] | None:
     """The few that prove the same as all, in order. None if `earlier` has left out some that now matter.
 
-    A *run* has consecutive numbers, no refusal, and times that never go back. A proof rests on its ends, and
-    on its readings on either side of the time at which any run begins.
+    A *run* has consecutive numbers, no refusal, and times that never go back or are all in doubt. A proof
+    rests on its ends, and on its readings on either side of the time at which any run begins.
     """
     if not new:
         return earlier
@@ -98,7 +101,7 @@ def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[
     for (before, one), goes_on in zip(pairwise(every), go_on[1:], strict=True):
         was_within, is_within = is_within, goes_on and not _spans_any(starts_s, before, one)
         if was_within and is_within:
-            kept[-1] = Numbered(one.number, False, one.at_s, True, min(one.flight, kept[-1].flight))
+            kept[-1] = one._replace(is_bridged=True, flight=min(one.flight, kept[-1].flight))
         else:
             kept.append(one)
     return kept
@@ -106,7 +109,9 @@ def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[
 
 def _goes_on(before: Numbered, one: Numbered) -> bool:
     is_next = one.is_bridged or (one.number == before.number + 1 and not one.follows_refusal)
-    return is_next and before.at_s is not None and one.at_s is not None and before.at_s <= one.at_s
+    if before.at_s is None or one.at_s is None:
+        return is_next and bool(before.between_s and one.between_s)
+    return is_next and before.at_s <= one.at_s
 
 
 def _spans_any(times_s: Sequence[float], before: Numbered, one: Numbered) -> bool:
@@ -154,7 +159,8 @@ def boots_of(
             continue
         dated = [(one.flight, one.at_s) for one in readings if one.at_s is not None]
         stamps_s = [at_s for _, at_s in dated]
-        earlier = bisect_left(times_s, min(stamps_s)) if dated else 0
+        first_s = min([*stamps_s, *(readings[0].between_s or ())], default=0)
+        earlier = bisect_left(times_s, first_s)
         _add_boot(proof := Proof([], [], []), readings, times_s[earlier - 1] if earlier else 0)
         set_backs = [one for before, one in pairwise(dated) if one[1] < before[1] - RIGHT_TO_S]
         flight = min(one.flight for one in readings)
@@ -199,39 +205,30 @@ def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
     has_refused, is_joined, is_run = False, False, False
     # A clock that was later set back may have been ahead, so its stamps end no whole span.
     least_s = [*accumulate((inf if one.at_s is None else one.at_s for one in reversed(boot)), min)]
-    for number, follows_refusal, at_s, is_bridged, _ in (*boot, Numbered(boot[-1].number + 1, False, inf)):
+    earliest_s = 0.0  # of the last reading whose time is in doubt
+    for one in *boot, Numbered(boot[-1].number + 1, False, inf):
+        number, at_s = one.number, one.at_s
         is_set_back = at_s != (least_s.pop() if least_s else inf)
-        if number > expected and not is_bridged:
+        if number > expected and not one.is_bridged:
             holes.append((number - expected, expected))
         is_joined &= number >= expected  # or else two boots have drawn one number
-        expected, has_refused = number + 1, has_refused or follows_refusal
+        expected, has_refused = number + 1, has_refused or one.follows_refusal
+        if (until_s := one.between_s[1] if one.between_s else at_s) is not None:
+            span = min(max(after_s, earliest_s), until_s), max(after_s, until_s)
+            proof.holes.extend(Hole(*span, *hole) for hole in holes)
+            proof.refusals.extend([span] * has_refused)
         if at_s is None:
             is_joined = False
+            if one.between_s:
+                holes, has_refused, earliest_s = [], False, one.between_s[0]
             continue
-        span = min(after_s, at_s), max(after_s, at_s)
-        proof.holes.extend(Hole(*span, *hole) for hole in holes)
-        if has_refused:
-            proof.refusals.append(span)
         was_run, is_run = (
             is_run,
             is_joined and not (holes or has_refused or is_set_back) and after_s <= at_s < inf,
         )
         if is_run:
             proof.whole.append((proof.whole.pop()[0] if was_run else after_s, at_s))
-        holes, has_refused, is_joined, after_s = [], False, True, at_s
-
-
-def surely(spans: Iterable[Span], jumps: Iterable[tuple[float, float, int]]) -> list[Span]:
-    """What is left of spans of stamps, if between each two times their clock may have had that lead."""
-    left = list(spans)
-    for from_s, until_s, lead_s in jumps:
-        first_s, last_s = from_s + lead_s - RIGHT_TO_S, until_s + lead_s + RIGHT_TO_S  # of such stamps
-        for place, (start_s, end_s) in enumerate(left):
-            if lead_s < 0 and first_s <= start_s <= last_s:
-                left[place] = start_s - lead_s, end_s
-            elif lead_s > 0 and first_s <= end_s <= last_s:
-                left[place] = start_s, end_s - lead_s
-    return [(start_s, end_s) for start_s, end_s in left if start_s <= end_s]
+        holes, has_refused, is_joined, after_s, earliest_s = [], False, True, at_s, 0
 
 
 def united(spans: Iterable[Span]) -> list[Span]:

@@ -11,9 +11,9 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive import HealthRow, with_the_one_before
-from frostline.drone.clock_history import Jump
+from frostline.drone.archive.true_times import Lead
 from frostline.drone.numbered import RIGHT_TO_S, Span
-from frostline.drone.placing import Interval, leads_within
+from frostline.drone.placing import Interval
 from frostline.drone.state.devices import Spell
 
 
@@ -35,7 +35,7 @@ def refusals_of(
     reports: Sequence[HealthRow],
     spells: Sequence[Spell],
     marked: Sequence[Span],
-    jumps: Sequence[Jump],
+    jumps: Sequence[Lead],
     unwatched: Sequence[Span],
     may_be_of_two_boards: bool,
 ) -> list[Refusal]:
@@ -72,7 +72,11 @@ def refusals_of(
     for spell in filter(left.get, told):
         is_possible = any(map(spell.meets, unwatched)) or any(spell.meets(one) for one, _ in counted)
         span = spell[:2] if is_possible or not unwatched else (unwatched[0][0], unwatched[-1][1])
-        named.append(Refusal(*span, left[spell]))
+        ends_s = [*span]
+        for from_s, until_s, lead_s in jumps:  # a boot that gave no report may have had the wrong clock too
+            if any(Refusal(from_s, until_s, 0).meets(spell, one) for one in (0, lead_s)):
+                ends_s += from_s, until_s
+        named.append(Refusal(min(ends_s), max(ends_s), left[spell]))
     any_leads_s = [0, *(one[2] for one in jumps if may_be_of_two_boards)]  # either may have had each
     known = [*((one, any_leads_s) for one in (*named, *told)), *counted]
     untold = [
@@ -84,8 +88,8 @@ def refusals_of(
 
 
 def _counted(
-    reports: Sequence[HealthRow], jumps: Sequence[Jump], may_be_of_two_boards: bool
-) -> Iterator[tuple[Refusal, list[int]]]:
+    reports: Sequence[HealthRow], jumps: Sequence[Lead], may_be_of_two_boards: bool
+) -> Iterator[tuple[Refusal, list[float]]]:
     """Each with the leads of the mote's clock, if it was wrong, and 0 for one that nobody has measured.
 
     A report that has no date came at some time before the next that has one.
@@ -99,6 +103,9 @@ def _counted(
             # A lone gap between two visits of one boot was a stall, unless it has left the clock wrong.
             stalls = before is not None and row.booted_s <= before.heard_s
             has_stepped = Interval(before, row).new("clock_gaps") > stalls
-            from_s = max(before.heard_s if before else 0, 0 if row.vitals.clock_gaps else row.booted_s)
+            from_s = before.heard_s if before else 0
             until_s = next((one.heard_s for one in reports[place:] if one.is_dated), inf)
-            yield Refusal(from_s, until_s, readings), leads_within(jumps, from_s, until_s) + [0] * has_stepped
+            leads_s = [lead_s for since_s, by_s, lead_s in jumps if since_s < until_s and from_s < by_s - 1]
+            if not (row.vitals.clock_gaps or leads_s):
+                from_s = max(from_s, row.booted_s)
+            yield Refusal(from_s, until_s, readings), leads_s + [0] * has_stepped

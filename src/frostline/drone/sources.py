@@ -3,9 +3,10 @@
 A verdict speaks only of sealed readings. One that was refused, or was still pending when its source was lost,
 is in no verdict. A visit takes all that a source keeps, and ends with its health report. So two reports of
 one boot, at most a window apart, account for all that it accepted between them. Any other time is a
-*silence*, unless the readings' numbers say what it held (numbered.py, placing.py). So is what damage may have
-taken from the archive, until the source has given it again. Only stamps say where a silence lies in a time
-that no report vouches for, and a clock may have jumped unseen, so the rest of that time is *unchecked*.
+*silence*, unless the readings' numbers say what it held (numbered.py, placing.py). So is a time in which the
+source's clock went wrong, since its uptime then dates no restart. So too is what damage may have taken from
+the archive, until the source has given it again. Only stamps say where a silence lies in a time that no
+report vouches for, and a clock may have jumped unseen, so the rest of that time is *unchecked*.
 Times are survey seconds at which the mote took a reading.
 """
 
@@ -17,7 +18,7 @@ from typing import NamedTuple
 
 from frostline.drone.archive import Archive, HealthRow, with_the_one_before
 from frostline.drone.archive.summaries import Summary
-from frostline.drone.clock_history import Jump
+from frostline.drone.archive.true_times import Lead, Period
 from frostline.drone.coverage import date_of, name_spans
 from frostline.drone.numbered import (
     RIGHT_TO_S,
@@ -26,7 +27,6 @@ from frostline.drone.numbered import (
     Span,
     boots_of,
     proof_of_all,
-    surely,
     united,
     without,
 )
@@ -38,7 +38,6 @@ from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
-from frostline.mote.time.clock import GAP_S
 
 _NAMED_MAX = 8
 # Each may have cost a reading at some unknown time. A mote that is frozen sees a gap of its clock.
@@ -113,7 +112,7 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
     ground = ground._replace(
         slow=rosters.clocks.history.doubts(rosters.clocks.in_the_air_s, only_of_the_dated=True)
     )
-    lost_s = archive.rosters_lost_s()
+    lost_s, wrong = archive.rosters_lost_s(), archive.wrong_periods()
     forgotten = [Rival(0, lost_s, False, None)] if lost_s else []
     listed = (row.mote for row in archive.motes()) if archive.last_health() or archive.damage() else ()
     return {
@@ -121,7 +120,7 @@ def accounts_of(archive: Archive) -> dict[int, Account]:
             summaries.get(mote, Summary()),
             rosters.devices.refusals.get(mote, ()),
             rosters.devices.awaited.get(mote),
-            rosters.clocks.jumps_of(mote),
+            wrong.get(mote, ()),
             ground,
             rivals_of(rosters.devices.sightings.get(mote, ()), archive) + forgotten,
         )
@@ -142,24 +141,28 @@ def _account_of(
     summary: Summary,
     spells: Sequence[Spell],
     awaited: Spell | None,
-    jumps: Sequence[Jump],
+    wrong: Sequence[Period],
     ground: _Ground,
     rivals: Sequence[Rival] = (),
 ) -> Account:
     dated = [row for row in summary.reports if row.is_dated]
     boots = _boots_of(summary, dated, ground.numbered_s)
     proof = proof_of_all(boots)
-    proved = sorted(surely(proof.whole, jumps))
+    jumps = [(*one.span_s, lead_s) for one in wrong for lead_s in one.leads_s]
     unwatched, silences, beside_silences = [], [], []
-    for interval in intervals_of(dated, jumps):
+    for interval in intervals_of(dated):
         if (until_s := _latest_vouched_from_s(interval, ground)) > interval.from_s:
             unwatched.append((interval.from_s, min(until_s, ground.landed_s + HOUR_S)))
             silences += (left := without([(interval.from_s, until_s)], interval.surely_whole(boots)))
             if left or not interval.is_one_boot:
                 beside_silences.append((interval.from_s, until_s))
-        if (report := interval.report) and not report.is_bridged and (gain_s := interval.gain_s()):
-            beside_silences.append((interval.from_s, report.booted_s + gain_s))  # it may have crept
+        if (report := interval.report) and not report.is_bridged and interval.gain_s:
+            beside_silences.append((interval.from_s, report.booted_s + interval.gain_s))
+    for one in (one for one in wrong if one.until.at_s < inf and not one.is_unbroken):
+        # Most motes are switched on between hour 0 and their first visit, and that is no cause for a warning.
+        (silences if one.since.flight >= 0 else beside_silences).extend(without([one.span_s], proof.whole))
     silences = united([*silences, *_lost_to_damage(dated, proof.whole, jumps, ground)])
+    proved = without(proof.whole, silences)
     first_s = _first_s(summary, dated)
     refusals = refusals_of(summary.reports, spells, proof.refusals, jumps, unwatched, bool(rivals))
     if awaited and awaited[2]:
@@ -203,7 +206,7 @@ def _vouched_from_s(interval: Interval, window_s: float) -> float:
         return interval.from_s
     if interval.new(*_FAULTS):
         return report.heard_s
-    booted_s = report.booted_s + interval.gain_s(GAP_S) * bool(interval.before)
+    booted_s = report.booted_s + interval.gain_s * bool(interval.before)
     return max(report.heard_s - window_s, interval.from_s if interval.is_one_boot else booted_s)
 
 
@@ -221,7 +224,7 @@ def _lag_s(at_s: float, ground: _Ground) -> float:
 
 
 def _lost_to_damage(
-    dated: Sequence[HealthRow], whole: Sequence[Span], jumps: Sequence[Jump], ground: _Ground
+    dated: Sequence[HealthRow], whole: Sequence[Span], jumps: Sequence[Lead], ground: _Ground
 ) -> Iterator[Span]:
     """No report from before it vouches for what it touched. The next is like the source's first."""
     for flight, *stamps_s in ground.damaged_s:

@@ -9,9 +9,9 @@ from itertools import count
 from math import floor, inf
 from typing import TypeVar
 
-from frostline.drone.clock_check import ClockCheck
+from frostline.drone.clock_check import AGREES_WITHIN_S, ClockCheck
+from frostline.drone.clock_errors import Correction
 from frostline.drone.clock_history import sortie_at
-from frostline.drone.corrections import correction_of, doubt_of, is_out
 from frostline.drone.coverage import SURELY_LATER_S, date_of
 from frostline.drone.rival_boards import Kind, Moment, Sighting
 from frostline.drone.state import SurveyState
@@ -303,7 +303,6 @@ class VisitClient:
             0 if is_in_doubt or self.mote in rosters.members.retired else rosters.members.standing.version + 1
         )
         bracket_s = self._bracket_s if context.tells_time else NO_TIME_S
-        is_same_flash = rosters.devices.lives.get(self.mote) == self.report.life
         # The record is of the mote. A board that is known to have stopped changes nothing of that.
         is_recorded = not self.had_stopped
         is_replaced = is_recorded and check is not None and (yield from self._is_another_device())
@@ -312,14 +311,7 @@ class VisitClient:
         context.keep_news(is_new)
         if is_replaced:
             self._note_another_device()  # now, since the setting wipes out that sign too
-        was_set = self.mote in rosters.clocks.set_s or self.mote in rosters.clocks.set_in_ram_s
-        if context.tells_time and was_set and self.report.life and is_out(self.report.wall_s, *bracket_s):
-            # Now, since the setting wipes out the signs, and the reply to it may never come.
-            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)
-            self._note_lost_setting(told, is_same_flash)
-        if bracket_s != NO_TIME_S and self.report.life and self.report.has_health:  # the setting will hide it
-            nearest_s = min(max(self.report.wall_s, bracket_s[0]), bracket_s[1])
-            context.keep_news(rosters.clocks.note_jump(self.mote, self.report.wall_s, nearest_s))
+        was_wrong = bracket_s != NO_TIME_S and (yield from self._note_wrong_clock())
         is_named = bracket_s != NO_TIME_S and context.backup_check is not None
         sync = visit.TimeSync(*bracket_s, newest, context.name_visit() if is_named else b"")
         self.freshness = yield from self._ask(sync, FreshnessReport)
@@ -339,7 +331,7 @@ class VisitClient:
             self._note_replaced()
         self.voids_last_visit = is_new or has_missed_a_visit or is_twin or is_another
         if self.was_told_time:
-            self._note_setting(is_same_flash)
+            self._note_setting(was_wrong)
         if self.was_told_time and self.report.life:
             rosters.staleness.note_named(self.mote)
             rosters.clocks.note_set(self.mote, sync.earliest_s, context.clock.began_s)
@@ -444,40 +436,36 @@ class VisitClient:
         now_s = context.trusted_now_s()
         context.keep_news(context.rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
 
-    def _note_setting(self, is_same_flash: bool) -> None:
-        """What becomes of the times of its readings, if it has lost the last setting or may lose this one."""
-        context, rosters, told = self._context, self._context.rosters, self.freshness
-        next_salt = told.run_salt + told.run_readings if told.run_readings else None
-        self._note_lost_setting(told, is_same_flash, next_salt)
-        if self.report.life and told.marks & visit.IS_SET_IN_RAM:
-            rosters.clocks.note_set_in_ram(
-                self.mote, min(self.report.wall_s, self._bracket_s[0]), context.flight
-            )
-            context.keep_news(True)
-        elif self.mote in rosters.clocks.set_in_ram_s:
-            rosters.clocks.note_set_on_flash(self.mote)
-            context.keep_news(True)
+    def _note_wrong_clock(self) -> Dialogue[bool]:
+        """Return whether the mote's clock has been wrong since it was last set.
 
-    def _note_lost_setting(
-        self, told: FreshnessReport, is_same_flash: bool, next_salt: int | None = None
-    ) -> None:
-        context, rosters = self._context, self._context.rosters
-        was_set_in_ram = self.mote in rosters.clocks.set_in_ram_s
-        has_missed_a_visit = self._has_missed_a_visit(told.visited_s)
-        found = correction_of(told, *self._bracket_s, has_missed_a_visit or was_set_in_ram)
-        has_its_setting = told.visited_s and not (has_missed_a_visit or was_set_in_ram)
-        if found and has_its_setting and found.may_be_drift(told.visited_s):
-            found = found._replace(readings=0)  # which leaves the run in doubt, whatever later visits find
-        if found:
-            context.keep_news(rosters.clocks.note_correction(self.mote, found))
-        # A mote that knows of its loss marks its own readings.
-        is_unaware = was_set_in_ram or (has_missed_a_visit and is_same_flash and not told.run_salt & IN_DOUBT)
-        doubt = doubt_of(
-            self.report.wall_s, rosters.clocks.set_s.get(self.mote, 0), *self._bracket_s, next_salt
-        )
-        if is_unaware and doubt:
-            rosters.clocks.note_doubt(self.mote, doubt)
-            context.keep_news(True)
+        That must be on disk before the setting, which wipes out the signs, and whose reply may never come.
+        """
+        if not (self.report.life and self.report.has_health):
+            return False
+        clocks, (earliest_s, latest_s) = self._context.rosters.clocks, self._bracket_s
+        told, wall_s = (yield from self._as_found()), self.report.wall_s
+        is_unset = clocks.has_missed_its_setting(self.mote, told.visited_s)
+        has_stepped = is_unset or bool(told.marks & visit.HAS_STEPPED)
+        nearest_s = min(max(wall_s, earliest_s), latest_s)
+        if was_wrong := clocks.note_jump(self.mote, wall_s, nearest_s, has_stepped):
+            told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)  # it may have logged since
+            clocks.note_correction(self.mote, Correction.of(told, earliest_s, latest_s), is_by_a_jump=True)
+        self._context.keep_news(was_wrong)
+        return was_wrong
+
+    def _note_setting(self, was_wrong: bool) -> None:
+        """Note how far out the mote's newest stamps were, and whether the setting will last."""
+        clocks, told, (earliest_s, latest_s) = self._context.rosters.clocks, self.freshness, self._bracket_s
+        is_by_a_jump = was_wrong or clocks.was_lately_wrong(self.mote, self._context.survey.window_s)
+        has_news, measured = False, Correction.of(told, earliest_s, latest_s)
+        if is_by_a_jump or (told.run_readings and told.run_salt & IN_DOUBT):
+            has_news = clocks.note_correction(self.mote, measured, is_by_a_jump)
+        if self.report.life:
+            is_loose = was_wrong and latest_s - earliest_s > AGREES_WITHIN_S
+            is_set_for_good = not (is_loose or told.marks & visit.IS_SET_IN_RAM)
+            has_news |= clocks.note_whether_set(self.mote, earliest_s, is_set_for_good)
+        self._context.keep_news(has_news)
 
     def _as_found(self) -> Dialogue[FreshnessReport]:
         if self._before is None:

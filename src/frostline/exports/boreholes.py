@@ -66,6 +66,7 @@ class Measurement(NamedTuple):
     is_in_doubt: bool  # its time
     flags: tuple[Flag, ...] = ()
     merged: tuple[Recovered, ...] = ()  # further readings, which gave other depths
+    between_s: tuple[float, float] | None = None  # as in `Recovered`, if its time is its mote's and in doubt
 
 
 class Borehole(NamedTuple):
@@ -75,8 +76,9 @@ class Borehole(NamedTuple):
     place: tuple[float, float] | None  # longitude and latitude
     depths_m: tuple[float, ...]
     series: Series
-    in_doubt: Sequence[datetime] = ()  # those of its times that may be wrong by any amount
+    in_doubt: Sequence[datetime] = ()  # those of its times that may be wrong
     flags: Sequence[Flag] = ()
+    bounds_s: Sequence[Sequence[float]] = ()  # as in `Profiles`, but since 1970
 
 
 def site_ids(names: Sequence[str]) -> list[str]:
@@ -156,8 +158,11 @@ def _merged(
             if value_c is not None
         ]
         temperatures_c = (None,) * len(temperatures_c)
-    is_in_doubt = bool(impossible) or any(one.is_in_doubt and not its.time for one, its in givers.items())
-    return Measurement(time, temperatures_c, first, is_in_doubt, tuple(flags), tuple(givers)[1:])
+    doubted = [one for one, its in givers.items() if one.is_in_doubt and not its.time]
+    ends_s = [end_s for one in doubted for end_s in one.between_s or ()]
+    between_s = (min(ends_s), max(ends_s)) if ends_s else None
+    is_in_doubt = bool(impossible or doubted)
+    return Measurement(time, temperatures_c, first, is_in_doubt, tuple(flags), tuple(givers)[1:], between_s)
 
 
 def is_possible_for(own_time: datetime, reading: Recovered, metadata: SurveyMetadata) -> bool:
@@ -197,4 +202,4 @@ def name_left_out(other_payloads: int, clashing: int, undated: int) -> Iterator[
 
 
 def name_times_in_doubt(readings: int) -> str:
-    return f"TIME IN DOUBT: {readings:,} readings are from motes that may have lost their clocks' setting"
+    return f"TIME IN DOUBT: {readings:,} readings are from motes whose clocks may have been wrong"

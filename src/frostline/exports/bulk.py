@@ -10,8 +10,9 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing
+from datetime import UTC, datetime
 from itertools import compress, pairwise
-from math import inf
+from math import inf, isnan
 from pathlib import Path
 from struct import Struct
 from tempfile import TemporaryFile
@@ -71,6 +72,7 @@ class ReadingsTable:
 
     def finish(self) -> Head:
         header = "reading,mote,at,payload,state,batch,time,dating,stamped_at"
+        header += ",earliest,latest,earliest_time,latest_time"
         with writing(self._path), _begun(self._path, header, self._kept) as file:
             for end_s in self._ends_s:
                 if waiting := self._waiting.pop(end_s, None):
@@ -111,17 +113,31 @@ def _reading_lines(
     datings: Cells = [b"stamped,", *ats]
     if has_doubts or any(readings.is_corrected):
         datings = cells.words([f"{one.dating},{one.stamp_s / HOUR_S:.5f}" for one in readings.rows()])
+    bounds = _bound_cells(readings, metadata) if has_doubts else [[]] * 4
     ids, batches, mote = (
         cells.words(readings.reading),
         cells.words(readings.batch),
         [b"%d" % readings.mote[0]],
     )
     states = cells.words(readings.state) if "pending" in readings.state else [b"sealed"]
-    return lines_of(ids, mote, ats, cells.in_hex(readings.payload), states, batches, times, datings)
+    return lines_of(ids, mote, ats, cells.in_hex(readings.payload), states, batches, times, datings, *bounds)
+
+
+def _bound_cells(readings: Readings, metadata: SurveyMetadata) -> list[Cells]:
+    """The earliest and the latest true time, rounded outwards: in survey hours, and then in UTC."""
+    earliest_s, latest_s = readings.bounds_s()
+    in_hours, in_utc = [], []
+    for ends_s in np.floor(earliest_s), np.ceil(latest_s):
+        is_empty = ~np.isfinite(ends_s)
+        ats, times = _time_cells(np.where(is_empty, 0, ends_s), metadata)
+        in_hours.append(cells.unless(is_empty, ats))
+        in_utc.append(cells.unless(is_empty, times))
+    return in_hours + in_utc
 
 
 def write_tsp(
     profiles: Profiles,
+    metadata: SurveyMetadata,
     name: str,
     place: tuple[float, float] | None,
     depths_m: Sequence[float],
@@ -135,6 +151,9 @@ def write_tsp(
         facts |= {"longitude": f"{place[0]:.7f}", "latitude": f"{place[1]:.7f}"}
     if in_doubt := [one.time for one in profiles.unusual.values() if one.is_in_doubt]:
         facts["times_in_doubt"] = " ".join(f"{iso(time)}" for time in in_doubt)
+        if any(one.between_s for one in profiles.unusual.values()):
+            bounds_s = profiles.unix_bounds_s(metadata)[profiles.are_in_doubt].tolist()
+            facts["their_bounds"] = " ".join("/".join(map(_bound_in_iso, pair)) for pair in bounds_s)
     if conflicts := dict.fromkeys(flag.time for flag in profiles.flags if flag.flag == "conflict"):
         facts["times_in_conflict"] = " ".join(f"{iso(time)}" for time in conflicts)
     lines = lines_of(cells.in_iso(profiles.times_s), *cells.temperatures(profiles.values_c))
@@ -144,6 +163,11 @@ def write_tsp(
         size = file.tell()
         file.write(text_of(lines[head_rows:]))
     return size
+
+
+def _bound_in_iso(unix_s: float) -> str:
+    """ISO 8601 writes the open end of an interval as two dots."""
+    return ".." if isnan(unix_s) else f"{iso(datetime.fromtimestamp(unix_s, UTC))}"
 
 
 def write_health(

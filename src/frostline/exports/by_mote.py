@@ -118,7 +118,9 @@ class ByMote:
             place = None if x_m is None or y_m is None else metadata.geography.locate(x_m, y_m)
             are_older = profiles.readings < bisect_left(readings.at_s, files.head_s)
             own, older = self._names_of(mote), int(are_older.sum())
-            size = write_tsp(profiles, name, place, probe.depths_m, files.draft(own[0]), kept, older)
+            size = write_tsp(
+                profiles, metadata, name, place, probe.depths_m, files.draft(own[0]), kept, older
+            )
             head = None
             if is_plain and are_older[:older].all():
                 last_s = float(profiles.times_s[:older].max(initial=before.last_s))
@@ -126,9 +128,9 @@ class ByMote:
             if len(own) > 1:
                 from frostline.exports.netcdf import write_netcdf
 
-                write_netcdf(profiles.as_borehole(name, place, probe.depths_m), files.draft(own[1]))
+                write_netcdf(profiles.as_borehole(name, place, probe.depths_m, metadata), files.draft(own[1]))
             if self._temperatures:
-                self._temperatures.add(mote, profiles)
+                self._temperatures.add(mote, profiles, metadata)
             for one in own:  # flags are found anew each time, and may depend on the present
                 files.note(one, None if profiles.flags else self._archive.version_of(mote), counts, head)
         self.counts.update(counts)

@@ -27,6 +27,7 @@ from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.exports.selection import EVERYTHING, Selection
 from frostline.formats.survey import HOUR_S
 
+_LAYOUT = 2  # of the files. Raise it when one gains a column, so that no earlier file is continued
 _OPEN_HOURS = 48  # before the last take-off. Later flights seldom change anything older
 # How each file of an export begins, by its name or else its suffix. A run or a team may have a namesake.
 _OPENINGS = {
@@ -69,7 +70,7 @@ class Drafts:
         self.head_s = max(len(archive.chain().hours) - 1 - _OPEN_HOURS, 0) * HOUR_S
         self._made: dict[str, Made] = {}
         self._draft_of, self._archive, self._motes = draft_of, archive, chosen.among(archive.sources())
-        self._options = digest_of(version("frostline"), metadata, chosen, archive.flash_bytes())
+        self._options = digest_of(version("frostline"), _LAYOUT, metadata, chosen, archive.flash_bytes())
         self._is_of_all_times, self._is_of_everything = chosen[:2] == EVERYTHING[:2], chosen == EVERYTHING
         self._has_only_grown = self.earlier.lineage == archive.lineage(self.earlier.flights)
         self._require_no_loss()

@@ -17,6 +17,7 @@ except ImportError as error:
     raise UserError(f"--netcdf needs the netCDF4 package; {how_to_install('netcdf')}") from error
 
 _FLAGS = "plain", "error_code", "conflict", "impossible_time"
+_BOUNDS = "earliest", "latest"
 _ATTRIBUTES: dict[str, dict[str, object]] = {
     "time": {
         "standard_name": "time",
@@ -42,9 +43,17 @@ _ATTRIBUTES: dict[str, dict[str, object]] = {
         "coverage_content_type": "physicalMeasurement",
     },
     "time_in_doubt": {
-        "long_name": "whether the time may be wrong by any amount",
+        "long_name": "whether the time may be wrong",
         "flag_values": np.array([0, 1], "i1"),
         "flag_meanings": "sound in_doubt",
+    },
+    **{
+        end: {
+            "long_name": f"{end} true time of the measurement, where its mote's time is in doubt",
+            "units": "seconds since 1970-01-01 00:00:00",
+            "calendar": "standard",
+        }
+        for end in _BOUNDS
     },
     "flag": {
         "long_name": "whether the sensor gave an error code, rival values of which this is the first, or an"
@@ -64,13 +73,15 @@ class Variable(NamedTuple):
 
 
 def write_netcdf(borehole: Borehole, path: Path) -> None:
-    name, place, depths_m, series, in_doubt, flags = borehole
+    name, place, depths_m, series, in_doubt, flags, bounds_s = borehole
     variables = profile_variables(
         name, place, [time.timestamp() for time in series], depths_m, list(series.values())
     )
     if doubted := set(in_doubt):
         values = np.array([time in doubted for time in series], "i1")
         variables["time_in_doubt"] = Variable(("time",), values, _ATTRIBUTES["time_in_doubt"])
+        for key, ends_s in zip(_BOUNDS, np.array(bounds_s, float).T, strict=False):
+            variables[key] = Variable(("time",), ends_s, _ATTRIBUTES[key])
     if flags:
         variables["flag"] = Variable(
             ("time", "depth"), _flag_values(borehole, list(flags)), _ATTRIBUTES["flag"]
@@ -108,7 +119,7 @@ def write_dataset(path: Path, attributes: Mapping[str, object], variables: Mappi
         for dimension, size in zip(dimensions, values.shape, strict=True):
             if dimension not in dataset.dimensions:
                 dataset.createDimension(dimension, size)
-        missing = np.nan if values.ndim == 2 and values.dtype == float else None
+        missing = np.nan if values.dtype == float and (values.ndim == 2 or key in _BOUNDS) else None
         dataset.createVariable(key, values.dtype, dimensions, fill_value=missing).setncatts(of_variable)
     for key, variable in variables.items():
         dataset[key][...] = variable.values

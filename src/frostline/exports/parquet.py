@@ -8,6 +8,7 @@ import numpy as np
 
 from frostline.errors import UserError, how_to_install, writing
 from frostline.exports.boreholes import Flag
+from frostline.exports.metadata import SurveyMetadata
 from frostline.exports.profiles import Profiles
 
 try:
@@ -18,9 +19,11 @@ except ImportError as error:
 
 _TIME = pa.timestamp("s", "UTC")
 _TYPES = {
-    "time": _TIME,
+    **dict.fromkeys(["time", "earliest_time", "latest_time"], _TIME),
     **dict.fromkeys(["reading", "payload", "state", "batch", "dating", "verdict"], pa.string()),
-    **dict.fromkeys(["at", "stamped_at", "complete_as_of", "erase_cycles"], pa.float64()),
+    **dict.fromkeys(
+        ["at", "stamped_at", "earliest", "latest", "complete_as_of", "erase_cycles"], pa.float64()
+    ),
 }  # and any other column is of integers
 _HISTORY = {"history": "frostline export"}  # by which a later export knows the file as one to replace
 _FLAGS = "", *get_args(Flag.__annotations__["flag"])
@@ -32,6 +35,8 @@ _TEMPERATURES = pa.schema(
         "temperature_c": pa.float64(),
         "time_in_doubt": pa.bool_(),
         "flag": pa.string(),
+        "earliest": _TIME,
+        "latest": _TIME,
     },
     _HISTORY,
 )
@@ -87,7 +92,7 @@ class Temperatures(InPieces):
         super().__init__(path, _TEMPERATURES)
         self._depths_m = depths_m
 
-    def add(self, mote: int, profiles: Profiles) -> None:
+    def add(self, mote: int, profiles: Profiles, metadata: SurveyMetadata) -> None:
         depths, values_c = len(self._depths_m), profiles.values_c.ravel()
         columns = [
             np.full(len(values_c), mote),
@@ -97,4 +102,6 @@ class Temperatures(InPieces):
             np.repeat(profiles.are_in_doubt, depths),
             pa.array([None, *_FLAGS[1:]]).take(profiles.flag_codes(self._depths_m, _FLAGS).ravel()),
         ]
+        for ends_s in np.repeat(profiles.unix_bounds_s(metadata), depths, axis=0).T:
+            columns.append(pa.array(np.nan_to_num(ends_s).astype(np.int64), mask=np.isnan(ends_s)))
         self.add_columns(columns)

@@ -41,6 +41,23 @@ class Profiles(NamedTuple):
         are_so[list(self.unusual)] = [one.is_in_doubt for one in self.unusual.values()]
         return are_so
 
+    @property
+    def bounds_s(self) -> NDArray[np.float64]:
+        """By row: its earliest and its latest true time in survey seconds, if its mote's time is in doubt.
+
+        They are NaN for any other row, and the latest is infinite if no dated flight has yet followed.
+        """
+        bounds_s = np.full((len(self.times_s), 2), np.nan)
+        for row, one in self.unusual.items():
+            bounds_s[row] = one.between_s or np.nan
+        return bounds_s
+
+    def unix_bounds_s(self, metadata: SurveyMetadata) -> NDArray[np.float64]:
+        """The same in whole seconds since 1970, rounded outwards, with NaN for any that is not known."""
+        bounds_s = self.bounds_s + (metadata.start.timestamp() if metadata.start else np.nan)
+        bounds_s[np.isinf(bounds_s)] = np.nan
+        return np.column_stack([np.floor(bounds_s[:, 0]), np.ceil(bounds_s[:, 1])])
+
     def flag_codes(self, depths_m: Sequence[float], names: Sequence[str]) -> NDArray[np.int8]:
         """By row and depth: the place of its flag in `names`, whose first stands for none."""
         codes = np.zeros(self.values_c.shape, np.int8)
@@ -59,14 +76,20 @@ class Profiles(NamedTuple):
         )
 
     def as_borehole(
-        self, name: str, place: tuple[float, float] | None, depths_m: tuple[float, ...]
+        self,
+        name: str,
+        place: tuple[float, float] | None,
+        depths_m: tuple[float, ...],
+        metadata: SurveyMetadata,
     ) -> Borehole:
         times = [datetime.fromtimestamp(time_s, UTC) for time_s in self.times_s.tolist()]
         values_c = self.values_c.astype(object)
         values_c[np.isnan(self.values_c)] = None
         series = dict(zip(times, map(tuple, values_c.tolist()), strict=True))
         in_doubt = [one.time for one in self.unusual.values() if one.is_in_doubt]
-        return Borehole(name, place, depths_m, series, in_doubt, self.flags)
+        return Borehole(
+            name, place, depths_m, series, in_doubt, self.flags, self.unix_bounds_s(metadata).tolist()
+        )
 
 
 def profiles_of(

@@ -240,9 +240,10 @@ HAS_REFUSED = 8  # it has something to say to a `RefusalsRequest`
 IS_FIRST_BOOT = 16  # of a first image
 HAS_COPIES = 32  # of other motes' shares
 HAS_UNSAVED_VISIT = 64  # its flash has not taken the time of the last visit
+HAS_STEPPED = 128  # since it was last set, its clock has surely gone wrong, though it may be right again
 
 
-@named("roster_version pending visited_s run_salt run_readings run_stamp_s marks visit_name", bytes)
+@named("roster_version pending visited_s run_salt run_readings run_stamp_s marks next_salt visit_name", bytes)
 class FreshnessReport(NamedTuple):
     """What the drone needs to judge a mote (drone/state/)."""
 
@@ -253,6 +254,7 @@ class FreshnessReport(NamedTuple):
     run_readings: int = 0
     run_stamp_s: int = 0  # that one more would have had at the opening
     marks: int = 0  # a sum of `IS_TWIN` and the like
+    next_salt: int = 0  # of its next reading, so that the drone can tell which were taken after this visit
     visit_name: bytes = b""  # of its last visit before this one, as a `TimeSync` gave it
 
 

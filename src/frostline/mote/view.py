@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from math import ceil
 
-from frostline.formats import page_log, visit
+from frostline.formats import numbers, page_log, visit
 from frostline.formats.frames import RosterPart
 from frostline.formats.health import Link, Vitals, pack_health
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
@@ -164,8 +164,10 @@ class MoteView:
             + visit.IS_FIRST_BOOT * state.is_first_boot
             + visit.HAS_COPIES * bool(state.store.copies.segments)
             + visit.HAS_UNSAVED_VISIT * self._has_unsaved_visit
+            + visit.HAS_STEPPED * state.clock.has_stepped
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
+            next_salt=numbers.salt_of(source.next_number, False),
             visit_name=self._visit_name,
         )
 

@@ -53,7 +53,7 @@ class Visits(NamedTuple):
                 for mote, rows in reports.items()
                 for row in rows
                 if not row.vitals.clock_gaps
-                and all(until_s < row.booted_s for _, until_s, _ in rosters.clocks.jumps_of(mote))
+                and all(until_s < row.booted_s for _, until_s, _ in rosters.clocks.jumps.get(mote, ()))
                 and rosters.clocks.set_s.get(mote, 0) + RIGHT_TO_S >= row.heard_s
             },
             rosters.clocks.jumps,

@@ -485,7 +485,7 @@ def _clocks_of(branch: Branch) -> Clocks | None:
 
 def _renumbered(branch: Branch, record: SurveyState, numbers: Mapping[FlightKey, int]) -> SurveyState:
     record = deepcopy(record)
-    for subject in record.deadline, record.clocks, record.devices:
+    for subject in record.deadline, record.devices:
         subject.renumber([numbers[key] for key in branch.flights])
     return record
 

@@ -7,8 +7,9 @@ with no date is filed just after the one before, and covers nothing.
 A flight that is dated after a later one is *displaced*. It has no date while that one's clock stands.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Container, Sequence
+from functools import cached_property
 from math import inf, nextafter
 from typing import NamedTuple
 
@@ -116,6 +117,50 @@ class Dates:
             return False
         is_trusted = heard_s < self._noted_since_s or _is_within(self._rosters.clocks.in_the_air_s, heard_s)
         return is_trusted and not _is_within(self._void, heard_s)
+
+    def flights_at(self, clock_s: float) -> list[int]:
+        """The flights whose clocks may have told a mote this time, or else -1 for a time before them all.
+
+        There are several only if a wrong clock has shown the time of another flight.
+        """
+        found = [
+            flight
+            for first_s, (last_s, flights) in self._undated_sorties.items()
+            if first_s - 1 <= clock_s <= last_s
+            for flight in flights
+        ]
+        place = bisect_right(self._dated, clock_s + 1, key=lambda flight: self.covers[flight].at_s)
+        flight = self._dated[place - 1] if place else -1
+        return [*found, flight] if not found or _is_within(self._sorties.get(flight, {}), clock_s) else found
+
+    @cached_property
+    def _dated(self) -> list[int]:
+        return [flight for flight in range(len(self.covers)) if flight not in self.undated]
+
+    @cached_property
+    def _undated_sorties(self) -> dict[int, tuple[int, list[int]]]:
+        """Sorties that set clocks, but have no date. Each has its end, and the flights it may be of."""
+        flights = {first_s: flight for flight, some in self._sorties.items() for first_s in some}
+        flights |= {date_of(self._stored[one].began_s or 0): one for one in self.undated}
+        unplaced = [flight for flight in self.undated if flight not in self._sorties]
+        return {
+            first_s: (last_s, [flights[first_s]] if first_s in flights else unplaced)
+            for first_s, last_s in self._rosters.clocks.in_the_air_s.items()
+            if first_s not in flights or flights[first_s] in self.undated
+        }
+
+    def set_clocks_until_s(self, flight: int) -> float:
+        """When a dated flight's last sortie was last known to be in the air."""
+        return 0 if flight in self.undated else max(self._sorties.get(flight, {}).values(), default=0)
+
+    def latest_s(self, dated_s: float) -> float:
+        """The latest true time that a date may stand for. A clock that only seems slow keeps its dates."""
+        return self._rosters.clocks.slow_clocks.latest_s(dated_s)
+
+    def may_be_wrong(self, dated_s: float) -> bool:
+        """Whether a clock that has proved slow or fast may have shown this time."""
+        is_undated = not self.undated.keys().isdisjoint(self.flights_at(dated_s))
+        return is_undated or self._rosters.clocks.slow_clocks.may_be_wrong(dated_s)
 
     def filed_if_wrong_s(self, clock_s: float) -> list[float]:
         """When the flights are filed whose wrong clocks showed this."""

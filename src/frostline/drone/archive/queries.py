@@ -22,7 +22,8 @@ from frostline.drone.archive.rows import HealthRow, MoteRow, Readings, with_the_
 from frostline.drone.archive.series import FLIGHT, SERIES
 from frostline.drone.archive.summaries import VERSION, Basis, Summary
 from frostline.drone.archive.tables import Row, Tables, checksum
-from frostline.drone.corrections import Correction, Doubt, corrected
+from frostline.drone.archive.true_times import Flights, Period, TrueTimes, periods_of
+from frostline.drone.clock_errors import ClockErrors
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.formats.health import Battery, Vitals
@@ -89,7 +90,7 @@ class Queries(Record):
 
     def columns_of(self, mote: int, from_s: float = -inf, until_s: float = inf) -> Readings:
         """The mote's readings from the first time on and before the second, in order of time."""
-        stamps_s = (-inf, inf) if mote in self._corrections() else (from_s, until_s)
+        stamps_s = (-inf, inf) if from_s <= self._errors_of(mote).moved_until_s else (from_s, until_s)
         found = self._dated(series.columns_of(self.tables, "readings", int(mote), *stamps_s))
         return found.between(from_s, until_s)
 
@@ -133,35 +134,48 @@ class Queries(Record):
         if not all(map(lt, stored[TIME], stored[TIME][1:])):
             stored = list(zip(*sorted(zip(*stored, strict=True), key=series.as_taken), strict=True))
         *columns, flights = stored
-        found = Readings._make([*columns, *2 * [[False] * len(flights)], flights])
-        if not (corrections := self._corrections().get(found.mote[0])):
-            return found
-        rows = [
-            (*corrected(one, by, *corrections), by) for one, by in zip(found.rows(), flights, strict=True)
-        ]
-        return Readings._make(zip(*sorted(rows, key=lambda row: row[TIME]), strict=True))
+        stamped = Readings._make([*columns, [False] * len(flights), [None] * len(flights), flights])
+        errors, mote = self._errors_of(stamped.mote[0]), stamped.mote[0]
+        return TrueTimes(errors, self._flights(), lambda: self.health_of(mote)).of(stamped)
+
+    @remembered("flights", "landings", "rosters")
+    def _flights(self) -> Flights:
+        return Flights(self.dates(), self.landings_s(), self.window_s())
 
     @remembered("rosters")
-    def _corrections(self) -> dict[int, tuple[list[Correction], list[Doubt]]]:
-        record = self._rosters().clocks
-        motes = sorted({*record.corrections, *record.doubts, *record.set_in_ram_s})
-        return {mote: (record.sound_corrections(mote), record.all_doubts(mote)) for mote in motes}
+    def _errors(self) -> dict[int, ClockErrors]:
+        return self._rosters().clocks.errors()
+
+    def _errors_of(self, mote: int) -> ClockErrors:
+        return self._errors().get(mote, ClockErrors())
+
+    def _dating_of(self, mote: int) -> object:
+        """It changes with all that the drone's record says of the times of the mote's readings."""
+        return (errors := self._errors().get(mote)) and (errors, self._rosters().clocks.slow_clocks)
+
+    def wrong_periods(self) -> dict[int, list[Period]]:
+        """By source: the periods in which its clock was wrong."""
+        summaries, dates = self.summaries(), self.dates()
+        return {
+            mote: [one for one in periods_of(errors, summaries[mote].reports, dates) if one.leads_s]
+            for mote, errors in self._errors().items()
+            if mote in summaries
+        }
 
     def version_of(self, mote: int) -> object:
         """It changes with any of the mote's readings or reports, or with their times."""
         totals = [self.tables.total(table, mote) for table in (*SERIES, "blocks")]
-        return totals, self._corrections().get(mote), self.undated_flights()
+        return totals, self._dating_of(mote), self.undated_flights()
 
     def version_before(self, until_s: float, motes: Iterable[int]) -> int:
         """It changes with any of these motes' readings from before that hour, or with their times."""
-        redated = []
-        for mote in sorted(self._corrections().keys() & motes):
-            summary = self.summaries()[mote]
-            if summary.in_doubt or summary.moved:
-                hours = (-inf, inf) if summary.in_doubt else (summary.moved[0][0], summary.moved[-1][0] + 1)
-                stored = series.columns_of(self.tables, "readings", mote, *(hour * HOUR_S for hour in hours))
-                rows = (one for one in self._dated(stored).rows() if one.is_corrected or one.is_doubted)
-                redated += [one for one in rows if min(one.at_s, one.stamp_s) < until_s]
+        redated, summaries = [], self.summaries()
+        for mote in sorted(summaries.keys() & motes):
+            if stamps_s := summaries[mote].redated_s:
+                rows = self._dated(series.columns_of(self.tables, "readings", mote, *stamps_s)).rows()
+                redated += [
+                    one for one in rows if one.dating != "stamped" and min(one.at_s, one.stamp_s) < until_s
+                ]
         stamped = self._ask("hours", "checksum", "WHERE hour < ? ORDER BY hour", until_s / HOUR_S)
         return checksum("hours", [stamped, redated, self.undated_flights()])
 
@@ -219,7 +233,9 @@ class Queries(Record):
                 one = KeptSummary()
             summaries[mote] = one.summary
             if one.totals != its_totals:
-                its_basis = basis._replace(breaks=[*basis.breaks, *self._after_sightings(mote)])
+                its_basis = basis._replace(
+                    breaks=[*basis.breaks, *self._after_sightings(mote), *self._at_jumps(mote)]
+                )
                 kept[mote], summaries[mote] = self._brought_up(mote, one, its_basis, its_totals)
         return summaries
 
@@ -236,7 +252,7 @@ class Queries(Record):
         undated = [pair for pair in self.undated_flights().items() if pair[0] < kept.flights]
         damaged = [flight for flight in self._after_damage() if flight < kept.flights]
         damaged += [flight for flight in self._after_sightings(mote) if flight < kept.flights]
-        basis = VERSION, has_numbers and [numbered_s], undated, damaged, self._corrections().get(mote)
+        basis = VERSION, has_numbers and [numbered_s], undated, damaged, self._dating_of(mote)
         return checksum("summaries", basis)
 
     def _after_damage(self) -> list[int]:
@@ -248,6 +264,11 @@ class Queries(Record):
             one.at.flight for one in self._rosters().devices.sightings.get(mote, ()) if one.kind != "later"
         )
         return sorted({flight + later for flight in seen for later in (0, 1)})
+
+    def _at_jumps(self, mote: int) -> list[int]:
+        """The flights that have found the mote's clock wrong."""
+        found_s = (found_s for _, found_s, _ in self._errors_of(mote).jumps)
+        return [flight for at_s in found_s for flight in self.dates().flights_at(at_s)]
 
     def _brought_up(
         self, mote: int, kept: KeptSummary, basis: Basis, totals: tuple[int, ...]
@@ -335,7 +356,7 @@ class Queries(Record):
     def every_hour(self) -> list[HourSummary]:
         """With the later ones from which a long flight has brought readings. The next flight judges those."""
         counts = {hour: counts for hour, *counts in self._ask("hours", "hour, readings, pending")}
-        for mote in self._corrections().keys() & self.summaries().keys():
+        for mote in (mote for mote, one in self.summaries().items() if one.moved):
             for hour, moved in self.summaries()[mote].moved:
                 counts.setdefault(hour, [0, 0])[0] += moved
             for one in self.recent_readings_of(mote).rows():

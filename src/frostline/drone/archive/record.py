@@ -478,7 +478,7 @@ def _leads_s(rosters: SurveyState) -> Iterator[tuple[float, float, float]]:
     """From and until when some mote's stamps may have led the true time, and by how much."""
     for mote in {*rosters.clocks.jumps, *rosters.clocks.corrections}:
         yield from (jumps := rosters.clocks.jumps.get(mote, []))
-        for one in rosters.clocks.sound_corrections(mote):
+        for one in (one for one in rosters.clocks.corrections.get(mote, ()) if one.step_s):
             set_s = (before_s for before_s, at_s, _ in jumps if before_s < one.made_s <= at_s + HOUR_S)
             yield min(set_s, default=0), one.made_s + TICK_S, -one.step_s
 

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
+from math import nan
 from typing import Literal, NamedTuple
 
 from frostline.drone.clock_check import DRIFT_MAX, allowed_s
@@ -25,7 +26,7 @@ class Readings(NamedTuple):
     state: Sequence[Literal["sealed", "pending"]] = ()
     batch: Sequence[str] = ()
     is_corrected: Sequence[bool] = ()
-    is_doubted: Sequence[bool] = ()
+    between_s: Sequence[tuple[float, float] | None] = ()
     flight: Sequence[int] = ()  # that first brought it
 
     def rows(self) -> Iterator[Recovered]:
@@ -41,14 +42,23 @@ class Readings(NamedTuple):
         return Readings._make([column[place] for place in places] for column in self)
 
     def are_in_doubt(self) -> list[bool]:
-        """As `Recovered.is_in_doubt`, which is asked only if the drone or some id has a doubt."""
-        if any(self.is_doubted) or any(map(is_marked_in_doubt, self._longest_ids())):
-            return [one.is_in_doubt for one in self.rows()]
-        return [False] * len(self.reading)
+        if not any(self.between_s):
+            return [False] * len(self.reading)
+        return [one is not None for one in self.between_s]
 
-    def _longest_ids(self) -> list[str]:
-        """Of one mote's, a marked one is longer than any other."""
-        return [max(self.reading, key=len)] if self.reading else []
+    def bounds_s(self) -> tuple[list[float], list[float]]:
+        """The earliest and the latest true time of each reading that is in doubt, and NaN for the others."""
+        if not any(self.between_s):
+            return [nan] * len(self.reading), [nan] * len(self.reading)
+        return [one[0] if one else nan for one in self.between_s], [
+            one[1] if one else nan for one in self.between_s
+        ]
+
+    def marked_places(self) -> list[int]:
+        """Those of the readings that their source has marked as in doubt. Their ids are the longest."""
+        if not (self.reading and is_marked_in_doubt(max(self.reading, key=len))):
+            return []
+        return [place for place, one in enumerate(self.reading) if is_marked_in_doubt(one)]
 
 
 class Health(NamedTuple):

@@ -15,7 +15,7 @@ from frostline.drone.numbered import Numbered, condensed, numbered
 from frostline.formats.probe import own_time_s
 from frostline.formats.survey import HOUR_S
 
-VERSION = 2  # of what a summary holds. One of another is made again
+VERSION = 3  # of what a summary holds. One of another is made again
 _EVENTS = "damage_found", "flash_errors", "clock_gaps", "readings_refused"
 _RISE_PERCENT_MAX = 10  # a gauge wanders with the temperature; a larger rise is a new battery
 
@@ -56,7 +56,7 @@ class Basis(NamedTuple):
     finished: Container[int]  # flights
     breaks: Iterable[
         int
-    ] = ()  # the first flight after each damage, or change of board, that may have cost any
+    ] = ()  # the first flight after each damage, change of board or wrong clock, that may have cost any
 
 
 class Summary(NamedTuple):
@@ -72,6 +72,7 @@ class Summary(NamedTuple):
     reports: tuple[HealthRow, ...] = ()
     longest_s: float = 0  # between two reports that it has bridged
     discharge: Discharge = Discharge()
+    redated_s: tuple[float, ...] = ()  # the first and the last stamp that is corrected or in doubt, if any is
 
     def after(self, readings: Readings, reports: Iterable[HealthRow], basis: Basis) -> "Summary | None":
         """With those of later flights. None if that takes rows which it has left out."""
@@ -83,6 +84,7 @@ class Summary(NamedTuple):
         ]
         if (numbers := condensed(self.numbered, new)) is None:
             return None
+        redated_s = [*self.redated_s, *(one.stamp_s for one in rows if one.is_corrected or one.between_s)]
         for one in rows:
             if one.is_corrected:
                 moved[int(one.stamp_s // HOUR_S)] -= 1
@@ -106,6 +108,7 @@ class Summary(NamedTuple):
             tuple(kept),
             longest_s,
             discharge,
+            (min(redated_s), max(redated_s)) if redated_s else (),
         )
 
 

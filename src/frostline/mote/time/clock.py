@@ -42,6 +42,7 @@ class Clock:
     __slots__ = (
         "correction_s",
         "gap_s",
+        "has_stepped",
         "is_in_doubt",
         "monotonic_s",
         "set_back_s",
@@ -56,6 +57,7 @@ class Clock:
         self.set_back_s = 0.0  # by the hardware clock, since the mote last allowed for that
         # It is in doubt from a boot that may have lost the last correction, until the drone gives another.
         self.correction_s, self.is_in_doubt = parse_setting(setting)
+        self.has_stepped = False  # surely, since this boot or the last setting. A step forward may be a sleep
         self.visited_s = 0  # the earliest true time of the last visit
 
     @property
@@ -79,6 +81,7 @@ class Clock:
             return True
         self.gap_s += step_s
         self.set_back_s += max(-step_s, 0)
+        self.has_stepped |= step_s < -_SET_WITHIN_S
         return False
 
     def timestamp(self, ago_s: float = 0.0) -> Timestamp:
@@ -105,4 +108,5 @@ class Clock:
             nearest_s = min(max(wall_s, earliest_s + inset_s), latest_s - inset_s)
             self.correction_s = round(nearest_s - sample.hardware_s)
         self.is_in_doubt &= latest_s - earliest_s > _SET_WITHIN_S
+        self.has_stepped = False
         self.visited_s = earliest_s

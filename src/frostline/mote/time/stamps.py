@@ -11,7 +11,7 @@ from frostline.mote.time.clock import LAST_S, NEVER, Clock, ClockSample, Timesta
 class _Run:
     def __init__(self, first_salt: int, clock: Clock, shift_s: float) -> None:
         self.first_salt = first_salt
-        self.setting = clock.setting  # the run ends when that changes
+        self.setting: int | None = clock.setting  # the run ends when that changes
         self.gap_s = clock.gap_s  # likewise
         self.correction_s = clock.correction_s
         self.shift_s = shift_s  # of its stamps from wall time, which was outside the survey
@@ -20,7 +20,7 @@ class _Run:
 
 
 class Stamper:
-    """It remembers one run: the first since the boot, or since the clock's last gap."""
+    """It remembers one run: the newest, or for a window one that was in doubt until a visit ended it."""
 
     def __init__(self, clock: Clock, window_s: int) -> None:
         self._clock = clock
@@ -32,6 +32,9 @@ class Stamper:
         clock, run = self._clock, self._run
         wall_s = clock.wall_s - ago_s
         salt |= IN_DOUBT * is_in_doubt
+        if run and run.setting != clock.setting:
+            run.setting = None  # so that it stays ended, though a later visit may bring that setting back
+            run = run if run.first_salt & IN_DOUBT and self._is_told(run) else None
         if not run or run.gap_s != clock.gap_s:
             # A clamped stamp could never be corrected.
             shift_s = TICK_S - wall_s if is_in_doubt and is_clamped(wall_s) else 0.0

@@ -1,0 +1,282 @@
+"""The earliest and latest true time of each reading whose source's clock may have been wrong (docs/data.md).
+
+A reading carries a *stamp* from its source's clock. Each visit compares that clock with the drone's, and then
+sets it. So the visits cut a source's life into *periods*, and a visit that finds the clock wrong shows only
+that it went wrong somewhere in the period before. The archive stores what the visits saw (clock_errors.py).
+This module concludes from that whenever the archive is read, in three steps:
+
+1. The flight that first brought a reading tells in which periods the reading may have been taken.
+2. The reading is *in doubt* if the clock was wrong in any of those periods, or if its source has marked it.
+3. Its time then lies between the visits around those periods. Only if the mote neither restarted nor saw a
+   step does more follow: the error has crept up, so it lies between none and the error that was found.
+
+A visit may also measure how far out the newest stamps are, which moves those readings to their likeliest
+time. They stay in doubt, since a crystal that ran fast or slow would have shown the visit the same.
+"""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import cached_property
+from itertools import pairwise
+from math import inf
+from typing import NamedTuple
+
+from frostline.drone.archive.dates import Dates
+from frostline.drone.archive.rows import HealthRow, Readings
+from frostline.drone.clock_check import AGREES_WITHIN_S, allowed_s
+from frostline.drone.clock_errors import ClockErrors, Correction
+from frostline.drone.decode import Recovered
+from frostline.formats.reading import SALTS, is_marked_in_doubt, salt_of
+
+VISIT_S_MAX = 300  # a reading may be taken so long after a visit opens, and still be fetched by that visit
+_BOOT_SALTS = 1 << 17  # salts that are nearer than this are of one boot, but for a chance of 2⁻¹⁸
+
+Lead = tuple[float, float, float]  # between two true times, a clock may have been so far ahead
+
+
+class Flights(NamedTuple):
+    """What the times of all sources rest on."""
+
+    dates: Dates
+    landings_s: Mapping[int, float]
+    window_s: float
+
+
+class Visit(NamedTuple):
+    """A visit whose true time is known."""
+
+    flight: int
+    at_s: float  # when it opened
+    by_s: float  # the same, or later if its drone's clock may have been slow
+    report: HealthRow | None = None
+    next_salt: int | None = None  # of the mote's next reading
+
+    def precedes(self, salt: int) -> bool:
+        """Whether the reading with this salt was taken later in the same boot."""
+        return self.next_salt is not None and (salt - self.next_salt) % SALTS < _BOOT_SALTS
+
+    def follows(self, salt: int) -> bool:
+        """Whether the reading with this salt was taken earlier in the same boot."""
+        return self.next_salt is not None and (self.next_salt - 1 - salt) % SALTS < _BOOT_SALTS
+
+
+_DEPLOYMENT, _FUTURE = Visit(-1, 0, 0), Visit(1 << 62, inf, inf)
+
+
+class Period(NamedTuple):
+    """The time from one visit to the next."""
+
+    since: Visit
+    until: Visit
+    leads_s: list[float]  # that the clock may have had on true time. Empty if it was sound
+
+    @property
+    def span_s(self) -> tuple[float, float]:
+        return self.since.at_s, self.until.by_s
+
+    @property
+    def drift_s(self) -> float:
+        """How far out a sound clock may be by its end."""
+        return allowed_s(self.until.at_s - self.since.at_s)
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether the mote ran on with no restart and no step, so that its clock can only have crept."""
+        has_crept = all(abs(lead_s) > self.drift_s for lead_s in self.leads_s)  # or else it told of a step
+        return has_crept and self.is_unbroken
+
+    @property
+    def is_unbroken(self) -> bool:
+        """Whether the reports at its two ends show no restart and no gap of the clock."""
+        return bool(self.since.report) and self._is_one_boot_without("clock_gaps")
+
+    def _is_one_boot_without(self, *events: str) -> bool:
+        """Whether one boot ran through the whole period, and counted none of these events in it."""
+        before, report = self.since.report, self.until.report
+        if not report or not (report.continues(before) if before else self.since.flight < 0):
+            return False
+        if any(
+            getattr(report.vitals, one) > (getattr(before.vitals, one) if before else 0) for one in events
+        ):
+            return False
+        # A fast crystal may make up for the uptime that a restart has cost, but hardly to the minute.
+        gained_s = (before.booted_s if before else 0) - report.booted_s
+        within_s = AGREES_WITHIN_S if self.leads_s else self.drift_s
+        return any(abs(gained_s - lead_s) <= within_s for lead_s in (0, *self.leads_s))
+
+    def late_until_s(self, window_s: float, landed_s: float, at_s: float) -> float:
+        """The latest stamp that a reading of this period may have, if a later flight brings it.
+
+        That happens where the visit at its end did not get all: the source was wiped, say, and the reading
+        came from other motes.
+        """
+        is_short = self.until.at_s - self.since.at_s <= window_s
+        if is_short and self._is_one_boot_without("damage_found", "flash_errors"):
+            return -inf
+        lead_s = max([0, *self.leads_s])
+        if not self.until.report and self.leads_s and self.since.flight < self.until.flight:
+            lead_s = max(lead_s, window_s)  # the visit broke off, so the source still has them
+        if at_s <= landed_s + AGREES_WITHIN_S:  # or else the stamp cannot be right
+            lead_s = min(lead_s, window_s)
+        return self.until.at_s + lead_s + (AGREES_WITHIN_S if lead_s else -AGREES_WITHIN_S)
+
+
+def periods_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) -> list[Period]:
+    """All the periods of one source, in order. The last has no end."""
+    visits = _visits_of(errors, reports, dates)
+    times_s = [one.at_s for one in visits]
+    periods = [Period(*pair, []) for pair in pairwise([_DEPLOYMENT, *visits, _FUTURE])]
+
+    def places_at(clock_s: float) -> Iterator[tuple[int, int]]:
+        """Those of the periods just before and just after a drone's clock may have shown this at a visit."""
+        for flight in dates.flights_at(clock_s):
+            if flight in dates.undated:
+                place = sum(one.flight < flight for one in visits)
+                yield place, place
+                continue
+            near = range(*(bisect_left(times_s, clock_s + way * (AGREES_WITHIN_S + 1)) for way in (-1, 1)))
+            its = [place for place in near if visits[place].flight == flight]
+            between = bisect_left(times_s, clock_s)
+            yield (its[0], its[0] + 1) if its else (between, between)
+
+    misled_s = 0  # the most by which undated visits can have put the clock out, since the last dated one
+    for set_s, found_s, lead_s in errors.jumps:
+        flights = dates.flights_at(found_s)
+        misled_s = 0 if dates.undated.keys().isdisjoint(flights) else misled_s + abs(lead_s)
+        # A flight may get a mote's report before its own clock is trusted, and come back to set the mote's.
+        met = [place for place, one in enumerate(visits) if one.flight in flights][:1]
+        since, until = [after for _, after in places_at(set_s)], [before for before, _ in places_at(found_s)]
+        for one in periods[min(*since, *met, *until) : max(until) + 1]:
+            one.leads_s.extend([-misled_s, misled_s] if misled_s else [lead_s])
+    if errors.unset_lead_s is not None:
+        periods[-1].leads_s.append(errors.unset_lead_s)
+    return periods
+
+
+def _visits_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) -> list[Visit]:
+    """The dated visits that got the source's report, or that found its clock wrong, in order."""
+    met: dict[int, list[tuple[float, HealthRow | None]]] = {
+        row.flight: [(row.heard_s, row)] for row in reports if row.is_dated
+    }
+    for at_s in sorted(found_s for _, found_s, _ in errors.jumps):
+        flight, *others = dates.flights_at(at_s)
+        if not (others or flight in dates.undated):
+            known = met.setdefault(flight, [])
+            known += [(at_s, None)] * all(abs(at_s - other_s) > AGREES_WITHIN_S for other_s, _ in known)
+    visits = (
+        Visit(flight, at_s, dates.latest_s(at_s), report, errors.next_salt_at(at_s))
+        for flight, its in met.items()
+        for at_s, report in its
+    )
+    return sorted(visits, key=lambda one: (one.at_s, one.flight))
+
+
+class TrueTimes:
+    """Gives one source's readings their times. It reads the health reports only if it needs them."""
+
+    def __init__(self, errors: ClockErrors, flights: Flights, reports: Callable[[], Sequence[HealthRow]]):
+        self._errors = errors
+        self._flights = flights
+        self._reports = reports
+        self._candidates: dict[int, list[Period]] = {}  # by flight
+
+    def of(self, stamped: Readings) -> Readings:
+        """These readings, which are in order of their stamps, in order of their times."""
+        if not (places := self._places_to_judge(stamped)):
+            return stamped
+        at_s, is_corrected, between_s = [*stamped.at_s], [*stamped.is_corrected], [*stamped.between_s]
+        for place, one in zip(places, stamped.at(places).rows(), strict=True):
+            judged = self._judged(one, stamped.flight[place])
+            at_s[place], is_corrected[place] = judged.at_s, judged.is_corrected
+            between_s[place] = judged.between_s
+        dated = stamped._replace(at_s=at_s, is_corrected=is_corrected, between_s=between_s)
+        return dated.at(sorted(range(len(at_s)), key=at_s.__getitem__)) if any(is_corrected) else dated
+
+    def _places_to_judge(self, stamped: Readings) -> Sequence[int]:
+        """Those of all the readings that may be in doubt. This only saves time."""
+        errors, window_s = self._errors, self._flights.window_s
+        if errors.has_conclusions:
+            return range(len(stamped.at_s))
+        places = set(stamped.marked_places())
+        if errors.unset_lead_s is not None or not all(self._are_over(stamped)):
+            for since, until, leads_s in (one for one in self._periods if one.leads_s):
+                last_s = until.by_s + VISIT_S_MAX + max(window_s, *leads_s)
+                places.update(
+                    place
+                    for place, (flight, at_s) in enumerate(zip(stamped.flight, stamped.at_s, strict=True))
+                    if since.flight <= flight and (flight <= until.flight or at_s <= last_s)
+                )
+        return sorted(places)
+
+    def _are_over(self, stamped: Readings) -> Iterator[bool]:
+        """For each jump: whether it was put right long before any of these readings."""
+        dates, window_s, first = self._flights.dates, self._flights.window_s, min(stamped.flight)
+        for _, found_s, lead_s in self._errors.jumps:
+            is_dated = not dates.may_be_wrong(found_s) and dates.flights_at(found_s)[0] < first
+            yield is_dated and found_s + 2 * VISIT_S_MAX + max(window_s, lead_s) < stamped.at_s[0]
+
+    @cached_property
+    def _periods(self) -> list[Period]:
+        return periods_of(self._errors, self._reports(), self._flights.dates)
+
+    def _judged(self, reading: Recovered, flight: int) -> Recovered:
+        errors, stamp_s, salt = self._errors, reading.at_s, salt_of(reading.reading)
+        periods = self._periods_at(stamp_s, salt, flight)
+        measured = errors.correction_of(salt, stamp_s, self._flights.dates.may_be_wrong)
+        is_marked = is_marked_in_doubt(reading.reading) or errors.was_doubted(salt, stamp_s)
+        if not (is_marked or any(one.leads_s for one in periods)):
+            return reading
+        if measured and abs(measured.step_s) <= AGREES_WITHIN_S:
+            return reading._replace(at_s=max(stamp_s + measured.step_s, 0.0), is_corrected=True)
+        if leads_s := _creeping_leads_s(periods, measured, is_marked):
+            drift_s = max(one.drift_s for one in periods)
+            bounds_s = stamp_s - max(0, *leads_s) - drift_s, stamp_s - min(0, *leads_s) + drift_s
+            return reading._replace(between_s=self._within(periods, flight, *bounds_s))
+        if measured:
+            reading = reading._replace(at_s=max(stamp_s + measured.step_s, 0.0), is_corrected=True)
+            periods = self._periods_at(reading.at_s, salt, flight)
+        return reading._replace(between_s=self._within(periods, flight))
+
+    def _periods_at(self, at_s: float, salt: int, flight: int) -> list[Period]:
+        """Those in which a reading may have been taken, if it has this time and this flight brought it."""
+        window_s, landed_s = self._flights.window_s, self._landed_s(flight)
+        if flight not in self._candidates:
+            self._candidates[flight] = [
+                one
+                for one in self._periods
+                if one.since.at_s <= landed_s
+                and (flight <= one.until.flight or one.late_until_s(window_s, 0, inf) > -inf)
+            ]
+        found: list[Period] = []
+        for one in self._candidates[flight]:
+            if one.until.follows(salt) and one.since.next_salt is not None and not one.since.follows(salt):
+                return [one]
+            if one.until.precedes(salt):
+                found.clear()
+            elif flight <= one.since.flight:  # so it reached the drone through other motes, after the visit
+                found += [one] * (at_s > one.since.at_s + AGREES_WITHIN_S or not found)
+            elif flight <= one.until.flight or at_s <= one.late_until_s(window_s, landed_s, at_s):
+                found.append(one)
+        return found or self._periods
+
+    def _landed_s(self, flight: int) -> float:
+        dates, landed_s = self._flights.dates, self._flights.landings_s.get(flight, inf)
+        return dates.latest_s(max(landed_s, dates.set_clocks_until_s(flight)))
+
+    def _within(
+        self, periods: Sequence[Period], flight: int, from_s: float = -inf, until_s: float = inf
+    ) -> tuple[float, float]:
+        """What the visits leave of a span. If that is nothing, it rested on too much."""
+        first_s = max(periods[0].since.at_s - AGREES_WITHIN_S, 0.0)
+        last_s = max(min(periods[-1].until.by_s, self._landed_s(flight)) + VISIT_S_MAX, first_s)
+        from_s, until_s = max(from_s, first_s), min(until_s, last_s)
+        return (from_s, until_s) if from_s <= until_s else (first_s, last_s)
+
+
+def _creeping_leads_s(periods: Sequence[Period], measured: Correction | None, is_marked: bool) -> list[float]:
+    """The leads that bound a reading's error, if its clock has only crept. Otherwise nothing bounds it."""
+    if measured and abs(measured.step_s) <= max(one.drift_s for one in periods) < inf:
+        return [-measured.step_s]
+    if is_marked or not all(one.is_steady for one in periods if one.leads_s):
+        return []
+    return [lead_s for one in periods for lead_s in one.leads_s]
