@@ -245,7 +245,17 @@ def test_titles_never_matter(tmp_path, header, rows) -> None:
         ),
         *(
             (one, None)
-            for one in ("T-10cm", "T2 5cm", "T2_5cm", "1,500 mm", "5-10cm", "X0.5m", "T5", "Air 2m")
+            for one in (
+                "T-10cm",
+                "T2 5cm",
+                "T2_5cm",
+                "1,500 mm",
+                "5-10cm",
+                "X0.5m",
+                "Temp 2 in C",
+                "T5",
+                "Air 2m",
+            )
         ),
     ],
 )
@@ -326,3 +336,29 @@ def test_two_boreholes_are_not_joined(tmp_path, heading, pair) -> None:
     lines = (pair.format(f"2025-01-1{day}") for day in range(3))
     with pytest.raises(UserError, match="another borehole"):
         read(tmp_path, f"{heading},time,depth,temperature\n" + "".join(lines), Told(UTC))
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("time,1,2\n,0.5 m,3 m\n{0},1,2", "`1` names no depth"),
+        ("time,Well,0\n{0},A,1\n2025-01-02T06:00Z,B,2", "another borehole"),
+        (
+            "time,depth,temperature,temperature_air\n{0},1,2,3\n{0},2,2,3",
+            "just one `depth` and one `temperature`",
+        ),
+    ],
+)
+def test_a_table_whose_columns_could_be_misplaced_is_refused(tmp_path, text, cause) -> None:
+    with pytest.raises(UserError, match=cause):
+        read(tmp_path, text.format("2025-01-01T06:00Z") + "\n", Told())
+
+
+def test_a_described_file_may_have_no_row_yet(tmp_path) -> None:
+    found = read(tmp_path, "Tag,T1\n", Told(UTC, by_heading={"T1": 1}, time_columns=["Tag"]))
+    assert (found.channels, found.rows, found.notes) == ([1], [], [])
+
+
+def test_an_abbreviation_after_a_time_is_checked_against_the_offset(tmp_path) -> None:
+    found = read(tmp_path, "time,0\n2025-01-01 06:00 AKST,1\n2025-07-01 06:00 AKDT,1\n", Told(ALASKA))
+    assert [time.astimezone(UTC).hour for time, _, _ in found.rows] == [15] and "line 3" in found.faults[0]

@@ -70,6 +70,8 @@ def offered(table: Table, told: Told) -> list[Channel]:
         lengths = [row[at] for row in table.below if unit_spelt(row[at]) in LENGTHS]
         steps = steps_of_depths(table.headings[table.date], lengths) if are_depths else {None}
         channel = channel_headed(heading, at, steps)._replace(name=table.names[at])
+        if any(depth_in(row[at], None) not in (None, channel.depth_m) for row in table.below):
+            channel = channel._replace(depth_m=None)  # the row of units has another depth for it
         if channel.depth_m is not None or TEMPERATURES & _stated(table, at).keys():
             channels.append(channel)
         elif told.field_units or not (has_units and table.below[0][at]):

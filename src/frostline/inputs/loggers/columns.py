@@ -18,7 +18,7 @@ _DEPTH = re.compile(
     r"(?P<number>(?<![a-z])\d+[.,]\d+|^-\d+(?:[.,]\d+)?|0|[1-9]\d*|\d+(?=[ _]?[cm]m))"
     rf"[ _]?[(\[]?(?P<unit>[cm]?m|ft|in)[)\]]?(?:[ _]+{_WORDS})*"
 )
-_BARE_DEPTH = re.compile(r"-?\d*[.,]?\d+(e-\d+)?")
+_BARE_DEPTH = re.compile(r"-?\d*[.,]?\d+(e[-+]\d+)?")
 _LABEL = re.compile(r"LBL: ([^,)]*(?:,\d+[^,)]*)?)")  # HOBO's
 _OF_DEPTHS = re.compile(r"(?:depth|tiefe|profondeur)[sn]?(.*)", re.IGNORECASE)
 _MISSING = re.compile(
@@ -57,7 +57,7 @@ def depth_in(heading: str, bare_m: float | None = 1) -> float | None:
     text = re.sub(r"[(\[] *[)\]]| +(?=[)\]])", "", text).strip(" _,")
     if _BARE_DEPTH.fullmatch(text):
         number, step_m = text, bare_m
-    elif found := _DEPTH.fullmatch(text):
+    elif (found := _DEPTH.fullmatch(text)) and not re.search(r" in [^(\[]", heading):  # as `Temp 2 in °C`
         number, step_m = found["number"], METRES[found["unit"]]
     else:
         return None
@@ -74,6 +74,7 @@ def steps_of_depths(heading: str, cells: Sequence[str] = ()) -> set[float | None
     """
     found = _OF_DEPTHS.search(heading)
     words = [re.sub(r"^[\W_]*(in )?|[\W_]+$", "", found[1] if found else ""), *cells]
+    words += re.findall(r"(?<![a-z])(?:cm|ft|feet|inch)", heading.lower())
     return {METRES.get(unit_spelt(one.rstrip("."))) for one in words if not is_missing(one)}
 
 

@@ -15,6 +15,9 @@ from frostline.inputs.loggers.zones import zone_named
 from frostline.inputs.tables import Record
 
 _OF_A_BOREHOLE = re.compile(r"((bore)?hole|site|station|dataset|location)([ _]?(id|name|code|no|nr|number))?")
+_OF_A_NAME = re.compile(
+    r"(well|bh|bohrloch|bohrung|forage|plot|profile|string|logger)([ _]?(id|name|n[or]))?|name"
+)
 _OF_UNITS = re.compile(r"(\w+[ _])?units?")
 _OF_THE_VALUES_UNIT = re.compile(r"((temp(erature)?|value)[ _]?)?units?")
 _OF_A_ZONE = re.compile(r"(utc|gmt|tz)[ _]?offset|time[ _]?zone|tz")
@@ -37,7 +40,7 @@ class Labels:
     """What the `unread` columns say. A row whose label may be cut joins the table's broken lines.
 
     In a table with a row for each depth, any column could tell two boreholes apart. In the usual table only
-    a label could, or words that differ between rows of one time.
+    a label or a name could, or words that differ between rows of one time.
     """
 
     def __init__(
@@ -56,7 +59,7 @@ class Labels:
             is_a_note = is_optional(heading) or _OF_QUALITY.search(heading)
             is_of_units = units <= TEMPERATURES and (2 * len(cells) > len(rows) or len(first) > 1)
             is_a_row_id = heading == "id" and first.isdecimal() and len(set(cells.values())) == len(cells)
-            may_part = is_long or (shares_times and has_words(table, at))
+            may_part = is_long or _OF_A_NAME.fullmatch(heading) or (shares_times and has_words(table, at))
             if first and (
                 is_a_label(table, at) or is_of_units or (may_part and not (is_a_note or is_a_row_id))
             ):

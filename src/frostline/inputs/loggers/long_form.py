@@ -43,9 +43,16 @@ def long_form(table: Table, told: Told) -> LongForm | None:
     )
     has_own = any(depth_in(heading) is not None for heading in table.headings)
     has_own |= not set(map(bare, told.by_heading or ())).isdisjoint(map(bare, table.names))
-    if len(depths) != 1 or len(values) != 1 or table.is_toa5 or has_own or told.field_units:
+    if not depths or table.is_toa5 or has_own or told.field_units:
         return None
-    return LongForm(*depths, *values)
+    if len(depths) == len(values) == 1:
+        return LongForm(*depths, *values)
+    if len(set(dates := table.column(table.date))) == len(dates) or told.depths is not None:
+        return None
+    raise UserError(
+        f"{table.path}: it has a row for each time and depth, so it needs just one `depth` and one"
+        f" `temperature`; head those so, and leave any others out with {told.option('ignore')}"
+    )
 
 
 def with_depths(table: Table, rows: list[Record], form: LongForm, times: Sequence[int]) -> list[Record]:
@@ -73,7 +80,7 @@ def depths_offered(
     has_an_order = min(written, default=0) >= 0 and not are_falling
     steps = steps_of_depths(table.headings[form.depth], [*(row[form.depth] for row in table.below), *lengths])
     channels = [
-        channel_headed(f"{one:g}", form.value, steps)._replace(has_an_order=has_an_order)
+        channel_headed(f"{one:.12g}", form.value, steps)._replace(has_an_order=has_an_order)
         for one in sorted(written)
     ]
     present = {one.name for one in channels}  # a depth that is declared may have no row in this file
@@ -83,7 +90,7 @@ def depths_offered(
 
 def gathered(lines: list[Line], rows: list[Record], form: LongForm, channels: list[Channel]) -> list[Line]:
     """One line for each profile. A second value for a time and depth begins another profile."""
-    depths = {line: f"{_depth_of(cells, form):g}" for line, cells in rows}
+    depths = {line: f"{_depth_of(cells, form):.12g}" for line, cells in rows}
     places = {one.name: at for at, one in enumerate(channels)}
     profiles: list[Line] = []
     of_time: dict[str, list[int]] = {}  # the places of each time's profiles

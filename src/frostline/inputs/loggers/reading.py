@@ -60,7 +60,7 @@ def read_values(path: Path, told: Told, text: list[str] | None = None) -> Values
 
     `text` is the file's lines, if they have been read.
     """
-    return _Reader(read_table(path, text), told).values()
+    return _Reader(read_table(path, text, told.time_columns), told).values()
 
 
 class _Reader:
@@ -112,7 +112,8 @@ class _Reader:
         if self._questions:
             fault = next(iter(faults), "").removeprefix(f"{table.path}: ")
             raise Undescribed(table.path, self._questions, self._proposal(), fault)
-        self._note_the_columns()
+        if table.rows:
+            self._note_the_columns()
         rows = self._in_celsius(timed)
         cut = (
             f"{table.path}: line {table.unended}: the file may be cut within this line, so it is left out; if"

@@ -6,7 +6,7 @@ row, or is named as `broken`.
 
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import chain, islice, takewhile
 from pathlib import Path
@@ -109,7 +109,8 @@ def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] |
     return [*old, ""], old + now[whole:]
 
 
-def read_table(path: Path, lines: list[str] | None = None) -> Table:
+def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequence[str] = ()) -> Table:
+    """`time_headings` are the description's, by which a file with no row yet shows its header."""
     lines = lines or lines_in(path)
     if lines[0].count("\0") > 1:
         raise UserError(f"{path}: not UTF-8 text; save or export it as such")
@@ -120,7 +121,7 @@ def read_table(path: Path, lines: list[str] | None = None) -> Table:
     lines = without_open_quotes(lines, separator := _separator_in(lines), broken)
     records = records_of(lines, separator, path)
     head = list(islice(records, 2 * TITLE_ROWS_MAX))
-    at, date = _header_in(head, path)
+    at, date = _header_in(head, time_headings, path)
     headings = _trimmed(head[at].cells)
     is_toa5 = at > 0 and head[at - 1].cells[0] == "TOA5"
     after = [one for one in head[at + 1 :] if not _is_remark(one.cells)]
@@ -166,7 +167,7 @@ def _separator_in(lines: list[str]) -> str:
     return max(votes, key=votes.__getitem__)
 
 
-def _header_in(head: list[Record], path: Path) -> tuple[int, int]:
+def _header_in(head: list[Record], time_headings: Sequence[str], path: Path) -> tuple[int, int]:
     """The header's place, and the column of dates.
 
     The rows are found first, by their dates, and the header stands above the first. A file with no row yet
@@ -195,7 +196,8 @@ def _header_in(head: list[Record], path: Path) -> tuple[int, int]:
                 f"{path}: line {head[first].line} is a row above the header; put the header first"
             )
         return at, date
-    if worded := {at: own[0] for at in reversed(heads) if (own := _worded_as_times(lines[at]))}:
+    told = {at: [place for place, cell in enumerate(lines[at]) if cell in time_headings] for at in heads}
+    if worded := {at: own[0] for at in reversed(heads) if (own := told[at] or _worded_as_times(lines[at]))}:
         at = max(worded, key=lambda at: len(_trimmed(lines[at])))
         if not any(row < at and not date for row in widths):
             return at, worded[at]

@@ -9,7 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from frostline.formats.dates import parse_time
-from frostline.inputs.loggers.zones import zone_named
+from frostline.inputs.loggers.zones import may_mean, zone_named
 
 _ORDERS = "ymd", "dmy", "mdy"
 _SLIPS_MAX = 2  # rows of a file that may be mistyped, and so rule no order out
@@ -191,7 +191,7 @@ def _in_zone(written: Written, zone: tzinfo) -> datetime | str | None:
     first, second = time.replace(tzinfo=zone), time.replace(tzinfo=zone, fold=1)
     if word:
         return next(
-            (one for one in (first, second) if one.tzname() == word.upper()),
+            (one for one in (first, second) if may_mean(word, one)),
             f"the zone {word!r:.20} is not understood; give --zone with its place, such as America/Anchorage",
         )
     before, after = first.utcoffset() or timedelta(), second.utcoffset() or timedelta()

@@ -73,6 +73,13 @@ def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime]) -> bool:
     return False
 
 
+def may_mean(abbreviation: str, time: datetime) -> bool:
+    """Whether the time's zone then has this abbreviation, or is an offset that the abbreviation can mean."""
+    if isinstance(time.tzinfo, timezone):
+        return time.utcoffset() in _abbreviations().get(abbreviation.upper(), ())
+    return time.tzname() == abbreviation.upper()
+
+
 def _names_both_seasons(zones: set[tzinfo], words: set[str]) -> bool:
     """As AKST/AKDT, GMT/BST and -03/-04 do, and AKST (UTC-9) does not."""
     meanings = [_abbreviations()[one] for one in words] + [{one.utcoffset(None)} for one in zones]
