@@ -4,9 +4,9 @@ import sys
 import warnings
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain, groupby, pairwise
 from math import prod
 from operator import itemgetter
@@ -40,8 +40,8 @@ from frostline.formats.probe import ProbeLayout, own_time_s, probe_at
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.sites.earlier import NO_VISITS, Visits
 from frostline.sites.history import Holdings
-from frostline.sites.site_file import site_at
 from frostline.sites.stations import Site
+from frostline.sites.versions import site_at
 
 try:
     import pandas as pd
@@ -71,12 +71,15 @@ def load(
 
     `path` is an archive, the drone's folder, or a survey's or a run's. `motes` are the ids or names of those
     whose readings are wanted; all by default. `depths` in metres, and `start`, the time of hour 0, are needed
-    only if the survey does not declare them. `site` is the site file, by default `site.toml` beside it.
+    only if the survey does not declare them. `site` is the site file, by default `site.toml` beside it,
+    or else the newest version that the archive keeps.
     """
     motes = [motes] if isinstance(motes, str | int) else motes  # one name, and not its letters
     hour_0 = None if start is None else checked_start(start, "start")
     archive, given = archive_at(Path(path)), SurveyMetadata(hour_0, probe=probe_at(list(depths)))
-    return SurveyData(archive, given, motes, site_at(site, Path(path), archive), survey_at(Path(path)))
+    return SurveyData(
+        archive, given, motes, partial(site_at, site, Path(path), archive), survey_at(Path(path))
+    )
 
 
 class SurveyWarning(UserWarning):
@@ -104,12 +107,13 @@ class SurveyData:
         path: Path,
         given: SurveyMetadata,
         motes: Iterable[int | str] | None = None,
-        site: Site | None = None,
+        site_of: Callable[[Archive, Callable[[str], None]], Site | None] = lambda *_: None,
         survey: Survey | None = None,
     ) -> None:
         with open_archive(path, survey=survey) as archive, archive.snapshot():
             was_a_copy = archive.tables.is_a_copy
             self._metadata = given.or_else(archive.start(), archive.depths_m())
+            site = site_of(archive, lambda line: warnings.warn(line, SurveyWarning, stacklevel=5))
             self.name = archive.survey_name()
             self.motes = self._motes_of(archive)
             motes = site.as_motes(motes, self.motes.index) if site and motes is not None else motes

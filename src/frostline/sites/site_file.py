@@ -58,11 +58,6 @@ def _is_a_scenario(path: Path) -> bool:
         return False
 
 
-def site_at(given: str | Path | None, source: Path, archive: Path) -> Site | None:
-    path = given or find_site(source, archive)
-    return read_site(path) if path else None
-
-
 def text_of(path: Path) -> str:
     return read_text(path, megabytes_max=_MEGABYTES_MAX)
 
