@@ -1,5 +1,7 @@
 # Loggers' files: one reader, and what it does where a file is unclear
 
+The rules for titles, zones and cut numbers here were [later replaced](loggers-described-once.md).
+
 **The problem.** Release 0.3.0 read none of eight layouts of loggers' files, nor its own export. `-999` or `NA` refused a whole file. Worse, it gave wrong answers without a word:
 `time (US/Alaska)` was taken for UTC, −127 °C and the year 2062 were exported as measurements, and a second logger's depths at the same time dropped out of the series.
 

@@ -358,3 +358,19 @@ def test_expired_rows_go_again_once_the_newest_has_sealed_though_older_ones_wait
 
     field.follow(steps())
     assert field.having("pending") == [1, 2, 3, 0]
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_row_that_was_fetched_and_then_erased_is_not_offered_again(field, is_followed) -> None:
+    field.write(3)
+    field.submit()
+    field.end_pending("fetched")
+    field.follow(iter(range(30))) if is_followed else field.submit()
+    assert sorted(field.having("fetched")) == [0, 1, 2] and len(field.fates) == 3 and "lost" not in field.said
+
+
+@pytest.mark.parametrize(("is_erased", "fate"), [(False, "pending"), (True, "fetched")])
+def test_nobody_waits_for_the_seal_of_a_reading_that_is_erased(monkeypatch, is_erased, fate) -> None:
+    reply = {"state": "pending", "fetched": True} | ({"erased": True} if is_erased else {})
+    monkeypatch.setattr(Sensor, "_ask", lambda *_: reply)
+    assert Sensor("socket").wait("0-0", 60 * is_erased) == fate

@@ -166,7 +166,7 @@ class LoggerFile:
             say("waiting for the readings to seal")
             return [
                 state
-                if state == "sealed" or time.monotonic() > give_up_s + _CHECK_S_MIN
+                if state != "pending" or time.monotonic() > give_up_s + _CHECK_S_MIN
                 else source.wait(reading, give_up_s - time.monotonic())
                 for reading, state in self._known()
             ]

@@ -21,6 +21,7 @@ from frostline.inputs.loggers.followed import Followed, Part
 _LOOK_EVERY_S = 0.5
 _ASK_EVERY_LOOKS = 10  # for the oldest pending reading's fate, while no row comes
 _OFFER_EVERY_LOOKS = 60  # at least, while the mote has no room
+_FINAL = "sealed", "fetched"  # the fates after which a row is never offered again
 _BUSY_S_MAX = 1.0  # between two looks, unless one reply takes longer
 
 
@@ -78,7 +79,7 @@ class Follower:
             newest = self._taken.newest_sealed(self._source.wait) if self._expired else ()
             for payload, state in chain(newest, self._taken.settled(self._source.wait)):
                 fates[state] += 1
-                if state == "sealed":
+                if state in _FINAL:
                     self._forget(payload)
                 elif state == "expired":
                     self._expired.append(payload)
@@ -87,7 +88,7 @@ class Follower:
                 if time.monotonic() > until_s:
                     break
         of = f"readings of {self._path.name} on mote {self._source.mote}"
-        if lost := fates.total() - fates["sealed"] - fates["expired"]:
+        if lost := fates.total() - fates["sealed"] - fates["fetched"] - fates["expired"]:
             tell(f"{lost:,} {of} were lost before they sealed, so they are offered again")
         if fates["expired"]:
             tell(f"{fates['expired']:,} {of} expired, and are offered again once others seal")
@@ -120,7 +121,7 @@ class Follower:
                 if not (known := self._taken.get(payload)):
                     self._offers.offer(payload, inf)
                     new += ends_a_row
-                elif known[1] == "sealed":
+                elif known[1] in _FINAL:
                     self._forget(payload)
                 del self._due[payload]
                 if time.monotonic() > until_s:

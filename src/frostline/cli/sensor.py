@@ -163,6 +163,8 @@ def _asking(more: Callable[[], str] = str) -> Iterator[None]:
 def fate(client: Sensor, reading: str, wait: bool, timeout: float | None, as_json: bool) -> None:
     """Say whether a reading is pending, sealed, expired, or unknown to this mote.
 
+    It is `fetched` if a drone has archived it, and the full mote has erased it before it sealed.
+
     For example: frostline sensor fate motes/2 2-000012-1f1c09a4e --timeout 60
     """
     if wait or timeout is not None:
@@ -188,6 +190,7 @@ def status(client: Sensor, as_json: bool) -> None:
         "mote {mote} of {survey} at {now}, with {neighbours} neighbours".format(now=now, **found),
         "readings: {pending:,} pending, {sealed:,} sealed, {expired:,} expired".format_map(found)
         + (", of the latest {of_latest:,} with a fate".format_map(found) if found.get("of_latest") else ""),
+        *([f"of the pending, {found['fetched']:,} are fetched by a drone"] if found.get("fetched") else []),
         "flash: room for {room_bytes:,} more bytes".format_map(found),
         *(f"trouble: {trouble}" for trouble in found["troubles"]),
         *(f"in doubt: {doubt}" for doubt in found.get("doubts", ())),

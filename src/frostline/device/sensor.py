@@ -21,7 +21,7 @@ from frostline.device.folder import MoteFolder
 from frostline.errors import UserError
 
 # A reading is "unknown" if this mote never took it, or has lost its flash or its file of fates since.
-Fate = Literal["pending", "sealed", "expired", "unknown"]
+Fate = Literal["pending", "sealed", "fetched", "expired", "unknown"]
 
 _REPLY_WITHIN_S = 60.0
 _POLL_S = 0.5
@@ -70,7 +70,13 @@ class Sensor:
         return str(reply["reading"])
 
     def fate(self, reading: str, timeout_s: float = inf) -> Fate:
-        return cast(Fate, self._ask({"do": "fate", "reading": reading}, timeout_s)["state"])
+        """It is `fetched` if a drone has archived the reading, and a full mote has erased it unsealed."""
+        reply = self._ask({"do": "fate", "reading": reading}, timeout_s)
+        return (
+            "fetched"
+            if reply["state"] == "pending" and reply.get("erased") and reply.get("fetched")
+            else cast(Fate, reply["state"])
+        )
 
     def wait(self, reading: str, timeout_s: float = inf) -> Fate:
         """The reading's fate once it is no longer pending, or as it stands after so many real seconds."""

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-_SAFE = "pending", "sealed"
+_SAFE = "pending", "sealed", "fetched"
 _VOID = "expired", "unknown", "withdrawn"  # the last by `--again`
 
 
