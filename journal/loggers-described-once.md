@@ -43,10 +43,10 @@ The description, its questions and `--column` are new, and cost about 250.
 - The first exact form of a depth read `Temp 2 in °C` as two inches.
 
 ## Real files
-The 86 files that come with `tsp` 1.12.1 as `.csv`, `.txt`, `.dat` or `.000`, and eight written samples, were read by both releases. A script answered the questions about depths, zones, dates and units. None of those files is in this repository.
+The 73 files that come with `tsp` 1.12.1 as `.csv`, `.txt`, `.dat` or `.000`, and eight written samples, were read by both releases. A script answered the questions about depths, zones, dates and units. None of those files is in this repository.
 They are of Campbell (a sample only), HOBO, GeoPrecision, RBR, Vemco, logR, GTN-P, PERMOS and NTGS.
-Every file that gave rows in 0.5.0 gives the same times and values, after at most one message. One gives a row more: its last line has no line break, and its decimals are fixed.
-The files that 0.5.0 refused are still refused. They are RBR's XL series, HOBOware's with a space for the decimal mark, files with several boreholes, and files that are no tables.
+Each of the 62 that gave rows in 0.5.0 gives the same times and values, after at most one message. One gives a row more: its last line has no line break, and its decimals are fixed.
+The others give no row in either release. They are RBR's XL series, HOBOware's with a space for the decimal mark, files with several boreholes, files that are no tables, and those to whose columns of text the script gave a depth.
 
 ## How it is tested
 `tests/inputs/test_descriptions.py` draws files with their columns in any order, and follows the first message mechanically in three ways: by name, in turn, and by pasting the description. It then checks every value.
