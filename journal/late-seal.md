@@ -173,12 +173,12 @@ A good order is: the coding and held readings (H1 to H5), which stand by themsel
 | Code for the survivors only, with gaps for the dead | It saves bytes only for 13 survivors of 25 (144 for 162). It takes up to 64 runs in each record, and rules out top-ups |
 
 ## What the model found
-These are Spin's shortest trails. There are four motes, a quorum is two, and any one share decodes P.
+These are Spin's shortest trails. There are up to four motes, a quorum is two, and any one share decodes P.
 
 1. **A vote that leaves no record.** Motes 0 and 1 store P, which cannot seal. A flight meets 2 and 3, and moves the frontier past P. A roll call writes off 3, and P seals late on 0 and 1. Mote 0 loses that share. The next flight meets 0 and 2, finds no break since the frontier, and says `complete` without P.
 2. **A record is not enough.** The same trail works with the record, since the damage lies weeks before it. That gave D2 and D3.
 3. **Old votes.** Mote 0 stores P and is wiped. Its old vote helps to seal P. The drone excuses it a page that could not seal, and calls it `current`.
-4. **A later roster.** A flight over 2 and 3 moves the frontier past L itself. A roll call then writes off 3, and L's leader counts its list again under the new roster. Mote 0 loses P, and a flight over 0 and 2 is `complete`. That gave L4.
+4. **A later roster.** Motes 0 and 1 vote for P in L, which is too few, and mote 0 loses P. A flight over 0, 2 and 3 moves the frontier past L itself. A roll call then writes off 3, and L's votes are counted under the new roster. A flight over 0 and 2 is `complete`. That gave L4.
 5. **Counts as news.** A vote is sent again whenever its id gains another mark. If the first report is lost, the vote arrives without its exception. That gave X1.
 
 **A wrong guess.** The search for the fourth first found nothing, and L4 looked needless. With no page after L, D2 happens to leave mote 0 with no run that covers the present. One more page showed the breach.
