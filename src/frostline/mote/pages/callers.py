@@ -12,7 +12,6 @@ from frostline.formats.limits import HOUR_S
 
 if TYPE_CHECKING:
     from frostline.formats.waves import Wave
-    from frostline.mote.pages.branch import Branch
 
 ASKED_MAX: Final = 6  # callers, whose waves are kept
 _VAIN_TURNS: Final = 2  # with no terms, since one is lost whenever an owner dies,
@@ -36,12 +35,9 @@ class Callers:
         self._vain_turns = 0
         self._asked = [one for one in self._asked if one[2].name != name]
 
-    def is_doubted(self, caller: int, last: "Branch | None", now_s: int) -> bool:
-        """`last` is the mote's part in the last wave that it followed."""
-        if last and last.terms and caller in last.peers():
-            return False
+    def is_doubted(self, caller: int, was_deaf: bool, now_s: int) -> bool:
+        """The caller `was_deaf` if it was this mote's parent in the last wave, and took no report."""
         self._asked = [one for one in self._asked if now_s < one[1] + _WARY_S]
-        was_deaf = last is not None and last.is_cut_off and last.parent == caller
         is_in_vain = self._vain_turns >= _VAIN_TURNS and now_s >= self._vain_s + _VAIN_S
         return was_deaf or is_in_vain or bool(self._asked)
 

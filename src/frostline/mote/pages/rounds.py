@@ -234,7 +234,7 @@ class PageRounds:
             self._take_outcome(outcome)
         if best and wave.rank() == best.wave.rank():
             best.take_wave(sender, wave)
-        elif not has_answered and callers.is_doubted(sender, best, now_s):
+        elif not has_answered and self._is_doubted(sender, best):
             wave.outcomes = []
             if callers.hold(sender, wave, now_s):
                 self._tell_links(sender, IS_IT_DUE)
@@ -247,6 +247,13 @@ class PageRounds:
             branch = self._join(wave, sender)
             branch.start(sum([one.owed_frames() for one in self._branches]))
             self._parts.note_version(sender, wave.roster_version)
+
+    def _is_doubted(self, caller: int, last: Branch | None) -> bool:
+        """Whether the caller must first show that it hears this mote. `last` is of the last wave followed."""
+        if last and last.terms and caller in last.peers():
+            return False
+        was_deaf = last is not None and last.is_cut_off and last.parent == caller
+        return self._timetable.callers.is_doubted(caller, was_deaf, self._mote.now_s())
 
     def _rejoin(self) -> None:
         """Not through the first that called, which may lie in its own branch."""
