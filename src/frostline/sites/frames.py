@@ -97,7 +97,7 @@ class SiteData:
         edges_s = np.array(
             [int(time.timestamp()) for time in (*means.index, means.index[-1] + means.index.freq)]
         )
-        whole = whole_means(history.station, history.series, edges_s, means.to_numpy(float))
+        whole = whole_means(history.station, history.series, history.gaps, edges_s, means.to_numpy(float))
         return pd.DataFrame(whole, means.index, means.columns)
 
     def to_xarray(self, every: str | None = None) -> "xarray.Dataset":

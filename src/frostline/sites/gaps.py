@@ -1,4 +1,7 @@
-"""The slots of a station's interval that have no value, and what the archive knows of the cause.
+"""What a station's series lacks, and what the archive knows of the cause.
+
+Two things show a gap: a slot of the declared interval that has no value, and readings that the mote's numbers
+prove to be lost (proven.py). The second holds whatever interval is declared.
 
 A gap is in the sensor's time, and a mote's account is in the time at which it took readings. A logger's rows
 are offered in order, so what a gap lacks was due between the readings on either side of it. But an older file
@@ -6,7 +9,7 @@ may go in at any time, so any reading that is missing since may be of the gap to
 has refused since, or taken in a silence, or since its last visit if a flight has missed it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from math import ceil, floor, inf
 from typing import Any, NamedTuple
@@ -18,8 +21,11 @@ from frostline.drone.archive import Readings
 from frostline.drone.numbered import RIGHT_TO_S
 from frostline.drone.sources import Account
 from frostline.formats import numbers
+from frostline.formats.probe import ProbeLayout
 from frostline.formats.reading import salt_of
-from frostline.sites.stations import Deployment, Station
+from frostline.sites.proven import Logger, Lost, lost_records
+from frostline.sites.records import layouts_in
+from frostline.sites.stations import Deployment, Site, Station
 
 CAUSES = {
     "missing": "Its mote took readings then that the archive lacks. A visit brings those that it still keeps",
@@ -38,10 +44,14 @@ class Gap(NamedTuple):
 
     from_s: int  # the first of them
     until_s: int  # the slot after the last
-    records: int  # 0 if that is not known, as before the first record of a deployment with no `from`
+    records: int  # 0 if the count is not known, as before the first record of a deployment with no `from`
     cause: str  # of `CAUSES`, with spaces between them if several may apply
     mote: int | None
     logger: str
+
+
+class UnplacedGap(Gap):
+    """A gap that the mote's numbers prove. Its records may be of any time in it, not just of its slots."""
 
 
 # A record of which anything came home. `first` and `last` are the places of its parts among the readings.
@@ -150,6 +160,77 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
     if times_s[-1] + every_s < end_s:
         records = ceil((end_s - times_s[-1]) / every_s) - 1
         yield gap(times_s[-1] + every_s, records, causes.between(lasts[-1], None, times_s[-1] + every_s))
+
+
+def with_proven_losses(
+    gaps: Iterable[Gap],
+    site: Site,
+    station: Station,
+    deployment: Deployment,
+    account: Account,
+    readings: Readings,
+    probe: ProbeLayout | None,
+    start_s: float,
+    due_s: float,
+) -> list[Gap]:
+    """A deployment's gaps, widened or added to wherever its mote lost more than their slots can hold.
+
+    `readings` are all of that mote's, and `start_s` is the survey's hour 0 in the sensor's time.
+    """
+    layouts = layouts_in(readings.payload)
+    intervals_s = {
+        other: one.every_s
+        for other, one in site.by_mote[deployment.mote]
+        if other is not station and one.meets(deployment)
+    }
+
+    def of(stations: Iterable[Station]) -> NDArray[np.bool_]:
+        chosen = set(stations)
+        return np.isin(layouts, [one for one in np.unique(layouts) if site.by_layout.get(one) in chosen])
+
+    probes = [*site.probes, *(layouts_in([probe.pack([None] * len(probe.depths_m))]) if probe else ())]
+    none = np.zeros(len(layouts), bool)
+    are_profiles = np.isin(layouts, probes) if station.kind == "borehole" else none
+    # Stations that took turns on the mote are one sequence, since their times follow each other.
+    in_turn = of(site.stations.values()) & ~of(intervals_s)
+    own = Logger.of(readings, start_s, are_profiles, in_turn, deployment.every_s)
+    others = [Logger.of(readings, start_s, none, of([one]), every_s) for one, every_s in intervals_s.items()]
+    beside = (one for one in station.deployments if one.mote == deployment.mote and one.meets(deployment))
+    is_alone = not others and len(own.places) == len(layouts) and len(list(beside)) == 1
+    found = list(gaps)
+    for lost in lost_records(account, readings, own, others):
+        found = _with_loss(found, deployment, lost, due_s, is_alone)
+    return found
+
+
+def _with_loss(
+    gaps: list[Gap], deployment: Deployment, lost: Lost, due_s: float, is_alone: bool
+) -> list[Gap]:
+    """The loss gives the count only if every lost reading must be a record of this deployment."""
+    from_s = max(lost.after_s + 1, deployment.from_s)
+    until_s = min(lost.before_s, deployment.until_s, max(due_s, from_s + 1) if lost.before_s == inf else inf)
+    if not -inf < from_s < until_s:  # `gaps_in` has named what may lack before the first record
+        return gaps
+    within = [one for one in gaps if from_s <= one.from_s < until_s and one.cause not in FAULTS]
+    listed = sum(one.records for one in within)
+    if lost.records <= listed and not lost.is_dense:
+        return gaps
+    is_counted = is_alone and lost.cause == "missing" and (from_s - 1, until_s) == lost[:2]
+    if not (listed or lost.is_dense):  # they may be an older file's rows, if an earlier gap has room for them
+        unexplained = (
+            one for one in gaps if one.from_s < from_s and one.cause.startswith("not_offered_then")
+        )
+        is_counted &= sum(one.records for one in unexplained) < lost.records
+    words = [lost.cause, *(word for one in within for word in one.cause.split())]
+    proven = UnplacedGap(
+        int(from_s),
+        int(max([until_s, *(one.until_s for one in within)])),
+        max(listed, lost.records * is_counted),
+        " ".join(dict.fromkeys(words)),
+        deployment.mote,
+        deployment.logger,
+    )
+    return [*(one for one in gaps if one not in within), proven]
 
 
 def between_deployments(station: Station, due_s: float) -> Iterator[Gap]:

@@ -24,7 +24,15 @@ from frostline.formats.reading import is_clamped
 from frostline.sites import records
 from frostline.sites.doubts import doubts_of_origins
 from frostline.sites.earlier import NO_VISITS, Visits, doubts_of_earlier_rows, taken_by_s
-from frostline.sites.gaps import ARRIVAL, FAULTS, Causes, Gap, between_deployments, gaps_in
+from frostline.sites.gaps import (
+    ARRIVAL,
+    FAULTS,
+    Causes,
+    Gap,
+    between_deployments,
+    gaps_in,
+    with_proven_losses,
+)
 from frostline.sites.order import order_of
 from frostline.sites.raw import SEVERAL_RUNS, Raw
 from frostline.sites.series import Flag, Series, doubts_of_codes, has_a_slot, has_a_value, series_of
@@ -165,7 +173,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
     arrivals["fault"][whole[(flags != Flag.good).all(axis=1)]] = FAULTS.index("flagged")
     have_slots = ~arrivals["in_doubt"] & (arrivals["deployment"] >= 0)
     have_slots[whole] = has_a_slot(raw, flags)
-    gaps = _gaps(station, arrivals[have_slots], readings, holdings)
+    gaps = _gaps(site, station, arrivals[have_slots], readings, holdings)
     set_aside_s = np.unique(times_s[~have_slots[whole] & (deployments >= 0)])
     return History(station, series, raw, flags, [_with_flagged(gap, set_aside_s) for gap in gaps])
 
@@ -227,15 +235,20 @@ def _reading_at(readings: Readings, place: int) -> Recovered:
     return Recovered._make(getattr(readings, field)[place] for field in Recovered._fields)
 
 
-def _gaps(station: Station, arrivals: NDArray[Any], readings: Readings, holdings: Holdings) -> list[Gap]:
+def _gaps(
+    site: Site, station: Station, arrivals: NDArray[Any], readings: Readings, holdings: Holdings
+) -> list[Gap]:
     flown = holdings.metadata.time_of(holdings.flown_s)
     due_s = flown.timestamp() if flown else arrivals["time_s"].max(initial=0)
     gaps = list(between_deployments(station, due_s))
     for place, one in enumerate(station.deployments):
-        causes = Causes(
-            holdings.accounts.get(one.mote), readings, holdings.flown_s, _start_s(holdings.metadata)
-        )
-        gaps += gaps_in(one, arrivals[arrivals["deployment"] == place], causes, due_s)
+        account, start_s = holdings.accounts.get(one.mote), _start_s(holdings.metadata)
+        causes = Causes(account, readings, holdings.flown_s, start_s)
+        found = list(gaps_in(one, arrivals[arrivals["deployment"] == place], causes, due_s))
+        if account and (account.holes or account.refusals):
+            its_own, probe = holdings.columns_of(one.mote), holdings.metadata.probe
+            found = with_proven_losses(found, site, station, one, account, its_own, probe, start_s, due_s)
+        gaps += found
         if one.from_s == -np.inf and len(arrivals) and place not in arrivals["deployment"]:
             first_s = int(min(arrivals["time_s"].min(), one.until_s))  # of its station's other loggers
             gaps.append(Gap(first_s, first_s, 0, causes.between(None, None, first_s), one.mote, one.logger))

@@ -1,16 +1,18 @@
-"""Which periods of a series have a mean: those with a good value in each slot of the interval (promise 4).
+"""Which periods of a series have a mean (promise 4).
 
+A period needs a good value in each slot of the interval, and its mote's numbers must prove no loss in it.
 A period in which a channel's interval changes is judged in parts, and each part counts by its length.
 """
 
+from collections.abc import Sequence
 from math import inf
 
 import numpy as np
 from numpy.typing import NDArray
 
-from frostline.sites.gaps import LATE
+from frostline.sites.gaps import LATE, Gap, UnplacedGap
 from frostline.sites.series import Flag, Series
-from frostline.sites.stations import Channel, Station
+from frostline.sites.stations import Channel, Deployment, Station
 
 Times = NDArray[np.int64]
 Floats = NDArray[np.float64]
@@ -19,13 +21,16 @@ _DRIFT_MAX = 0.05  # of an interval, as of a logger that sleeps for one after ea
 _JITTER_SLOTS = 0.1  # of a period's, that jitter in the mean step may seem to take away
 
 
-def whole_means(station: Station, series: Series, edges_s: Times, plain: Floats) -> Floats:
+def whole_means(
+    station: Station, series: Series, gaps: Sequence[Gap], edges_s: Times, plain: Floats
+) -> Floats:
     """By period and channel, from the `plain` means of whatever values each has. The others are NaN."""
     means = np.full(plain.shape, np.nan)
     for column, channel in enumerate(series.channels):
         if not (is_good := series.flags[:, column] == Flag.good).any():
             continue
-        times_s, spans = series.times_s[is_good], _spans_of(station, channel)
+        times_s, serving = series.times_s[is_good], _serving(station, channel)
+        spans = [(from_s, until_s, one.every_s) for from_s, until_s, one in serving]
         cuts_s = np.union1d(edges_s, _changes_s(spans, edges_s))
         is_whole = _are_whole(times_s, cuts_s, _intervals_s(spans, cuts_s), ~np.isin(cuts_s, edges_s))
         periods = np.searchsorted(edges_s, cuts_s[:-1], "right") - 1  # of each part
@@ -36,16 +41,20 @@ def whole_means(station: Station, series: Series, edges_s: Times, plain: Floats)
             its = periods[parts] == period
             means[period, column] = np.average(series.values[is_good, column][its], weights=weights[its])
         means[periods[~is_whole], column] = np.nan
+        loggers = {(one.mote, one.logger) for _, _, one in serving}
+        for gap in gaps:
+            if isinstance(gap, UnplacedGap) and (gap.mote, gap.logger) in loggers:
+                means[(gap.from_s < edges_s[1:]) & (edges_s[:-1] < gap.until_s), column] = np.nan
     return means
 
 
-def _spans_of(station: Station, channel: Channel) -> list[tuple[float, float, int]]:
-    """From and until when each logger serves it, as declared or as corrected, and that logger's interval."""
-    spans = [(one.from_s, one.until_s, one.every_s) for one in station.deployments if channel in one.channels]
+def _serving(station: Station, channel: Channel) -> list[tuple[float, float, Deployment]]:
+    """From and until when each deployment serves the channel, as declared or as corrected."""
+    spans = [(one.from_s, one.until_s, one) for one in station.deployments if channel in one.channels]
     for move in station.corrections:
         moved = {old for old, new in move.changes.items() if old != new.moved_to == channel}
         spans += (
-            (max(one.from_s, move.from_s), min(one.until_s, move.until_s), one.every_s)
+            (max(one.from_s, move.from_s), min(one.until_s, move.until_s), one)
             for one in station.deployments
             if moved.intersection(one.channels)
         )

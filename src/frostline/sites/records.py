@@ -58,6 +58,12 @@ def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
     return np.asarray(raw[:, _CHECK].view(">u4").ravel() ^ crcs_of(raw[:, _CHECK.stop :]))
 
 
+def parts_around(payloads: Sequence[bytes]) -> NDArray[np.int64]:
+    """For each payload, how many parts of its record come before it, and how many after."""
+    lasts, numbers = _as_rows(payloads)[:, [_LAST, _NUMBER]].astype(np.int64).T
+    return np.where(lasts > 0, [numbers, lasts - numbers], 0).T
+
+
 def _as_rows(payloads: Sequence[bytes]) -> NDArray[np.uint8]:
     return np.array(payloads, f"S{PAYLOAD_BYTES}").view(np.uint8).reshape(-1, PAYLOAD_BYTES)
 

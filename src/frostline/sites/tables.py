@@ -125,7 +125,7 @@ def remarks_on(station_rows: Iterable[Row]) -> Iterator[str]:
     if empty := [row for row in rows if not row["records"]]:
         yield f"NO DATA: {_named(empty)}"
     if unsure := [row for row in rows if row["gaps"] and not row["missing_records"]]:
-        yield f"GAPS: records may be lacking before the first in {_named(unsure)}"
+        yield f"GAPS: records may be lacking in {_named(unsure)}"
     for title, key, what in (
         ("GAPS", "missing_records", "records are lacking"),
         ("FLAGGED", "flagged_values", "values are left out"),
