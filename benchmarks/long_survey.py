@@ -218,7 +218,9 @@ def apart(work: Callable[..., None], *arguments: object) -> None:
 
 def watch(home: Path) -> None:
     began_s, port = time.time(), free_port()
-    with subprocess.Popen([*PROGRAM, "watch", home, "--port", str(port)], stdout=subprocess.PIPE) as server:
+    with subprocess.Popen(
+        [*PROGRAM, "watch", home, "--port", str(port), "--no-token"], stdout=subprocess.PIPE
+    ) as server:
         try:
             server.stdout.readline()
             for row, query in ("watch, first page", ""), ("a mote's page", f"?mote={BOREHOLE}"):

@@ -194,6 +194,8 @@ class SurveyData:
         table["time_in_doubt"] = np.frombuffer(b"".join(bytes(one.are_in_doubt()) for one in every), bool)[
             order
         ]
+        bounds_s = [_joined(column, float) for column in zip(*(one.bounds_s() for one in every), strict=True)]
+        table["earliest"], table["latest"] = self._bounds(np.reshape(bounds_s, (2, -1)).T[order])
         table["stamp"] = self._times(_joined(stamps_s, float)[order])
         # They become pandas' text while they are still in the order in which they lie in memory.
         table["reading"] = pd.Index(_objects((one.reading for one in every), len(order))).take(order)
@@ -299,6 +301,12 @@ class SurveyData:
             for mote, row in zip(motes, complete, strict=True):
                 row[row] = self._lack_nothing(series[mote], starts[row], ends[row])
         in_doubt = profiles["time_in_doubt"].groupby(keys).any().reindex(cells, fill_value=False)
+        earliest, latest = (
+            profiles[key].dt.tz_localize(None).groupby(keys) for key in ("earliest", "latest")
+        )
+        is_open = (profiles["time_in_doubt"] & profiles["latest"].isna()).groupby(keys).any()
+        # As coordinates, so that `dropna` does not drop every sound time.
+        bounds = {"earliest": earliest.min(), "latest": latest.max().mask(is_open)}
         places = self.motes.loc[motes]
         return xarray.Dataset(
             {
@@ -318,6 +326,10 @@ class SurveyData:
                 "time": steps,
                 "depth_m": ("depth_m", np.array(depths_m), {"units": "m", "positive": "down"}),
                 "hour": self.hours.index.to_numpy(int),
+                **{
+                    key: (("mote", "time"), times.reindex(cells).to_numpy("datetime64[s]").reshape(shape[:2]))
+                    for key, times in bounds.items()
+                },
                 "hour_start": ("hour", self.hours["time"].dt.tz_localize(None).to_numpy()),
                 "name": ("mote", places["name"].to_numpy(str)),
                 **{key: ("mote", places[key].to_numpy(float)) for key in _OF_A_MOTE[1:]},
@@ -415,6 +427,8 @@ class SurveyData:
         times = _in_utc(_joined((one.times_s for one in every), float))
         table = self._table_of(motes, _joined(ats_s, float), _joined(are_sealed, bool), times)
         table["time_in_doubt"] = _joined((one.are_in_doubt for one in every), bool)
+        bounds_s = _joined((one.bounds_s.ravel() for one in every), float).reshape(-1, 2)
+        table["earliest"], table["latest"] = self._bounds(bounds_s)
         values_c = _joined((one.values_c.ravel() for one in every), float)
         return table, values_c.reshape(-1, len(depths_m)), depths_m
 
@@ -458,6 +472,11 @@ class SurveyData:
     def _times(self, ats_s: Any) -> pd.DatetimeIndex:
         start = self._metadata.start
         return _in_utc(np.asarray(ats_s, float) + (start.timestamp() if start else np.nan))
+
+    def _bounds(self, bounds_s: Any) -> tuple[pd.DatetimeIndex, pd.DatetimeIndex]:
+        """The earliest and the latest times, rounded outwards, from a row of survey seconds for each."""
+        earliest_s, latest_s = np.where(np.isinf(bounds_s), np.nan, bounds_s).T
+        return self._times(earliest_s), self._times(np.ceil(latest_s))
 
     def _id_of(self, mote: int | str) -> int:
         found = self.motes.index[(self.motes["name"] if isinstance(mote, str) else self.motes.index) == mote]

@@ -143,7 +143,10 @@ def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: P
     # With no visit since the wipe, every mote doubts its roster, so readings wait and are reported as late.
     assert breaches(run).keys() == (set() if is_dated else {"7"})
     page = (run / "report.html").read_text()
-    assert 'id="gaps"' in page and ("hours are incomplete" if is_dated else "1 check breached") in page
+    assert (
+        'id="gaps"' in page
+        and ("Needs attention: Hours may be missing" if is_dated else "1 check breached") in page
+    )
     gaps = [outcome.gaps for outcome in fly_all_again(run, tmp_path / "again.sqlite")]
     assert gaps == [[], *is_dated * [[(0, 3)]], [(0, last)]]
 

@@ -67,7 +67,9 @@ def test_a_plan_its_survey_and_its_rehearsal(odd) -> None:
     works("survey", "new", odd / "survey", "--layout", layout, "-k", 6)
     works("provision", odd / "survey/survey.toml", "--out", odd / "motes")
     works("sim", odd / odd / "scenario.toml", "--out", odd / "run", "--pcap", odd / f"{odd}.pcap")
-    for words in ("check", "--jobs", 1), ("report", "--jobs", 1), ("fly",), ("export", "--out", odd / "out"):
+    flown = frostline("fly", odd / "run")  # the ridge splits this mesh, so nothing seals
+    assert flown.exit_code == 1 and "49 complete" in flown.stdout and "has sealed" in flown.stdout
+    for words in ("check", "--jobs", 1), ("report", "--jobs", 1), ("export", "--out", odd / "out"):
         works(words[0], odd / "run", *words[1:])
     answers = "--survey", odd / "run/survey.toml", *(odd / "run/flights/0").glob("*.bin")
     works("inspect", *answers)

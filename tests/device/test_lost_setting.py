@@ -23,6 +23,7 @@ from tests.support.desk import Desk
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 from tests.support.stored import blocks_of, registers_of
+from tests.watch.watching import Watched
 
 MINUTE_HOURS = 1 / 60
 PROFILE = ProbeLayout([0, 1]).pack([-1.5, -3.0], None)
@@ -167,6 +168,20 @@ def test_a_time_that_cannot_be_corrected_is_marked_in_every_export(tmp_path, mon
         assert {*data.readings.query("time_in_doubt")["reading"]} == {row["reading"] for row in rows}
         assert data.temperatures["time_in_doubt"].sum() == 4
         assert data.to_xarray()["time_in_doubt"].sum() == 2
+        tables = (
+            data.temperatures.query("depth_m == 0"),
+            data.to_xarray().sel(mote=2, depth_m=0).to_dataframe(),
+        )
+        for table in tables:
+            pairs = zip(table.earliest, table.latest, strict=True)
+            assert sorted(f"{a:%FT%TZ}/{b:%FT%TZ}" for a, b in pairs) == sorted(bounds.values())
+        marked = data.readings.dropna(subset="earliest")
+        assert {
+            (one.reading, f"{one.earliest:%FT%TZ}", f"{one.latest:%FT%TZ}") for one in marked.itertuples()
+        } == {(row["reading"], row["earliest_time"], row["latest_time"]) for row in rows}
+    page = Watched(tmp_path / "drone")
+    earliest = min(row["earliest_time"] for row in rows)[:16].replace("T", " ")
+    assert f"the time of 30 readings is in doubt. It took them from {earliest}" in page.words("mote", mote=2)
     assert any("TIME IN DOUBT" in str(one.message) for one in warned)
 
 

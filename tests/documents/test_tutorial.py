@@ -1,7 +1,8 @@
 """docs/tutorial.md, by its commands, what its text says of them, and the guide that goes on from it.
 
 The program is installed already, so `make install` is left out. The page's port is changed, so that two runs
-can share a machine. Where the reader is told to open the page, the script saves what the page would show.
+can share a machine, and its token is kept in a file.
+Where the reader is told to open the page, the script saves what the page would show.
 """
 
 import csv
@@ -31,12 +32,13 @@ def free_port() -> int:
 
 def script_of(text: str, port: int) -> str:
     steps = []
-    for commands, choice in re.findall(
-        r"^```sh\n(.*?)^```$|<http://127.0.0.1:8750/#(\S+)>", text, re.M | re.S
-    ):
-        fetch = f"'{sys.executable}' -c '{FETCH}' 'http://127.0.0.1:{port}/state?{choice}' shown.json"
+    for commands, choice in re.findall(r"^```sh\n(.*?)^```$|add `#(\S+)` to its address", text, re.M | re.S):
+        state = f"http://127.0.0.1:{port}/state?{choice}&token="
+        fetch = f"'{sys.executable}' -c '{FETCH}' '{state}'$(cat token) shown.json"
         look = f"until {fetch}; do kill -0 $!; sleep 1; done\n"  # the watch may still be starting
-        steps.append(commands.replace("frostline watch", f"frostline watch --port {port}") or look)
+        steps.append(
+            commands.replace("frostline watch", f"frostline watch --port {port} --token-file token") or look
+        )
     setup, *rest = steps
     assert setup.startswith("make install")
     return "".join(rest)

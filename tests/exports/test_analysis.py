@@ -9,6 +9,7 @@ from pathlib import Path
 from zoneinfo import ZoneInfo
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from frostline import analysis
@@ -72,7 +73,7 @@ def test_values_come_with_their_dates_verdicts_and_places(tmp_path: Path) -> Non
     assert table[table.depth_m == 0.5].loc[after(1.5)].to_dict() == {
         "mote": 1, "name": "mote-1", "depth_m": 0.5, "temperature_c": -2, "state": "sealed", "hour": 1,
         "verdict": "complete", "longitude": longitude, "latitude": latitude, "x": 300, "y": 400,
-        "time_in_doubt": False, "flag": "",
+        "time_in_doubt": False, "earliest": pd.NaT, "latest": pd.NaT, "flag": "",
     }  # fmt: skip
     assert list(data.readings.payload.items()) == [(after(at), raw) for at, _, raw in sorted(READINGS)]
     assert list(data.hours.time) == list(map(after, range(4))) and list(data.hours.readings) == [1, 1, 2, 0]

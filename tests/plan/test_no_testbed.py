@@ -21,7 +21,7 @@ from frostline.watch.server import application
 for command in sys.argv[1:]:
     assert not frostline(command.split(), standalone_mode=False)
 watcher = Watcher(sources_at(Path("survey"), None), SurveyMetadata(), Thresholds(180, None))
-client = application(watcher).test_client()
+client = application(watcher, None).test_client()
 for page in "/", "/state", "/metrics":
     assert client.get(page).status_code == 200
 assert watcher.view().archived == 1

@@ -43,7 +43,7 @@ class Page:
 
 
 @contextmanager
-def chromium(width_px: int) -> Iterator[webdriver.Chrome]:
+def chromium(width_px: int, has_a_mouse: bool = False) -> Iterator[webdriver.Chrome]:
     program, driver_program = shutil.which("chromium"), shutil.which("chromedriver")
     if not (program and driver_program):
         pytest.skip("needs Debian's chromium and chromium-driver")
@@ -51,6 +51,8 @@ def chromium(width_px: int) -> Iterator[webdriver.Chrome]:
     options.binary_location = program
     for argument in ("--headless=new", "--no-sandbox", "--disable-dev-shm-usage"):
         options.add_argument(argument)
+    if has_a_mouse:
+        options.add_argument("--blink-settings=primaryPointerType=4,availablePointerTypes=4")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
     with webdriver.Chrome(options, webdriver.ChromeService(driver_program)) as driver:
         screen = {"width": width_px, "height": 1_200, "deviceScaleFactor": 1, "mobile": False}

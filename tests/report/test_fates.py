@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from frostline.assessment.fates import count_fates, headline
-from frostline.assessment.states import Fate
+from frostline.assessment.fates import fates_of, headline
+from frostline.assessment.states import Fate, tally
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow
 from tests.report.test_pending import MOTES, OLD, STRIP, fault
@@ -19,6 +19,10 @@ def calls(at: float, missing: int, retire: tuple[int, ...] = ()) -> dict[str, ob
     """The last motes miss a roll call, and rejoin at the next."""
     first, second = (dict.fromkeys(range(motes), True) for motes in (MOTES - missing, MOTES))
     return {"flights": [FlightRow(0, at, True, first), FlightRow(1, 7, True, second, retire)]}
+
+
+def count_fates(history, home, unopened=()):
+    return tally(fates_of(history, home, unopened))
 
 
 @pytest.mark.parametrize(

@@ -127,7 +127,8 @@ def test_an_older_file_that_went_in_later_and_was_lost_is_not_put_down_to_the_lo
     camp.submit(0, table("0", {1: 1, 2: 1}), hour=3.5)
     camp.submit(0, table("0", {4: 1}), hour=4.1)
     camp.fly(4.5, lost=[2, 3])
-    assert camp.gaps() == [(1, 3, 2, "not_offered_then missing")]
+    # The two lost rows may as well have been measured between hours 3 and 4, so that gap has no count.
+    assert camp.gaps() == [(1, 3, 2, "not_offered_then missing"), (10_801 / 3_600, 4, 0, "missing")]
 
 
 def test_an_export_without_the_site_file_keeps_the_only_readable_copy(camp):

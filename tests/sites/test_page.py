@@ -5,7 +5,7 @@ from selenium.webdriver.common.by import By
 
 from tests.report.browser import PHONE_PX
 from tests.sites.camp import ONE, iso, table
-from tests.watch.test_in_a_browser import visiting
+from tests.support.live_page import visiting
 from tests.watch.watching import Watched, serving
 
 CRACK = """
@@ -43,7 +43,7 @@ def test_a_borehole_shows_its_gaps_and_flags_and_follows_each_edit(camp):
     assert page.traces("station")["0 m"]["y"] == [1.5, 2.5, None, None, 5.5]
     assert "Corrected by ice bath" in page.words("station")
     camp.site.unlink()
-    assert page.words("site") == ""
+    assert page.traces("station")["0 m"]["y"] == [1, 2, None, None, 5]  # by the version that was kept
 
 
 def test_boreholes_are_set_beside_each_other_at_a_depth_that_they_share(camp):
@@ -72,7 +72,7 @@ def test_a_long_record_is_drawn_as_means_that_bridge_no_long_gap(camp):
     )
     camp.fly(3_001)
     page = Watched(camp.folder)
-    assert page.traces("station")["0 m"]["y"] == [-2] * 500 + [None] * 500 + [3] * 500
+    assert page.traces("station")["0 m"]["y"] == [-2] * 500 + [None] * 2 + [3] * 500
     assert "Each point is a mean" in page.words("site")
 
 

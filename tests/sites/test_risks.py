@@ -16,7 +16,7 @@ from tests.report.browser import PHONE_PX, chromium
 from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
-from tests.watch.test_in_a_browser import visiting
+from tests.support.live_page import visiting
 from tests.watch.watching import Watched, serving
 
 ROWS = dict.fromkeys(range(20, 25), 1)

@@ -86,7 +86,11 @@ def test_or_refused(camp):
     camp.submit(0, table("0", {4: 1}), hour=4.1)
     camp.submit(0, table("0", {5: 1, 7: 1}), hour=7.1)
     camp.fly(7.5)
-    assert camp.gaps() == [(1, 2, 1, "not_offered_then refused"), (6, 7, 1, "not_offered_then")]
+    assert camp.gaps() == [
+        (1, 2, 1, "not_offered_then refused"),
+        (10_801 / 3_600, 4, 0, "refused"),
+        (6, 7, 1, "not_offered_then"),
+    ]
 
 
 def test_an_empty_row_is_its_boreholes_though_the_mote_serves_a_sensor_too(tmp_path, monkeypatch):

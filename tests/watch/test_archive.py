@@ -191,7 +191,7 @@ def test_the_page_opens_on_what_came_home_what_is_at_risk_and_when_to_fly(path: 
     )
     header = watched.words("header")
     assert "come home 2 readings from 2 motes" in header and "11 of 11 hours" in header
-    assert "at risk No sign of trouble" in header and "the loss of 3 of the 6 motes" in header
+    assert "at risk Nothing is known since" in header and "the loss of 3 of the 6 motes" in header
     assert re.search(r"fly next Within 3[78]\.\d hours", header)
 
     record_flight(path, survey, 11, {mote: HEALTHY[mote] for mote in range(5)})

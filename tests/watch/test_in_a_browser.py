@@ -15,96 +15,16 @@ from frostline.csv_files import rows_of
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography
-from frostline.mote.events import RoundDecided
-from frostline.record.mote_events import read_mote_events
-from tests.report.browser import DESK_PX, PHONE_PX, Page, asked_for, chromium
+from tests.report.browser import DESK_PX, PHONE_PX, chromium
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh
+from tests.support.live_page import DATE, PLACE_OF_MOTE, LivePage, visiting
 from tests.support.stub_motes import play_toys
 from tests.watch.watching import DEPTHS, PROBE, record_flight, report, serving
 
-DATE = r"\d{4}-\d\d-\d\d \d\d:\d\d"
-# Where on the screen the library has drawn a mote, after scrolling it into view.
-_PLACE_OF_MOTE = """
-const map = document.getElementById("map-figure");
-map.scrollIntoView({ block: "center" });
-const points = [...map.querySelectorAll(".scatterlayer .point")];
-const box = points.find(one => one.__data__.data === arguments[0]).getBoundingClientRect();
-return [box.x + box.width / 2, box.y + box.height / 2, box.width];
-"""
 # Where on its axis of dates the library has put the first curve's points, in milliseconds since 1970.
 _DRAWN_TIMES = "return document.getElementById(arguments[0]).calcdata[0].map(point => point.x)"
-
-
-class LivePage(Page):
-    """Its parts are replaced as it goes, so each is looked for and read in one step."""
-
-    def texts(self, selector: str) -> list[str]:
-        script = (
-            "return [...document.querySelectorAll(arguments[0])].map(one => one.innerText ?? one.textContent)"
-        )
-        return [" ".join(text.split()) for text in self.driver.execute_script(script, selector)]
-
-    def shows(self, selector: str, pattern: str) -> None:
-        wait_until(
-            lambda: any(re.search(pattern, text) for text in self.texts(selector)), f"it shows {pattern}"
-        )
-
-    def shows_on_the_map(self, entry: str) -> None:
-        self.shows("#legend span", f"(^|. ){entry}$")
-
-    def shows_a_sealed_round(self, run: Path, members: range, readings: str) -> None:
-        """No promise has every mote join a round, but the page must give exactly the count of its root."""
-
-        def is_shown() -> bool:
-            return any(
-                re.search(f"^{DATE} hour [0-9.]+ {root} sealed {event.members} {readings}$", row)
-                for row in self.texts("#rounds-panel tr")
-                for _, root, event in read_mote_events(run)
-                if isinstance(event, RoundDecided) and event.sealed and event.members in members
-            )
-
-        wait_until(is_shown, "it shows a round as its root counted it")
-
-    def pick(self, mote: int) -> None:
-        x_px, y_px, _ = self.driver.execute_script(_PLACE_OF_MOTE, mote)
-        hand = ActionChains(self.driver)
-        hand.w3c_actions.pointer_action.move_to_location(round(x_px), round(y_px)).click()
-        hand.perform()
-        self.shows("#mote-panel h3", f"^Mote {mote} ")
-
-    def waits_for_an_answer(self, since_ms: float) -> None:
-        """One with news, by the page's clock."""
-        script = """return performance.getEntriesByType("resource")
-            .some(one => one.responseEnd > arguments[0] && one.responseStatus === 200)"""
-        wait_until(lambda: self.driver.execute_script(script, since_ms), "the server has answered")
-
-    def unfold(self) -> None:
-        self.driver.find_element(By.CSS_SELECTOR, "#workings summary").click()
-
-    def top_px(self, name: str) -> float:
-        """Below the top of the window."""
-        return self.driver.execute_script(
-            f"return document.getElementById('{name}').getBoundingClientRect().y"
-        )
-
-    def span_m(self) -> list[float]:
-        return self.driver.execute_script(
-            "return [...document.getElementById('map-figure')._fullLayout.xaxis.range]"
-        )
-
-
-@contextmanager
-def visiting(address: str, width_px: int) -> Iterator[LivePage]:
-    """The page may log no error, and ask nothing of any other server."""
-    with chromium(width_px) as driver:
-        driver.get(address)
-        yield LivePage(driver)
-        assert driver.get_log("browser") == []
-        asked = asked_for(driver, address)
-        assert address in asked
-        assert all(url.startswith((address, "data:", "blob:")) for url in asked)
 
 
 @pytest.mark.parametrize("width_px", [DESK_PX, PHONE_PX])
@@ -187,7 +107,7 @@ def test_one_of_3000_motes_can_be_found_and_picked(tmp_path: Path, width_px: int
             rows, key=lambda row: abs(complex(float(row["x"]), float(row["y"])) - complex(*middle_m))
         )
         page.pick(int(nearest["id"]))
-        assert page.driver.execute_script(_PLACE_OF_MOTE, int(nearest["id"]))[2] >= 6
+        assert page.driver.execute_script(PLACE_OF_MOTE, int(nearest["id"]))[2] >= 6
         page.press("Replace")
         page.shows_on_the_map("destroyed 750")
         assert page.span_m() == pytest.approx(dragged)
@@ -204,14 +124,15 @@ def test_one_of_3000_motes_can_be_found_and_picked(tmp_path: Path, width_px: int
 def test_a_page_whose_server_has_gone_says_so_and_then_recovers(tmp_path: Path) -> None:
     survey, path = Survey("basin", 6, 10, "guided", bytes(32)), tmp_path / "archive.sqlite"
     record_flight(path, survey, 1, {0: report(0, Battery())})
-    with serving(path) as (address, server), chromium(DESK_PX) as driver:
+    token = "--token-file", tmp_path / "token"
+    with serving(path, *token) as (address, server), chromium(DESK_PX) as driver:
         driver.get(address)
         page = LivePage(driver)
         page.shows("header .badge", "Archive at hour 1.00")
         server.kill()
         page.wait_for("trouble", "This page is out of date")
         record_flight(path, survey, 2, {})
-        with serving(path, "--port", urlsplit(address).port):
+        with serving(path, *token, "--port", urlsplit(address).port):
             page.shows("header .badge", "Archive at hour 2.00")
             wait_until(lambda: not page["trouble"].is_displayed(), "the warning has gone")
 

@@ -18,6 +18,7 @@ from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import pack_survey
 from tests.report.runs import SLID
+from tests.sites.camp import ONE
 from tests.support.bench import wait_until
 from tests.watch.watching import DEPTHS, PROBE, Series, Watched, record_flight, report, samples_in, serving
 
@@ -66,6 +67,11 @@ def prometheus(folder: Path, address: str) -> Iterator[Query]:
             server.kill()
 
 
+def token_file(folder: Path) -> tuple[str, Path]:
+    """The option that the guide gives `watch`, with the file beside Prometheus's own."""
+    return "--token-file", folder / re.findall(r"frostline watch \S+ --token-file (\S+)", GUIDE)[0]
+
+
 def alerts(query: Query) -> set[str]:
     return {dict(labels)["alertname"] for _, labels in query("ALERTS")}
 
@@ -80,14 +86,15 @@ def overdue(tmp_path: Path) -> Path:
         record_flight(
             tmp_path / "drone" / "archive.sqlite", survey, hour, reports, since=12, readings=readings
         )
+    (tmp_path / "site.toml").write_text(ONE.replace("mote = 0", "mote = 1"))
     return tmp_path / "survey.toml"
 
 
 @needs_prometheus
 def test_it_stores_every_series_of_a_run_and_sees_the_source_fail(run: Path, tmp_path: Path) -> None:
-    with serving(run) as (address, _), prometheus(tmp_path, address) as query:
+    with serving(run, *token_file(tmp_path)) as (address, _), prometheus(tmp_path, address) as query:
         wait_until(lambda: query("up == 1"), "it has scraped")
-        with urlopen(f"{address}metrics") as response:
+        with urlopen(address.replace("/?", "/metrics?")) as response:
             assert query('{__name__=~"frostline_.*"}') == samples_in(response.read().decode())
         assert list(query('frostline_motes{state="dead"}').values()) == [SLID]
         wait_until(lambda: alerts(query) == {"MotesToReplace"}, "it asks for new motes")
@@ -99,9 +106,23 @@ def test_it_stores_every_series_of_a_run_and_sees_the_source_fail(run: Path, tmp
 
 @needs_prometheus
 def test_it_raises_the_alarm_for_a_gap_and_a_late_flight(overdue: Path, tmp_path: Path) -> None:
-    with serving(overdue, *DEPTHS) as (address, _), prometheus(tmp_path, address) as query:
-        wait_until(lambda: alerts(query) == {"FlightDue", "Gap", "MotesToReplace"}, "three alerts fire")
+    with (
+        serving(overdue, *DEPTHS, *token_file(tmp_path)) as (address, _),
+        prometheus(tmp_path, address) as query,
+    ):
+        wait_until(
+            lambda: alerts(query) == {"FlightDue", "Gap", "MotesToReplace", "SealingStopped"},
+            "four alerts fire",
+        )
         assert list(query('frostline_ground_temperature_celsius{mote="0",depth_m="2"}').values()) == [-1]
+
+
+@needs_prometheus
+def test_with_another_token_it_gets_nothing_and_raises_the_alarm(overdue: Path, tmp_path: Path) -> None:
+    token_file(tmp_path)[1].write_text("another-token-than-the-servers")
+    with serving(overdue) as (address, _), prometheus(tmp_path, address) as query:
+        wait_until(lambda: alerts(query) == {"WatchDown"}, "it says that it gets no figures")
+        assert query('{__name__=~"frostline_.*"}') == {}
 
 
 @needs_prometheus

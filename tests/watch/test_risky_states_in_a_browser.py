@@ -9,8 +9,8 @@ from frostline.geo.geography import Geography
 from tests.report.browser import DESK_PX, opened
 from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.commands import frostline
+from tests.support.live_page import visiting
 from tests.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
-from tests.watch.test_in_a_browser import visiting
 from tests.watch.watching import DEPTHS, Watched, record_flight, serving
 
 

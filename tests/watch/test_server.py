@@ -5,6 +5,7 @@ import socket
 import sys
 from dataclasses import replace
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 
@@ -12,8 +13,9 @@ from frostline.errors import UserError
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import pack_survey
+from frostline.watch.server import application
 from tests.support.commands import frostline
-from tests.watch.watching import PROBE, Watched, record_flight, report
+from tests.watch.watching import PROBE, Watched, record_flight, report, serving
 
 SURVEY = Survey("basin", 6, 10, "guided", bytes(32))
 
@@ -67,3 +69,38 @@ def test_misuse_is_told_before_anything_is_served(path: Path, tmp_path: Path, mo
     monkeypatch.setitem(sys.modules, "waitress.server", None)
     with pytest.raises(UserError, match=re.escape("[watch]")):
         frostline("watch", path)
+
+
+def test_nothing_of_the_survey_is_served_without_the_token(path: Path) -> None:
+    token = "a" * 48
+    client = application(Watched(path).watcher, token).test_client()
+    for route in "/", "/state", "/metrics", "/replace.csv":
+        for wrong in "", "a" * 47, "b" * 48, "ä":
+            assert client.get(route, query_string={"token": wrong}).status_code == 403
+            assert client.get(route, headers={"Authorization": f"Bearer {wrong}"}).status_code == 403
+        assert client.get(route).status_code == client.get(route, auth=("me", "secret")).status_code == 403
+        assert client.get(route, query_string={"token": token}).status_code == 200
+        assert client.get(route, headers={"Authorization": f"Bearer {token}"}).status_code == 200
+
+
+def test_the_token_is_new_each_time_unless_a_file_keeps_it(path: Path, tmp_path: Path) -> None:
+    def token_of(*options: object) -> str:
+        with serving(path, *options) as (address, _), urlopen(address) as page:
+            assert page.status == 200
+            return address.partition("?token=")[2]
+
+    file = tmp_path / "token"
+    assert token_of() != token_of() != token_of("--no-token") == ""
+    assert token_of("--token-file", file) == token_of("--token-file", file) == file.read_text().strip()
+    assert file.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("text", ["", "short", "two words, and long enough", "ä" * 20, "a" * 5_000])
+def test_a_file_that_holds_no_token_is_refused_and_left_alone(path: Path, tmp_path: Path, text: str) -> None:
+    (file := tmp_path / "token").write_text(text)
+    with pytest.raises(UserError, match="holds no token"):
+        frostline("watch", path, "--token-file", file)
+    assert file.read_text() == text
+    for unusable in tmp_path, tmp_path / "nowhere" / "token":
+        with pytest.raises(UserError, match="another --token-file"):
+            frostline("watch", path, "--token-file", unusable)

@@ -48,7 +48,7 @@ class Watched:
 
     def __init__(self, source: Path, probe: ProbeLayout | None = None, low_mv: int | None = None) -> None:
         self.watcher = Watcher(sources_at(source, None), SurveyMetadata(probe=probe), Thresholds(180, low_mv))
-        self.client = application(self.watcher).test_client()
+        self.client = application(self.watcher, None).test_client()
 
     def state(self, **chosen: object) -> Any:
         response = self.client.get("/state", query_string=chosen)

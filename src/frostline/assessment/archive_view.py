@@ -1,18 +1,19 @@
 """What a drone's archive knows, all of it read at one instant."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
-from math import inf
+from collections.abc import Iterator, Mapping
+from math import floor, inf
 
 from frostline.assessment.batteries import flat_at
 from frostline.assessment.off_route import motes_as_shown, unused_ids
 from frostline.assessment.profiles import is_ahead, may_be_latest
+from frostline.assessment.sealing import has_sealed_lately, stalled_motes
 from frostline.assessment.states import Cause, Waiting
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow, Readings
 from frostline.drone.decode import Recovered
 from frostline.drone.messengers import MEASURING_S
-from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
-from frostline.drone.waits import LATE_S, VISIT_S_MAX, late_motes
+from frostline.drone.sources import Account, accounts_of, doubts_by_hour, source_lines
+from frostline.drone.waits import VISIT_S_MAX, late_motes
 from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.probe import own_time_s
 from frostline.formats.reading import is_clamped
@@ -67,10 +68,13 @@ class ArchiveView:
         hours = archive.every_hour()
         self.hours, self.later_hours = hours[: len(self.judged)], hours[len(self.judged) :]
         self.accounts = accounts_of(archive)
-        self.doubts = doubts_by_hour(self.accounts, len(self.judged))
+        flown_s = self.hour * HOUR_S  # a silence that began later is one that every mote has
+        begun = {
+            mote: one._replace(silences=[span for span in one.silences if span[0] < floor(flown_s)])
+            for mote, one in self.accounts.items()
+        }
+        self.doubts = doubts_by_hour(begun, len(self.judged))
         self.source_lines = source_lines(self.accounts, archive)
-        self.lacking = sum(one.readings for account in self.accounts.values() for one in account.holes)
-        self.refused = sum(one.readings for account in self.accounts.values() for one in account.refusals)
         self.chain = archive.chain()
         self.damaged_hours = archive.damaged_hours()
         self.motes = archive.motes()
@@ -93,10 +97,10 @@ class ArchiveView:
                 self.fetched_s[one.reading] = fetched_s[one.reading]
             stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, fetched_s[one.reading])][-1:]
         self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
-        lately = hours[max(int(self.hour - LATE_S / HOUR_S), 0) :]
-        has_sealed = any(hour.readings > hour.pending for hour in lately)
-        if has_sealed or all(self.motes[mote].state in _UNHEARD for mote in self.late):
+        self.stalled = stalled_motes(archive, self.late)
+        if has_sealed_lately(archive) or all(self.motes[mote].state in _UNHEARD for mote in self.late):
             self.motes = motes_as_shown(archive)  # or else the stoppage speaks against all that were not met
+        self.newly_met = newly_met(archive, self.accounts)
         self.visits = Counter(row.state for row in self.motes)
         members = [row for row in self.motes if rosters is None or row.mote in rosters.members.standing]
         self.sound = {row.mote for row in members if row.state == "current"}
@@ -121,6 +125,11 @@ class ArchiveView:
     def hour(self) -> float:
         """Of the last flight, or of the last that has a date."""
         return self.flights[-1].at_s / HOUR_S if self.flights else 0.0
+
+    @property
+    def known_at(self) -> float | None:
+        """The hour of the latest news that has a date."""
+        return max((at_s / HOUR_S for at_s in self.landings_s.values() if at_s < inf), default=None)
 
     def waiting(self, survey: Survey | None) -> list[Waiting]:
         """By the motes' own counts when they were last heard. The largest first."""
@@ -156,6 +165,23 @@ class ArchiveView:
         for counter, text in _TROUBLES.items():
             if troubled := [row for row in reported if getattr(self.reports[row.mote].vitals, counter)]:
                 yield text, _pending(troubled)
+
+
+def newly_met(archive: Archive, accounts: Mapping[int, Account]) -> set[int]:
+    """The motes that are `behind` only because the drone first met them less than a window ago."""
+    if not archive.chain().unwatched_s:  # the testbed's motes are `current` from their first hour
+        return set()
+    summaries, window_s, found = archive.summaries(), archive.window_s(), set()
+    for row in archive.motes():
+        if row.state == "behind" and (
+            reports := summaries[row.mote].reports if row.mote in summaries else ()
+        ):
+            first, last, account = reports[0], reports[-1], accounts[row.mote]
+            has_broken_off = any(first.heard_s < until_s < inf for _, until_s in account.silences)
+            has_lost = account.holes or last.vitals.flash_errors or last.vitals.damage_found
+            if last.heard_s < first.heard_s + window_s + HOUR_S and not (has_broken_off or has_lost):
+                found.add(row.mote)
+    return found
 
 
 def _latest_and_pending(

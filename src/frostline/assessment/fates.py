@@ -2,20 +2,14 @@
 
 import math
 from collections import Counter
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Sequence
 from functools import cache
 from typing import get_args
 
-from frostline.assessment.states import Fate, FateCount, Whereabouts, tally
+from frostline.assessment.states import Fate, FateCount, Whereabouts
 from frostline.assessment.wording import counted
 from frostline.audit.history import History
 from frostline.audit.record import DATA_LOSSES, DEATHS, LedgerRow
-
-
-def count_fates(
-    history: History, home: Container[str] | None, unopened: Sequence[float] = ()
-) -> list[FateCount]:
-    return tally(fates_of(history, home, unopened))
 
 
 def fates_of(history: History, home: Container[str] | None, unopened: Sequence[float]) -> list[Fate]:
@@ -70,6 +64,23 @@ def fates_of(history: History, home: Container[str] | None, unopened: Sequence[f
     return list(map(fate_of, record.ledger))
 
 
+def with_rows_home_again(
+    ledger: Sequence[LedgerRow], fates: Sequence[Fate], has_own_time: Callable[[bytes], bool]
+) -> list[Fate]:
+    """A reading that is lost is made good if the same row of the same mote has come home.
+
+    Two equal payloads are the same row only if they hold the time at which it was measured.
+    """
+    pairs = list(zip(ledger, fates, strict=True))
+    home = {(row.mote, row.payload) for row, fate in pairs if fate is Fate.HOME}
+    return [
+        Fate.HOME_AGAIN
+        if fate.is_missing and (row.mote, row.payload) in home and has_own_time(row.payload)
+        else fate
+        for row, fate in pairs
+    ]
+
+
 def headline(lines: Sequence[FateCount]) -> str:
     """The whole of it, in a sentence or two."""
     counts = Counter[Whereabouts]()
@@ -82,4 +93,8 @@ def headline(lines: Sequence[FateCount]) -> str:
         return f"The sensors took {taken}. Which of them came home was not looked at."
     words = {"home": "came home", "basin": "still in the basin", "doubt": "in doubt", "lost": "not saved"}
     parts = (f"{counts[place]:,} {words[place]}" for place in get_args(Whereabouts) if counts[place])
-    return f"Of {taken}: {', '.join(parts)}."
+    again = sum(line.readings for line in lines if line.fate == Fate.HOME_AGAIN.name.lower())
+    return (
+        f"Of {taken}: {', '.join(parts)}."
+        + f" {again:,} of those came home as rows submitted again." * bool(again)
+    )

@@ -10,7 +10,7 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.inputs.layouts import layout_of_run
 from frostline.inputs.links import read_links
 from frostline.mote.events import MoteEvent
-from frostline.record.events import Drained, FaultBegan, HourClosed, RunEvent
+from frostline.record.events import Drained, FaultBegan, HourClosed, RostersKept, RunEvent
 from frostline.record.log import EVENTS, LogReader, whole_lines
 from frostline.record.mote_events import MOTE_EVENTS, parse_mote_events
 from frostline.record.run_folder import require_whole
@@ -28,6 +28,7 @@ class RunFollower:
         self.survey = survey
         self.state = RunState()
         self.mote_events: list[tuple[float, int, MoteEvent]] = []
+        self.roll_calls_s: set[int] = set()  # of a live mesh: the take-off of each
         self._layout = layout_of_run(run)
         self._links = by_pair(read_links(run / "links.csv", "", self.survey.motes))
         self._metered: dict[int, HourClosed] = {}
@@ -38,6 +39,8 @@ class RunFollower:
     def catch_up(self) -> None:
         for event in self.log.new_events(RunEvent):
             self.state.apply(event)
+            if isinstance(event, RostersKept) and event.rosters.members.called_s:
+                self.roll_calls_s.add(event.rosters.members.called_s)
             if isinstance(event, HourClosed):
                 self._metered.setdefault(event.hour, event)  # a resumed mesh may close an hour again
         if len(self._flights) < len(self.state.flights):

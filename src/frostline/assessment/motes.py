@@ -20,6 +20,9 @@ class Thresholds(NamedTuple):
     low_percent: int = 10  # for one whose rate of fall is unknown, or not to be trusted so near its end
 
 
+USUAL = Thresholds(180, None)  # unless `watch` is told otherwise
+
+
 class Defect(Enum):
     """Why a mote should be replaced, the most urgent first."""
 
@@ -45,6 +48,7 @@ class MoteFigures(NamedTuple):
     battery_hours: float | None  # left
     is_retired: bool
     defect: Defect | None = None
+    is_newly_met: bool = False  # so it is `behind` for its first window, which asks nothing of anybody
 
 
 def mote_figures(
@@ -77,6 +81,7 @@ def _with_archive(figures: MoteFigures, archive: ArchiveView, hour: float) -> Mo
         battery_mv=report.battery.battery_mv if report else None,
         battery_hours=None if flat_at is None else max(flat_at - hour, 0),
         is_retired=row.state == "retired",
+        is_newly_met=mote in archive.newly_met,
     )
 
 

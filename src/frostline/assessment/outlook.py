@@ -1,14 +1,12 @@
-"""What the page opens on: what has come home, and what is at risk. `panels.html` has the words."""
+"""The counts from which the risks follow: what has come home, and how many motes can be counted on."""
 
 from math import inf
 from typing import NamedTuple
 
 from frostline.assessment.archive_view import LATE
 from frostline.assessment.motes import Defect
-from frostline.assessment.site_view import SiteView
-from frostline.assessment.states import Fate, FateCount
+from frostline.assessment.states import Fate
 from frostline.assessment.view import View
-from frostline.formats.probe import own_time_s
 
 
 class Outlook(NamedTuple):
@@ -22,8 +20,7 @@ class Outlook(NamedTuple):
     on_the_motes: int | None  # readings that are not home, and not in doubt. Only the testbed knows
     unsealed: int  # of those
     unopened: int  # readings that a run's own flights may have brought, though no archive has them
-    in_doubt: list[FateCount]  # or lost. Only the testbed knows these too
-    made_good: int  # of those, the rows that were submitted again and are home
+    made_good: int  # lost readings whose rows were submitted again and are home. Only the testbed knows
     silent: int  # motes, by an archive. Only their later readings are at risk: the drone took the rest
     unlinked: int  # likewise
     late: int  # motes that had good links, and yet readings that had waited long for a seal
@@ -61,8 +58,7 @@ def outlook_of(view: View) -> Outlook:
         on_the_motes=in_the_basin - unopened if mesh else None,
         unsealed=sum(line.readings for line in fates if line.fate == Fate.PENDING.name.lower()),
         unopened=unopened,
-        in_doubt=[line for line in fates if line.whereabouts in ("doubt", "lost")],
-        made_good=_made_good(view),
+        made_good=sum(line.readings for line in fates if line.fate == Fate.HOME_AGAIN.name.lower()),
         silent=0 if mesh else view.defects[Defect.SILENT],
         unlinked=len(archive.unlinked) if archive and not mesh else 0,
         late=len(mesh.late) if mesh else sum(line.motes for line in view.waiting if line.cause == LATE[0]),
@@ -72,17 +68,4 @@ def outlook_of(view: View) -> Outlook:
         spare=sound - quorum if quorum and sound >= quorum else None,
         has_too_few_sound=quorum is not None and sound < quorum <= standing and not is_young,
         is_young=is_young,
-    )
-
-
-def _made_good(view: View) -> int:
-    """Only a payload with a time of its own is the same row as another that equals it."""
-    ledger = view.mesh.ledger if view.mesh else []
-    lost = [entry.offer.payload for entry, fate in ledger if fate.whereabouts in ("doubt", "lost")]
-    home = {entry.offer.payload for entry, fate in ledger if fate is Fate.HOME} if lost else set()
-    probe, site = view.metadata.probe, view.site if isinstance(view.site, SiteView) else None
-    return sum(
-        bool((probe and probe.has_packed([one]) and own_time_s(one)) or (site and site.name_payload(one)))
-        for one in lost
-        if one in home
     )

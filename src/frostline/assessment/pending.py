@@ -12,7 +12,7 @@ from collections.abc import Container, Mapping, Sequence
 import numpy as np
 
 from frostline.assessment.reasons import StatedReason
-from frostline.assessment.states import Cause, Waiting
+from frostline.assessment.states import Cause, Waiting, state_of
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, lasting_split
 from frostline.audit.promises.p7_liveness import FAST_TIER, SLOW_TIER
@@ -21,14 +21,18 @@ from frostline.mote.seal_bound import fewest_holders
 
 
 def why_pending(
-    history: History, necks: Sequence[Neck], recovered: Container[str], stated: Mapping[int, StatedReason]
+    history: History,
+    necks: Sequence[Neck],
+    recovered: Container[str],
+    stated: Mapping[int, StatedReason],
+    made_good: Container[str] = (),
 ) -> list[Waiting]:
-    """A line for each cause that holds anything up, the largest first."""
+    """A line for each cause that holds anything up, the largest first. Those `made_good` wait no more."""
     record = history.record
     judge = _Judge(history, necks)
     rows = defaultdict(list)
     for row in record.ledger:
-        if row.outcome == "accepted" and min(row.sealed_at, row.expired_at) == math.inf:
+        if state_of(row) == "pending" and row.reading not in made_good:
             rows[judge.cause_of(row)].append(row)
     return [
         Waiting(

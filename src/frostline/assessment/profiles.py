@@ -7,14 +7,16 @@ from datetime import datetime
 from itertools import islice, repeat
 from math import inf
 from operator import itemgetter
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
-from frostline.assessment.states import Fate, Whereabouts
+from frostline.assessment.states import Fate, Whereabouts, state_of
 from frostline.drone.archive import Readings
 from frostline.drone.decode import Recovered
+from frostline.drone.numbered import Span
+from frostline.drone.sources import Account
 from frostline.errors import Malformed
 from frostline.exports.boreholes import Flag, measurements_of, merge_by_depth
 from frostline.exports.metadata import SurveyMetadata
@@ -22,7 +24,11 @@ from frostline.exports.profiles import Profiles, plain_profiles
 from frostline.formats.probe import Profile, own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S
-from frostline.record.ledger import LedgerEntry
+from frostline.sites.proven import Logger, lost_records
+from frostline.sites.records import layouts_in
+
+if TYPE_CHECKING:
+    from frostline.audit.record import LedgerRow
 
 _EVEN_STEPS = 1.32  # the longest of a run of steps to its shortest: jitter, but not four slots to three
 _BREAK_STEPS = 1.75  # of the usual step: less than one missed profile, and more than a sensor's jitter
@@ -44,12 +50,16 @@ class ShownReading(NamedTuple):
     time: datetime | None  # the sensor's own, or else the mote's stamp if hour 0 is known
     is_postdated: bool  # its time is well after its mote or the drone took it, so some clock is wrong
     is_ahead: bool = False  # its mote's stamp is, of the flight that fetched it
-    is_in_doubt: bool = False  # the mote's time
+    between_s: Span | None = None  # if its mote's time is in doubt, the earliest and latest that it can be
     flags: Sequence[Flag] = ()
 
     @property
     def is_home(self) -> bool:
         return self.fate is Fate.HOME
+
+    @property
+    def is_in_doubt(self) -> bool:
+        return self.between_s is not None
 
     def on_axis(self, is_dated: bool) -> float:
         """As the times of a `Series`."""
@@ -79,6 +89,7 @@ class MoteReadings(NamedTuple):
 
     singled_out: Sequence[ShownReading] = ()  # the latest, and all of which there is anything to say
     plain: Profiles | None = None  # the others, which are home
+    lost_s: Sequence[Span] = ()  # rows were lost between each two times. Hour 0 is at 0 if it has no date
 
     @property
     def home(self) -> int:
@@ -87,11 +98,12 @@ class MoteReadings(NamedTuple):
 
 def mote_readings(
     archived: Readings,
-    offered: Sequence[tuple[LedgerEntry, Fate]],
+    offered: Sequence[tuple["LedgerRow", Fate]],
     metadata: SurveyMetadata,
     landings_s: Mapping[int, float],
+    account: Account | None = None,
 ) -> MoteReadings:
-    plain = None
+    plain, lost_s = None, _lost_s(archived, account, metadata)
     if metadata.probe and metadata.start and not offered:
         times_s, values_c, places, _ = plain_profiles(archived, metadata, metadata.probe)
         ats_s = np.array(archived.at_s)[places]
@@ -104,12 +116,21 @@ def mote_readings(
         one: landings_s.get(by, inf) for one, by in zip(archived.reading, archived.flight, strict=True)
     }
     flags = flags_of(archived.rows(), metadata)
-    return MoteReadings(shown_readings(archived.rows(), offered, metadata, fetched_s, flags), plain)
+    return MoteReadings(shown_readings(archived.rows(), offered, metadata, fetched_s, flags), plain, lost_s)
+
+
+def _lost_s(archived: Readings, account: Account | None, metadata: SurveyMetadata) -> list[Span]:
+    """The stretches in which the mote's numbers prove that profiles may be lacking."""
+    if not (account and (account.holes or account.refusals) and (probe := metadata.probe)):
+        return []
+    are_profiles = layouts_in(archived.payload) == layouts_in([probe.pack([None] * len(probe.depths_m))])
+    logger = Logger.of(archived, metadata.start.timestamp() if metadata.start else 0, are_profiles)
+    return [(one.after_s, one.before_s) for one in lost_records(account, archived, logger)]
 
 
 def shown_readings(
     archived: Iterable[Recovered],
-    offered: Iterable[tuple[LedgerEntry, Fate]],
+    offered: Iterable[tuple["LedgerRow", Fate]],
     metadata: SurveyMetadata,
     fetched_s: Mapping[str, float],
     flags: Iterable[Flag] = (),
@@ -118,18 +139,17 @@ def shown_readings(
     shown = {
         one.reading: _show(
             one.mote, one.at_s, one.state, Fate.HOME, one.payload, metadata, fetched_s[one.reading]
-        )._replace(is_in_doubt=one.is_in_doubt)
+        )._replace(between_s=one.between_s)
         for one in archived
     }
     for flag in flags:
         shown[flag.reading] = shown[flag.reading]._replace(flags=[*shown[flag.reading].flags, flag])
     away = []
-    for entry, fate in offered:
-        if entry.reading in shown:
-            shown[entry.reading] = shown[entry.reading]._replace(state=entry.state)
-        elif fate is not Fate.HOME:
-            at_s, mote, payload = entry.offer
-            away.append(_show(mote, at_s, entry.state, fate, payload, metadata, inf))
+    for row, fate in offered:
+        if row.reading in shown:
+            shown[row.reading] = shown[row.reading]._replace(state=state_of(row))
+        elif fate.whereabouts != "home":
+            away.append(_show(row.mote, row.at * HOUR_S, state_of(row), fate, row.payload, metadata, inf))
     return _in_order([*shown.values(), *away])
 
 
@@ -267,9 +287,21 @@ def series_of(readings: MoteReadings, where: Whereabouts = "home") -> Series:
         cells[np.isnan(values_c)] = None
         profiles = zip(*cells.T.tolist(), strict=True)
         by_time.update(zip((1_000 * times_s).tolist(), profiles, strict=True))
-    by_time |= dict.fromkeys(_breaks_in(sorted(by_time)))
+    times = sorted(by_time)
+    by_time |= dict.fromkeys(_breaks_in(times))
+    scale = 1_000 if is_dated else 1 / HOUR_S
+    lost = [(scale * after_s, scale * before_s) for after_s, before_s in readings.lost_s]
+    by_time |= dict.fromkeys(_breaks_at(lost, by_time))
     times = sorted(by_time)
     return Series(is_dated, times, list(map(by_time.get, times)))
+
+
+def _breaks_at(lost: Sequence[Span], by_time: Mapping[float, object]) -> list[float]:
+    """The middle of each step that would be drawn as a line across a stretch in which rows were lost."""
+    times = np.array(sorted(by_time) if lost else [])
+    middles = (times[:-1] + times[1:]) / 2
+    steps = (step for ends in lost for step in range(*middles.searchsorted(ends)))
+    return [float(middles[step]) for step in steps if by_time[times[step]] and by_time[times[step + 1]]]
 
 
 def _breaks_in(times: Sequence[float]) -> Iterator[float]:

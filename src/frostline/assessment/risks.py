@@ -1,14 +1,18 @@
 """Whether all is well. The live page, both reports, `status` and the metrics take their word from here."""
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from frostline.assessment.outlook import Outlook, outlook_of
 from frostline.assessment.view import View
-from frostline.assessment.wording import counted
+from frostline.assessment.wording import counted, some_of
 from frostline.drone.coverage import name_spans
 
-_NAMED_MAX = 3
+MADE_GOOD = (
+    "Even so, no borehole or sensor of the site file has a gap on {motes}. Rows that were submitted again are"
+    " home under other numbers."
+)
 
 
 class Risk(NamedTuple):
@@ -16,79 +20,190 @@ class Risk(NamedTuple):
 
     kind: str
     headline: str
-    lines: Sequence[str] = ()  # that say more
-    fails: bool = False  # `status`, of a real survey
+    details: Sequence[str] = ()  # whole sentences
+    alarms: Sequence[str] = ()  # lines for a terminal. If there are any, `status` of a real survey exits 1
 
     def describe(self) -> Sequence[str]:
-        return self.lines if self.fails else [". ".join([f"AT RISK: {self.headline}", *self.lines])]
+        return self.alarms or [" ".join([f"AT RISK: {self.headline}.", *self.details])]
 
 
-def risks_of(view: View) -> list[Risk]:
-    """The worst first."""
+class Answer(NamedTuple):
+    """Whether all is well, in one line and in full. The tone is "fine" only while the news is current."""
+
+    tone: Literal["trouble", "unknown", "fine"]
+    headline: str
+    risks: list[Risk]  # the worst first
+    notes: list[str]  # whole sentences that ask nothing of anybody
+
+
+def answer_of(view: View) -> Answer:
     outlook = outlook_of(view)
     risks = [*_of_the_mesh(view, outlook), *_of_the_sources(view, outlook), *_of_the_site(view)]
     if view.archive and view.archive.was_first_flight_late:
-        risks.append(Risk("late_first_flight", "The first flight was late"))
-    return risks
+        why = "It came over a window after hour 0, so the motes may have erased their oldest readings."
+        risks.append(Risk("late_first_flight", "The first flight was late", [why]))
+    notes = list(_notes(view, outlook))
+    if risks:
+        return Answer("trouble", risks[0].headline, risks, notes)
+    if view.known_at is None:
+        return Answer("unknown", "Not known until a flight", risks, notes)
+    if outlook.unopened:
+        return Answer("unknown", "Not all was looked at", risks, notes)
+    if view.mesh:
+        return Answer("fine", "No sign of trouble", risks, notes)
+    then = (
+        f"{view.calendar.date(view.known_at)} UTC"
+        if view.calendar.start
+        else view.calendar.when(view.known_at)
+    )
+    if view.survey and not view.is_current:
+        return Answer("unknown", f"Nothing is known since {then}", risks, ["Nothing was wrong then.", *notes])
+    return Answer("fine" if view.is_current else "unknown", f"No sign of trouble as of {then}", risks, notes)
 
 
 def _of_the_mesh(view: View, outlook: Outlook) -> Iterator[Risk]:
     archive, mesh = view.archive, view.mesh
-    if outlook.lacks_a_quorum:
-        line = (
-            f"NO QUORUM: only {counted(outlook.standing, 'mote')}"
-            f" {'left' if mesh else 'answered when last called'}"
-        )
-        yield Risk("no_quorum", "Too few motes", [line], True)
+    if outlook.lacks_a_quorum and view.survey:
+        only, how = counted(outlook.standing, "mote"), "left" if mesh else "answered"
+        why = f"Only {only} {how}, and it takes {view.survey.quorum:,} to be sure of what is sealed."
+        alarm = f"NO QUORUM: only {only} {how}{'' if mesh else ' when last called'}"
+        yield Risk("no_quorum", "Too few motes", [why], [alarm])
     if view.next_flight and view.next_flight.hours_left < 0:
-        line = f"OVERDUE: the next flight was due {-view.next_flight.hours_left:g} hours ago"
-        yield Risk("overdue", "Readings may be erased", [line], True)
+        why = "The flight is overdue, so the motes may be erasing readings that have not come home."
+        alarm = f"OVERDUE: the next flight was due {-view.next_flight.hours_left:g} hours ago"
+        yield Risk("overdue", "Readings may be erased", [why], [alarm])
     if view.stoppage:
+        cause = ". ".join(view.stoppage)
+        details = [f"Sealing {'is' if mesh else 'may be'} held up. {cause}"]
         headline = "Sealing has stopped" if mesh else "Sealing may have stopped"
-        line = f"NOT SEALING: {'. '.join(view.stoppage)}"
-        yield Risk("not_sealing", "The mesh is split" if mesh and mesh.split else headline, [line], True)
+        if mesh and mesh.split:
+            headline, details = "The mesh is split", [*details, f"There is {mesh.split}."]
+        yield Risk("not_sealing", headline, details, [f"NOT SEALING: {cause}"])
     if archive and archive.damage:
-        yield Risk("damaged", "The archive is damaged", archive.damage, True)
+        yield Risk(
+            "damaged", "The archive is damaged", [f"{line}." for line in archive.damage], archive.damage
+        )
     if archive and not archive.is_dated:
-        yield Risk("undated", "The last flight has no date")
+        why = (
+            "The last flight's clock was in doubt, so it vouches for no hour and counts no mote as sound. Set"
+            " the drone's clock right, and fly again."
+        )
+        yield Risk("undated", "The last flight has no date", [why])
     if view.gaps:
-        line = f"GAP: {name_spans(view.gaps, view.calendar)} may lack sealed readings"
-        yield Risk("gap", "Hours may be missing", [line], True)
+        gap = f"{name_spans(view.gaps, view.calendar)} may lack sealed readings"
+        details = [f"Gap: {gap}." if archive else f"Gap: {gap}, by this run's own flights."]
+        if archive and archive.flights and not archive.flights[-1].finished:
+            details.append("The last flight is still in the air, or was cut off.")
+        yield Risk("gap", "Hours may be missing", details, [f"GAP: {gap}"])
     if archive and archive.is_old:
-        line = "OLD ARCHIVE: its flights cover nothing; merge the newest into it, or fly with --recover"
-        yield Risk("old_archive", "The archive is an old one", [line], True)
+        alarm = "OLD ARCHIVE: its flights cover nothing; merge the newest into it, or fly with --recover"
+        yield Risk("old_archive", "The archive is an old one", [f"{alarm}."], [alarm])
     if outlook.late:
-        yield Risk("late", "Sealing is late")
-    if outlook.spare == 0 or outlook.has_too_few_sound:
-        yield Risk("few_sound", "No mote to spare" if outlook.spare == 0 else "Too few motes are sound")
+        waited = f"{counted(outlook.late, 'mote')} had waited over 3 hours for a seal"
+        why = (
+            f"{waited}. The mesh may be split, or offered more than it can carry. Until they seal, such"
+            " readings may come home only if the drone meets their mote."
+        )
+        is_stalled = view.has_sealing_stopped and not view.stoppage
+        yield Risk(
+            "late",
+            "Sealing is late",
+            [why],
+            [f"NOT SEALING: {waited}, and nothing had sealed"] if is_stalled else [],
+        )
+    if outlook.spare == 0:
+        only = counted(outlook.sound, "mote")
+        why = f"Only {only} can be counted on, and it takes them all to be sure of what is sealed."
+        yield Risk("few_sound", "No mote to spare", [why])
+    elif outlook.has_too_few_sound:
+        yield Risk("few_sound", "Too few motes are sound", [_unsound(outlook)])
 
 
 def _of_the_sources(view: View, outlook: Outlook) -> Iterator[Risk]:
-    if lost := sum(line.readings for line in outlook.in_doubt) - outlook.made_good:
-        yield Risk("lost", f"{counted(lost, 'reading')} lost or in doubt")
-    if view.archive and not view.mesh:  # a run has these among the lost
-        for kind, readings in ("missing", view.archive.lacking), ("refused", view.archive.refused):
-            if readings:
-                yield Risk(kind, f"{counted(readings, 'reading')} {kind}")
-    if motes := outlook.silent + outlook.unlinked:
-        why = f"{outlook.silent:,} did not answer, and {outlook.unlinked:,} had no good link"
-        yield Risk("cut_off", f"The readings of {counted(motes, 'mote')}", [why])
+    for kind, words in ("lost", "lost or in doubt"), ("missing", "missing"), ("refused", "refused"):
+        if not (losses := [one for one in view.losses if one.kind == kind]):
+            continue
+        by_cause = Counter[tuple[str, str]]()
+        for one in losses:
+            by_cause[one.label, one.remark] += one.readings
+        details = [
+            f"{label}: {counted(count, 'reading')}. {remark}" for (label, remark), count in by_cause.items()
+        ]
+        motes = sorted({one.mote for one in losses})
+        details.append(f"They are of {_name_motes(view, motes)}.")
+        if made_good := [mote for mote in motes if view.is_made_good(mote)]:
+            details.append(MADE_GOOD.format(motes=_name_motes(view, made_good)))
+        yield Risk(kind, f"{counted(by_cause.total(), 'reading')} {words}", details)
+    details = []
+    if outlook.silent:
+        details.append(
+            f"{counted(outlook.silent, 'mote')} did not answer, and may be dead. What a dead mote had not"
+            " sealed since the drone last heard it may be lost."
+        )
+    if outlook.unlinked:
+        details.append(
+            f"{counted(outlook.unlinked, 'mote')} had no good link. Such a mote's readings may not seal, and"
+            " then come home only if the drone meets it."
+        )
+    if details:
+        yield Risk(
+            "cut_off", f"The readings of {counted(outlook.silent + outlook.unlinked, 'mote')}", details
+        )
 
 
 def _of_the_site(view: View) -> Iterator[Risk]:
-    if isinstance(site := view.site, str):
-        yield Risk("site_file", "The site file cannot be read", [site])
-    elif site:
-        if site.stopped:
-            line = f"No recent values have come from {_named(site.stopped)}"
-            yield Risk("site_stopped", f"{counted(len(site.stopped), 'logger')} stopped", [line])
-        if site.empty:
-            line = f"Nothing has come home from a logger of {_named(site.empty)}"
-            yield Risk("site_no_data", f"No data from {counted(len(site.empty), 'logger')}", [line])
-        if site.unread:
-            unread = counted(sum(one.readings for one in site.unread), "reading")
-            yield Risk("site_unread", f"{unread} in no series", [str(site.unread[0])])
+    if view.site_error:
+        yield Risk("site_file", "The site file cannot be read", [f"{view.site_error}."])
+    if stopped := [name for name, one in view.stations.items() if one.has_stopped]:
+        why = f"No recent values have come from {some_of(stopped)}."
+        yield Risk("site_stopped", f"{counted(len(stopped), 'logger')} stopped", [why])
+    if empty := [name for name, one in view.stations.items() if one.is_empty]:
+        why = f"Nothing has come home from a logger of {some_of(empty)}."
+        yield Risk("site_no_data", f"No data from {counted(len(empty), 'logger')}", [why])
+    if gaps := {name: one.lacking for name, one in view.stations.items() if one.lacking and not one.is_empty}:
+        every = [gap for its_own in gaps.values() for gap in its_own]
+        count, names = sum(gap.records for gap in every), some_of(list(gaps))
+        least = "" if all(gap.records for gap in every) else "at least "
+        lacks = f"{'lack' if len(gaps) > 1 else 'lacks'} {least}{counted(count, 'record')}"
+        why = (
+            f"That is in {counted(len(every), 'gap')}. If the logger has those rows, submit its file --again."
+        )
+        yield Risk("site_gaps", f"{names} {lacks if count else 'may lack records'}", [why])
+    if view.site and (unread := view.site.unread):
+        readings = counted(sum(one.readings for one in unread), "reading")
+        yield Risk("site_unread", f"{readings} in no series", [f"{unread[0]}."])
 
 
-def _named(names: Sequence[str]) -> str:
-    return ", ".join(names[:_NAMED_MAX]) + " and others" * (len(names) > _NAMED_MAX)
+def _notes(view: View, outlook: Outlook) -> Iterator[str]:
+    if outlook.made_good:
+        yield f"{counted(outlook.made_good, 'lost reading')} had a row that was submitted again, and is home."
+    if outlook.unopened:
+        yield (
+            f"Not looked at: {counted(outlook.unopened, 'reading')} that the run's own flights may have"
+            " brought. `frostline report` tells which."
+        )
+    if outlook.on_the_motes:
+        unsealed = f", of which {outlook.unsealed:,} can be lost with one mote until sealed"
+        how = unsealed if outlook.unsealed else "" if view.losses else ", all sealed"
+        yield f"Still on the motes: {counted(outlook.on_the_motes, 'reading')}{how}."
+    elif not view.mesh:
+        since = "the start" if view.known_at is None else view.calendar.when(view.known_at)
+        yield f"All that was measured since {since} is only on the motes, and cannot be seen from here."
+    is_a_risk = outlook.lacks_a_quorum or outlook.has_too_few_sound
+    if outlook.spare:
+        when = "are sound" if view.mesh else "were sound when last heard"
+        sound = f"{counted(outlook.sound, 'mote')} that {when}"
+        yield f"Sealed readings would outlast the loss of {outlook.spare:,} of the {sound}."
+    elif outlook.spare is None and outlook.is_young:
+        yield "A mote is behind until a window after the drone first met it."
+    elif outlook.spare is None and outlook.standing > outlook.sound and not is_a_risk:
+        yield _unsound(outlook)
+
+
+def _unsound(outlook: Outlook) -> str:
+    motes = counted(outlook.standing - outlook.sound, "mote")
+    return f"{motes} may have lost data, or missed some while off the roster, or cannot read it."
+
+
+def _name_motes(view: View, motes: Sequence[int]) -> str:
+    return f"mote{'s' * (len(motes) > 1)} {some_of(list(map(view.geography.label, motes)))}"

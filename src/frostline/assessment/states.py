@@ -3,7 +3,11 @@
 from collections import Counter
 from collections.abc import Iterable
 from enum import Enum, StrEnum
-from typing import Literal, NamedTuple
+from math import inf
+from typing import TYPE_CHECKING, Literal, NamedTuple
+
+if TYPE_CHECKING:
+    from frostline.audit.record import LedgerRow
 
 Whereabouts = Literal["home", "basin", "doubt", "lost"]
 
@@ -25,6 +29,7 @@ class Fate(Enum):
     """Where a reading is, and what a project's leader is told of it."""
 
     HOME = "home", "Came home", "The drone has them, each verified, whether or not they had sealed."
+    HOME_AGAIN = "home", "Lost, but submitted again", "The same rows of the same motes have come home."
     SEALED = "basin", "Sealed, and waiting for a flight", "They are saved across the basin."
     UNOPENED = "basin", "Not looked at", "Which of them the flights brought was not looked at."
     PENDING = "basin", "Not sealed yet", "Each is on its own mote, which goes on trying to seal it."
@@ -40,6 +45,8 @@ class Fate(Enum):
     def __init__(self, whereabouts: Whereabouts, label: str, remark: str) -> None:
         self.whereabouts = whereabouts
         self.label = label
+        self.remark = remark
+        self.is_missing = whereabouts in ("doubt", "lost")
 
 
 class FateCount(NamedTuple):
@@ -50,6 +57,13 @@ class FateCount(NamedTuple):
     label: str
     remark: str
     readings: int
+
+
+def state_of(row: "LedgerRow") -> str:
+    """Sealed, expired or pending. For an offer that was not accepted, its outcome."""
+    if row.outcome != "accepted":
+        return row.outcome
+    return "sealed" if row.sealed_at < inf else "expired" if row.expired_at < inf else "pending"
 
 
 def tally(fates: Iterable[Fate]) -> list[FateCount]:

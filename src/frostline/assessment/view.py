@@ -1,4 +1,4 @@
-"""Everything that the page and the metrics say at one instant."""
+"""Everything that is known of a survey at one instant."""
 
 import secrets
 from collections import Counter, defaultdict
@@ -10,10 +10,13 @@ from operator import attrgetter
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from frostline.assessment.archive_view import ArchiveView
+from frostline.assessment.losses import Loss, losses_in
 from frostline.assessment.motes import Defect, MoteFigures, Thresholds, mote_figures
 from frostline.assessment.profiles import ShownReading, latest_of, shown_readings
 from frostline.assessment.site_view import SiteView
-from frostline.assessment.states import Waiting
+from frostline.assessment.states import Fate, FateCount, Waiting, tally
+from frostline.assessment.stations import StationStatus
+from frostline.assessment.wording import find_name
 from frostline.drone.coverage import CoverChain, name_spans
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.verdicts import Verdict
@@ -26,6 +29,7 @@ if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
 
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 EARLY = "before the first flight"
+_NEWS_LASTS_HOURS = 1.5  # a healthy mesh seals within this time, so older news says nothing of the present
 _STEPS = 744  # a month of single hours, and about as many for all the time before
 _JUDGEMENT = attrgetter(
     "verdict", "is_early", "complete_until", "refusing_sources", "silent_sources", "lacking_sources"
@@ -63,6 +67,15 @@ class HourSpan(NamedTuple):
     silent_sources: int
 
 
+class Temperatures(NamedTuple):
+    """The latest values that have come home from one mote, or from one borehole on it."""
+
+    mote: int
+    borehole: str  # empty unless the values are of a site file's series
+    by_depth: dict[float, float]
+    age_s: float | None
+
+
 class View:
     """A run has a `mesh`, and a survey that has been flown has an `archive`. `hour` is the present."""
 
@@ -78,7 +91,8 @@ class View:
     ) -> None:
         self.version = secrets.token_hex(8)
         self.mesh = mesh
-        self.site = site  # or why its file cannot be read
+        self.site = None if isinstance(site, str) else site
+        self.site_error = site if isinstance(site, str) else ""  # why the site file cannot be read
         self.archive = archive
         self.thresholds = thresholds
         self.name = survey.name if survey else archive.name if archive else ""
@@ -93,11 +107,49 @@ class View:
             self.geography = mesh.record.geography
         elif archive:
             self.places_m, self.geography = archive.places
-            if (
-                site and not isinstance(site, str) and (origin := self.geography.origin)
-            ):  # as of a replacement
-                places = ((known, site.place_of(mote)) for mote, known in enumerate(self.places_m))
+            if self.site and (origin := self.geography.origin):  # it has the place of a replacement
+                places = ((known, self.site.place_of(mote)) for mote, known in enumerate(self.places_m))
                 self.places_m = [known or (place and origin.metres(*place)) for known, place in places]
+
+    @property
+    def known_at(self) -> float | None:
+        """The hour of the latest news of the motes, or None if there is none. Nothing later is known."""
+        return self.hour if self.mesh else self.archive.known_at if self.archive else None
+
+    @property
+    def is_current(self) -> bool:
+        """Whether that news speaks for the present. An archive alone does not know what time it is."""
+        knows_the_time = bool(self.mesh or self.survey)
+        return knows_the_time and self.known_at is not None and self.hour <= self.known_at + _NEWS_LASTS_HOURS
+
+    @cached_property
+    def losses(self) -> list[Loss]:
+        return losses_in(self.mesh, self.archive)
+
+    def losses_of(self, *motes: int) -> list[Loss]:
+        return [loss for loss in self.losses if loss.mote in motes]
+
+    def others_not_home(self, mote: int) -> list[FateCount]:
+        """The mote's readings that are neither in the archive nor missing. Only the testbed knows them."""
+        fates = (fate for row, fate in (self.mesh.ledger if self.mesh else ()) if row.mote == mote)
+        return tally(fate for fate in fates if not fate.is_missing and fate is not Fate.HOME)
+
+    @cached_property
+    def stations(self) -> dict[str, StationStatus]:
+        """The site file's boreholes and other sensors, by name."""
+        if self.site is None:
+            return {}
+        lost = defaultdict(set)
+        for row, fate in self.mesh.ledger if self.mesh else ():
+            if fate.is_missing and (record := self.site.record_in(row.payload)):
+                lost[record[0]].add((row.mote, record[1]))
+        return {one.station.name: one.with_lost(lost[one.station]) for one in self.site.stations}
+
+    def is_made_good(self, mote: int) -> bool:
+        """Whether the series of a mote's loggers lack nothing, whatever readings the archive lacks."""
+        served = [one for one in self.stations.values() if mote in one.station.motes]
+        is_all_read = self.site is not None and all(one.mote != mote for one in self.site.unread)
+        return bool(served) and is_all_read and not self.mesh and all(one.is_whole for one in served)
 
     def where(self, mote: int) -> str:
         place_m = self.places_m[mote]
@@ -112,11 +164,11 @@ class View:
             by_id = (mote for mote in range(len(self.motes)) if str(mote) == text)
             return next(by_id, self.mote_named(text))
         last = self.last_readings
-        offered = (entry.offer.mote for entry, _ in (self.mesh.ledger if self.mesh else ()))
+        offered = (row.mote for row, _ in (self.mesh.ledger if self.mesh else ()))
         return min(last or offered, key=lambda mote: (mote not in self.boreholes, mote), default=None)
 
     def mote_named(self, name: str) -> int | None:
-        return next((mote for mote in range(len(self.motes)) if self.geography.name_of(mote) == name), None)
+        return find_name(name, map(self.geography.name_of, range(len(self.motes))))
 
     @cached_property
     def boreholes(self) -> set[int]:
@@ -132,7 +184,7 @@ class View:
         for one in shown_readings(archived, (), self.metadata, fetched_s):
             by_mote[one.mote].append(one)
         latest = {mote: latest_of(readings) for mote, readings in by_mote.items()}
-        if self.site is None or isinstance(self.site, str):
+        if self.site is None:
             return latest
         return {mote: self.site.without_discarded(one, self.metadata) for mote, one in latest.items()}
 
@@ -152,15 +204,31 @@ class View:
         """None if a run has ended, or for an archive alone, which knows neither the window nor the time."""
         if self.survey is None or (self.mesh and self.mesh.phase in ("finished", "unfinished")):
             return None
-        flights = self.archive.chain if self.archive else CoverChain([])
-        damaged = self.archive.damaged_hours if self.archive else {}
-        due = next_flight(self.survey, flights, self.hour * HOUR_S, damaged)
+        return self.deadline(self.survey, self.archive.chain if self.archive else CoverChain([]))
+
+    def deadline(self, survey: Survey, flights: CoverChain) -> NextFlight:
+        """When the flight after these is due."""
+        due = next_flight(
+            survey, flights, self.hour * HOUR_S, self.archive.damaged_hours if self.archive else {}
+        )
         return due._replace(start_unix_s=self.calendar.start.timestamp() if self.calendar.start else None)
 
-    def last_temperature_c(self, mote: int, depth: int) -> float | None:
-        """In the mote's latest profile. `depth` counts the probe's sensors from the top."""
-        reading = self.last_readings.get(mote)
-        return reading.profile.temperatures_c[depth] if reading and reading.profile else None
+    @cached_property
+    def temperatures(self) -> list[Temperatures]:
+        """A site file's boreholes have their corrected series. Any other mote has its latest profile."""
+        now, found = self.calendar.time_of(self.hour), dict[tuple[int, str], Temperatures]()
+        for name, status in self.stations.items():
+            for mote, time_s, by_depth in status.latest:  # two loggers on one mote have the older one's age
+                newer = found[mote, name].by_depth if (mote, name) in found else {}
+                age_s = max(now.timestamp() - time_s, 0) if now else None
+                found[mote, name] = Temperatures(mote, name, newer | by_depth, age_s)
+        in_a_series = {mote for mote, _ in found}
+        for mote, reading in self.last_readings.items():
+            if reading.profile and self.metadata.probe and mote not in in_a_series:
+                values = zip(self.metadata.probe.depths_m, reading.profile.temperatures_c, strict=True)
+                by_depth = {depth_m: value for depth_m, value in values if value is not None}
+                found[mote, ""] = Temperatures(mote, "", by_depth, self.age_s(reading))
+        return list(found.values())
 
     @cached_property
     def placed(self) -> list[MoteFigures]:
@@ -192,6 +260,13 @@ class View:
         if self.mesh:
             return self.mesh.stoppage.value if self.mesh.stoppage else None
         return self.archive.stoppage(self.survey) if self.archive and self.survey else None
+
+    @property
+    def has_sealing_stopped(self) -> bool | None:
+        """None if that is not known. A stoppage stands until news ends it, but good news grows old."""
+        if self.stoppage or (self.archive and not self.mesh and self.archive.stalled):
+            return True
+        return False if self.is_current else None
 
     @property
     def hours_to_fly(self) -> float | None:
@@ -239,13 +314,12 @@ class View:
 
     @cached_property
     def spans(self) -> list[HourSpan]:
-        spans, last = [], len(self.archive.judged) - 1 if self.archive else None
+        spans = []
         for (label, until), run in groupby(self.hours, lambda one: (one.label, one.complete_until)):
             hours = list(run)
             name = name_spans([(hours[0].hour, hours[-1].hour)], self.calendar)
             refusing = max(one.refusing_sources for one in hours)
-            # Every source is silent for the rest of the last flight's own hour.
-            silent = max(one.silent_sources for one in [one for one in hours if one.hour != last] or hours)
+            silent = max(one.silent_sources for one in hours)
             spans.append(HourSpan(name, label, until, sum(one.archived for one in hours), refusing, silent))
         return spans
 

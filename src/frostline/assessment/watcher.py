@@ -1,11 +1,13 @@
 """Keeps a `View` of a run, a survey or an archive up to date with the disk."""
 
+import logging
 import threading
+from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from frostline.assessment.archive_view import ArchiveView
-from frostline.assessment.motes import Thresholds
+from frostline.assessment.motes import USUAL, Thresholds
 from frostline.assessment.profiles import MoteReadings, mote_readings
 from frostline.assessment.site_view import SiteView
 from frostline.assessment.view import View
@@ -15,15 +17,19 @@ from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
 from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.dates import Calendar
+from frostline.formats.probe import own_time_s
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
-from frostline.record.mote_events import MOTE_EVENTS
+from frostline.record.mote_events import MOTE_EVENTS, read_mote_events
 from frostline.sites.site_file import find_site, read_site
+from frostline.sites.stations import Site
+from frostline.sites.versions import site_at
 
 if TYPE_CHECKING:  # they need the testbed, which is loaded only for a run's folder
     from frostline.assessment.follower import RunFollower
-    from frostline.assessment.mesh_view import Phase
+    from frostline.assessment.mesh_view import MeshView, Phase
+    from frostline.audit.record import Record
 
 _CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
 
@@ -56,7 +62,7 @@ def sources_at(source: Path, archive: Path | None) -> Sources:
 class Watcher:
     """It reads only when asked, and only what has changed. Threads may share it."""
 
-    def __init__(self, sources: Sources, metadata: SurveyMetadata, thresholds: Thresholds) -> None:
+    def __init__(self, sources: Sources, metadata: SurveyMetadata, thresholds: Thresholds = USUAL) -> None:
         self._sources = sources
         self._metadata = metadata
         self._thresholds = thresholds
@@ -69,7 +75,7 @@ class Watcher:
         self._archived: set[str] = set()
         self.has_met_damage = False
         self._view: View | None = None
-        self.site: SiteView | str | None = None  # or why its file cannot be read
+        self._site: SiteView | str | None = None  # or why its file cannot be read
 
     def view(self) -> View:
         """The same object for as long as nothing changes. After a failure the next call tries again."""
@@ -85,8 +91,28 @@ class Watcher:
                 self._stamps["view"] = stamp
             return self._view
 
+    def view_of_record(self, record: "Record", phase: "Phase", returned: set[str] | None) -> View:
+        """A view of a scenario's run, for a caller that has read its record.
+
+        `returned` are the readings in its flights' answers, if the caller has decoded them all. They count as
+        home unless a sound archive has every flight.
+        """
+        from frostline.assessment.mesh_view import MeshView
+
+        with self._lock:
+            self.has_met_damage = True  # so that the whole archive is checked
+            self._update_survey()
+            self._update_archive()
+            self._update_site()
+            home, unopened = self._archived, self._unopened(record)
+            if returned is not None and (unopened or (self._archive and self._archive.damage)):
+                home, unopened = returned, []
+            events = list(read_mote_events(record.path))
+            mesh = MeshView(record, events, phase, home, unopened, None, self._has_own_time)
+            return self._view_with(record.hours, mesh)
+
     def readings_of(self, view: View, mote: int) -> MoteReadings:
-        offered = [pair for pair in view.mesh.ledger if pair[0].offer.mote == mote] if view.mesh else []
+        offered = [pair for pair in view.mesh.ledger if pair[0].mote == mote] if view.mesh else []
         if view.archive is None:
             return mote_readings(Readings(), offered, view.metadata, {})
         with open_archive(archive_at(self._sources.archive)) as archive, archive.snapshot():
@@ -95,7 +121,9 @@ class Watcher:
                 with self._lock:
                     self.has_met_damage = True
                     self._stamps["archive"] = None
-        return mote_readings(archived, offered, view.metadata, view.archive.landings_s)
+        return mote_readings(
+            archived, offered, view.metadata, view.archive.landings_s, view.archive.accounts.get(mote)
+        )
 
     def _declared(self) -> SurveyMetadata:
         survey = self._survey
@@ -108,14 +136,10 @@ class Watcher:
 
         One that is restored from a backup is read anew too.
         """
-        path, run = self._sources.survey, self._sources.run
+        path = self._sources.survey
         is_restored = self._follower and self._follower.log.is_outdated()
         if path and ((stamp := _stamp(path)) != self._stamps.get("survey") or is_restored):
-            self._survey = read_survey(path)
-            if run:
-                from frostline.assessment.follower import RunFollower
-
-                self._follower = RunFollower(run, self._survey)
+            self._survey, self._follower = read_survey(path), None
             self._stamps = {"survey": stamp}
             self._needs_archive = self._sources.archive != path
 
@@ -137,7 +161,7 @@ class Watcher:
                 self._archive = ArchiveView(archive, self._declared())
                 if archive.damage() != self._archive.damage:  # which it came upon after the verdicts
                     self._archive = ArchiveView(archive, self._declared())
-                if self._follower:
+                if self._sources.run:
                     self._archived = {one.reading for one in archive.readings()}
         self._stamps["archive"] = stamp
 
@@ -145,17 +169,23 @@ class Watcher:
         """A slip in an edit of the site file must not take the rest of the page, or the metrics, with it."""
         archive = archive_at(self._sources.archive)
         path = self._sources.site or find_site(self._sources.survey or self._sources.archive, archive)
-        stamp = path and (_stamp(path), self._stamps["archive"])
+        stamp = path and _stamp(path), self._stamps["archive"]
         if stamp != self._stamps.get("site", ()):
             try:
-                site = read_site(path) if path else None
+                site = read_site(path) if path else self._kept_site(archive)
             except UserError as error:
-                self.site = str(error)
+                self._site = str(error)
             else:
-                self.site = (
+                self._site = (
                     SiteView(site, archive if self._archive else None, self._declared()) if site else None
                 )
             self._stamps["site"], self._view = stamp, None
+
+    def _kept_site(self, path: Path) -> Site | None:
+        """The newest version that was kept of a site file which is now lost."""
+        source, tell = self._sources.survey or self._sources.archive, logging.getLogger("frostline").warning
+        with open_archive(path) if self._archive else nullcontext() as archive:
+            return site_at(None, source, path, archive, lambda line: tell("frostline: %s", line))
 
     def _clock(self) -> tuple[float, "Phase"]:
         """The present hour as far as it is known, and what a run is doing."""
@@ -168,14 +198,34 @@ class Watcher:
         return clock_of(run)
 
     def _new_view(self, hour: float, phase: "Phase") -> View:
-        mesh = None
-        if self._follower:
-            from frostline.assessment.mesh_view import MeshView
+        if not (self._sources.run and self._survey):
+            return self._view_with(hour, None)
+        from frostline.assessment.follower import RunFollower
+        from frostline.assessment.mesh_view import MeshView
 
-            self._follower.catch_up()
-            flown_s = [flight.at_s for flight in self._archive.flights] if self._archive else []
-            mesh = MeshView(self._follower, hour, phase, self._archived, flown_s)
-        return View(hour, self._survey, mesh, self._archive, self._declared(), self._thresholds, self.site)
+        follower = self._follower = self._follower or RunFollower(self._sources.run, self._survey)
+        follower.catch_up()
+        record, events, drone = follower.record(hour), follower.mote_events, follower.state.rosters
+        unopened = [] if phase in ("running", "stopped") else self._unopened(record)
+        mesh = MeshView(
+            record, events, phase, self._archived, unopened, drone, self._has_own_time, follower.roll_calls_s
+        )
+        return self._view_with(hour, mesh)
+
+    def _view_with(self, hour: float, mesh: "MeshView | None") -> View:
+        return View(hour, self._survey, mesh, self._archive, self._declared(), self._thresholds, self._site)
+
+    def _unopened(self, record: "Record") -> list[float]:
+        """The hours of a scenario's flights that the archive lacks. Only `fly` puts them there."""
+        flights = self._archive.flights if self._archive else []
+        flown_s = [flight.at_s for flight in flights if flight.finished]
+        return [one.at for one in record.flights if all(abs(one.at * HOUR_S - at_s) >= 1 for at_s in flown_s)]
+
+    def _has_own_time(self, payload: bytes) -> bool:
+        probe = self._declared().probe
+        if probe and probe.has_packed([payload]):
+            return bool(own_time_s(payload))
+        return isinstance(self._site, SiteView) and bool(self._site.record_in(payload))
 
 
 def _stamp(*paths: Path) -> _Stamp:

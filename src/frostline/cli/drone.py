@@ -122,8 +122,8 @@ def fly(
 ) -> None:
     """Fly over real motes, a live mesh or a finished run, and bring what is new into the archive.
 
-    Each warning says what to do next. Exits 0 if a quorum was heard and the archive has no gap that a flight
-    might close, 1 if not, and 2 on misuse.
+    Each warning says what to do next. Exits 1 if no quorum was heard, if the archive has a gap that a flight
+    might close, or if readings wait while nothing seals. Exits 2 on misuse.
 
     \b
     Examples:
@@ -178,7 +178,8 @@ def fly(
     facts["warnings"] = [warning._asdict() for warning in warnings]
     print_result(facts, [*lines_of(facts, geography), *map(str, warnings)], as_json)
     # A flight that goes on has fallen short only if this sortie was to be its last.
-    if facts["is_last"] if facts.get("paused") else not facts.get("has_a_cover") or facts["open_gaps"]:
+    has_fallen_short = not facts.get("has_a_cover") or facts["open_gaps"] or facts["not_sealing"]
+    if facts["is_last"] if facts.get("paused") else has_fallen_short:
         sys.exit(INCOMPLETE)
 
 

@@ -13,9 +13,10 @@ from rich.console import Console
 from rich.live import Live
 from rich.text import Text
 
+from frostline.assessment.sealing import stalled_motes
 from frostline.csv_files import append_rows, as_text
 from frostline.drone.archive import ARCHIVE, Archive
-from frostline.drone.coverage import SETTLES_WITHIN_S, in_hours, name_spans
+from frostline.drone.coverage import in_hours, name_spans
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
@@ -85,7 +86,7 @@ def facts_of(
         "motes_pulled": sum(visit.useful > 0 for visit in flight.visits.values()),
         "quorum": survey.quorum,
         "next_flight": next_flight(survey, archive.chain(), now_s, archive.damaged_hours())._asdict(),
-        "not_sealing": _not_sealing(flight, archive),
+        "not_sealing": stalled_motes(archive, late_motes(archive)),
         "awaited": outcome.awaited,
         "suspects": sorted(flight.decoder.suspects),
         "other_formats": dict(sorted(flight.other_formats.items())),
@@ -116,15 +117,6 @@ def facts_of(
     }
 
 
-def _not_sealing(flight: Flight, archive: Archive) -> list[int]:
-    """The motes whose readings wait while none seals, unless a roll call has just done what it can."""
-    since_s = flight.at_s - SETTLES_WITHIN_S
-    lately = archive.every_hour()[max(int(since_s // HOUR_S), 0) :]
-    if flight.briefed or any(hour.readings > hour.pending for hour in lately):
-        return []
-    return sorted(late_motes(archive).intersection(flight.answered) - flight.rosters.members.retired)
-
-
 def _health_of(archive: Archive, flight: int) -> dict[str, Any]:
     rows = [row for row in archive.last_health().values() if row.flight == flight]
     voltages = [(row.battery.battery_mv, row.mote) for row in rows if row.battery.battery_mv is not None]
@@ -147,7 +139,7 @@ def lines_of(
     tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))
     new = facts["new_readings"]
     calendar = Calendar.from_unix(facts["next_flight"]["start_unix_s"])
-    when = f" at {calendar.when(round(facts['at'], 2), 'g')}" if facts["is_dated"] else ", undated"
+    when = f" at {calendar.when(facts['at'], 'g')}" if facts["is_dated"] else ", undated"
     yield f"flight {facts['flight']}{when}: {new:,} new readings; window's hours: {tally}"
     flown = "" if facts.get("flown_m") is None else f", in {facts['flown_m'] / 1_000:.1f} km"
     yield (

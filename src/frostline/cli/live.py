@@ -27,15 +27,15 @@ from frostline.cli.progress import status_line
 from frostline.cli.run import verbose_option
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar
-from frostline.formats.survey import HOUR_S
 from frostline.sim import faults
 from frostline.testbed.live import Injected, LiveMesh, MeshIsDown, NotAccepted, Status
 from frostline.testbed.live.client import UnknownReading
 
 if TYPE_CHECKING:
-    from collections.abc import Sequence
+    from collections.abc import Callable, Sequence
 
     from frostline.assessment.risks import Risk
+    from frostline.assessment.view import View
     from frostline.drone.next_flight import NextFlight
 
 DOWN = 1
@@ -164,41 +164,21 @@ def up(
     print_status(mesh, status, as_json)
 
 
-def show_mesh_status(run: Path, archive: Path | None, as_json: bool) -> None:
-    from frostline.assessment.risks import risks_of
-    from frostline.cli.real_survey import view_of
+def show_mesh_status(run: Path, look: "Callable[[], View]", as_json: bool) -> None:
+    from frostline.assessment.risks import answer_of
 
     mesh = LiveMesh(run)
     found = mesh.status()
     due, risks = None, []
     try:
-        due = _next_flight(mesh.run, archive, found.hour)
-        risks = risks_of(view_of(mesh.run, archive))
+        view = look()
+        due, risks = view.next_flight, answer_of(view).risks
+        for line in view.archive.damage if view.archive else ():
+            click.echo(line, err=True)
     finally:  # the rest holds even if the archive is out of reach
         print_status(mesh, found, as_json, due, risks)
     if not found.running:
         sys.exit(DOWN)
-
-
-def _next_flight(run: Path, given: Path | None, hour: float) -> "NextFlight":
-    """It goes by the archive, since the mesh cannot know what the drone made of a flight."""
-    from frostline.drone.archive import open_archive
-    from frostline.drone.coverage import CoverChain
-    from frostline.drone.next_flight import next_flight
-    from frostline.drone.whereabouts import archive_at
-    from frostline.formats.survey_file import read_survey
-
-    survey = read_survey(run / "survey.toml")
-    path = archive_at(given or run)
-    if not given and not path.exists():
-        return next_flight(survey, CoverChain([]), hour * HOUR_S)
-    with open_archive(path) as archive, archive.snapshot():
-        if not archive.is_of(survey):
-            raise UserError(f"{path} belongs to another survey; name this mesh's with --archive")
-        archive.check_recent()
-        for line in archive.damage():
-            click.echo(line, err=True)
-        return next_flight(survey, archive.chain(), hour * HOUR_S, archive.damaged_hours())
 
 
 @click.command(cls=TakesNegativeNumbers)

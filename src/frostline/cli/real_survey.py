@@ -1,6 +1,7 @@
 """`status` and `report` of a survey of real devices, which has no record but its drone's archive."""
 
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -10,7 +11,6 @@ if TYPE_CHECKING:
     from frostline.assessment.view import View
 
 IN_TROUBLE = 1
-BATTERY_DAYS = 180  # that a battery must last, unless `watch` is told otherwise
 
 
 def is_real(source: Path) -> bool:
@@ -25,28 +25,31 @@ def is_real(source: Path) -> bool:
     return source.is_file() or (source / ARCHIVE).is_file()
 
 
-def show_status(source: Path, archive: Path | None, as_json: bool) -> None:
+def show_status(view: "View", as_json: bool) -> None:
     from frostline.watch.survey_status import status_facts, status_lines
 
-    facts = status_facts(view := view_of(source, archive))
+    facts = status_facts(view)
     print_result(facts, status_lines(view), as_json)
     if facts["troubles"]:
         sys.exit(IN_TROUBLE)
 
 
-def report_on(source: Path, as_json: bool) -> None:
+def report_on(source: Path, view: "View", as_json: bool) -> None:
     from frostline.watch.survey_status import status_facts, status_lines, write_report
 
     path = (source if source.is_dir() else source.parent) / "report.html"
-    write_report(view := view_of(source, None), path)
+    write_report(view, path)
     print_result(
         {"report": str(path), **status_facts(view)}, [*status_lines(view), f"report: {path}"], as_json
     )
 
 
-def view_of(source: Path, archive: Path | None) -> "View":
-    from frostline.assessment.motes import Thresholds
+def view_of(
+    source: Path, archive: Path | None, site: Path | None, depths_m: Sequence[float] | None
+) -> "View":
     from frostline.assessment.watcher import Watcher, sources_at
     from frostline.exports.metadata import SurveyMetadata
+    from frostline.formats.probe import probe_at
 
-    return Watcher(sources_at(source, archive), SurveyMetadata(), Thresholds(BATTERY_DAYS, None)).view()
+    sources = sources_at(source, archive)._replace(site=site)
+    return Watcher(sources, SurveyMetadata(probe=probe_at(depths_m or ()))).view()

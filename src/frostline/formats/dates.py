@@ -9,6 +9,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import Survey
 
 _YEARS = range(1900, 2201)  # beyond them is a slip of the hand, and near 9999 the arithmetic overflows
+_ROUNDING_HOURS = 1e-5  # by which a file or a report may have put a whole minute too early
 _ISO_TIME = re.compile(
     r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)"
     r"([Tt _]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)? ?(Z|[+-]\d\d(:?\d\d){0,2})?)?"
@@ -33,12 +34,13 @@ class Calendar(NamedTuple):
 
     def date(self, hour: float) -> str:
         """As in "2026-08-01 06:00", in UTC, or else nothing."""
-        time = self.time_of(hour)
+        time = self.time_of(hour + _ROUNDING_HOURS)
         return minute_of(time) if time else ""
 
     def when(self, hour: float, form: str = ".2f") -> str:
         """As in "2026-08-01 06:00 UTC (hour 3.50)", or else "hour 3.50"."""
-        return f"{self.date(hour)} UTC (hour {hour:{form}})" if self.start else f"hour {hour:{form}}"
+        number = f"{round(hour, 2) if form == 'g' else hour:{form}}"  # the date is not of the rounded hour
+        return f"{self.date(hour)} UTC (hour {number})" if self.start else f"hour {number}"
 
 
 UNDATED = Calendar()

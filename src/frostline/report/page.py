@@ -8,6 +8,7 @@ import jinja2
 from frostline.assessment.wording import counted
 from frostline.atomic_write import atomic_writes, require_replaceable
 from frostline.errors import writing
+from frostline.formats.dates import minute_of
 
 _UNITS = ("years", 365.25 * 24), ("days", 24), ("hours", 1), ("min", 1 / 60)
 
@@ -37,7 +38,7 @@ def template_environment(*packages: str) -> jinja2.Environment:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    environment.filters.update(span=span, number=number, counted=counted)
+    environment.filters.update(span=span, number=number, counted=counted, date=minute_of)
     return environment
 
 

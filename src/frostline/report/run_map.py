@@ -1,21 +1,19 @@
 """A run as a map: its moments, the events among them, and a layer for each question that one may ask."""
 
 import math
-from collections.abc import Sequence
-from pathlib import Path
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from frostline.assessment.ledger import Readings, dead_at, states_at
+from frostline.assessment.motes import MoteFigures
+from frostline.assessment.view import View
 from frostline.assessment.wording import counted
 from frostline.audit.history import History
 from frostline.audit.necks import Neck
 from frostline.audit.record import Record
-from frostline.drone.archive import open_archive
-from frostline.drone.whereabouts import archive_at
-from frostline.errors import UserError
 from frostline.formats.dates import Calendar
 from frostline.record.run_folder import is_live
 from frostline.report.basin_map import BasinMap, Layer, Moment, Pin, Ramp, ground_under
@@ -27,7 +25,7 @@ from frostline.report.charts import (
     hours_axis,
 )
 from frostline.report.energy import Energy, energy_ramp
-from frostline.report.states import DEAD, STATES, VISITS
+from frostline.report.states import DEAD, STATES, VISIT_STYLES, VISITS, style_of_visit
 from frostline.sim.scenario.placement import range_for
 
 _HOURS_SHOWN_MAX = 200  # a longer run is shown every so many hours
@@ -61,14 +59,15 @@ class TimelineEvent(NamedTuple):
     is_flight: bool
 
 
-def events_of(record: Record) -> list[TimelineEvent]:
+def events_of(record: Record, roll_calls: Container[int] = ()) -> list[TimelineEvent]:
     """Every flight, and the faults that hit most motes."""
     faults = sorted(record.faults, key=lambda fault: -len(fault.motes))[:_FAULTS_NAMED_MAX]
     events = [
         TimelineEvent(one.at, f"{len(one.motes):,} {DEEDS.get(one.kind, one.kind)}", False) for one in faults
     ]
     events += [
-        TimelineEvent(one.at, "roll call" if one.roll_call else "flight", True) for one in record.flights
+        TimelineEvent(one.at, "roll call" if one.number in roll_calls else "flight", True)
+        for one in record.flights
     ]
     return sorted(events, key=lambda event: event.hour)
 
@@ -80,7 +79,9 @@ def timeline(record: Record, readings: Readings) -> Chart:
     return Chart("Readings pending", hours_axis(record.hours), Axis("", max(counts.max(), 1)), [line])
 
 
-def run_map(history: History, readings: Readings, energy: Energy, necks: Sequence[Neck]) -> BasinMap:
+def run_map(
+    view: View, history: History, readings: Readings, energy: Energy, necks: Sequence[Neck]
+) -> BasinMap:
     record = history.record
     stride = math.ceil(record.hours / _HOURS_SHOWN_MAX) or 1
     whole = range(0, int(record.hours) + 1, stride)
@@ -115,8 +116,8 @@ def run_map(history: History, readings: Readings, energy: Energy, necks: Sequenc
         who = "could have answered" if is_live(record.path) else "answered"
         note = f"Who {who} the latest flight up to this hour. A mote that is behind is no part of a quorum."
         layers.append(Layer("Drone", note, _PULLS, [_pulls(history, hour) for hour in hours], each))
-    if (archive := archive_at(record.path)).exists():
-        layers.append(_archive_layer(archive, record.survey.motes, len(hours)))
+    if view.archive:
+        layers.append(_archive_layer(view.motes[: record.survey.motes], len(hours)))
     pins = [
         Pin(
             "neck",
@@ -147,13 +148,10 @@ def _pulls(history: History, hour: float) -> NDArray[np.intp]:
     return pulls
 
 
-def _archive_layer(path: Path, motes: int, moments: int) -> Layer:
-    with open_archive(path) as archive:
-        states = [list(VISITS).index(row.state) for row in archive.motes()]
-    if len(states) != motes:
-        raise UserError(f"{path} is not of this run; move it away")
+def _archive_layer(motes: Sequence[MoteFigures], moments: int) -> Layer:
+    states = [VISIT_STYLES.index(style_of_visit(one.visit, one.is_newly_met)) for one in motes]
     note = "Whom ‘frostline fly’ has pulled, on all its flights. It stops as soon as it is sure."
-    return Layer("Archive", note, list(VISITS.values()), states, [0] * moments)
+    return Layer("Archive", note, VISIT_STYLES, states, [0] * moments)
 
 
 def _caption(history: History, readings: Readings, hour: float) -> str:

@@ -6,23 +6,22 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from frostline.assessment.fates import count_fates, headline
-from frostline.assessment.gaps import chain_of, gaps_of
+from frostline.assessment.fates import headline
+from frostline.assessment.gaps import gaps_of
 from frostline.assessment.ledger import Readings
-from frostline.assessment.pending import why_pending
-from frostline.assessment.reasons import last_reasons
+from frostline.assessment.mesh_view import Phase
+from frostline.assessment.risks import answer_of
+from frostline.assessment.watcher import Sources, Watcher
 from frostline.audit.check import check_history
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.record import read_record, read_unfinished
-from frostline.drone.archive import open_archive
-from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.whereabouts import archive_at
+from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.dates import Calendar
-from frostline.formats.survey import HOUR_S
+from frostline.formats.probe import ProbeLayout
 from frostline.record.figures import figures_of
-from frostline.record.mote_events import read_mote_events
 from frostline.record.run_folder import is_live
 from frostline.report.energy import Energy
 from frostline.report.flights import FlightSummary, motes_pulled, summarise_flight
@@ -36,10 +35,19 @@ _RANK_CHARTS_MAX = 6
 
 
 class RunReport:
-    """With `quick` the flights' answers are not opened. An unfinished or recovered run is not judged."""
+    """With `quick` the flights' answers are not opened. An unfinished or recovered run is not judged.
+
+    What is missing and what is at risk come from the same `View` as the live page's.
+    """
 
     def __init__(
-        self, run: Path, jobs: int = 1, quick: bool = False, say: Callable[[str], None] = lambda _: None
+        self,
+        run: Path,
+        jobs: int = 1,
+        quick: bool = False,
+        say: Callable[[str], None] = lambda _: None,
+        site: Path | None = None,
+        probe: ProbeLayout | None = None,
     ) -> None:
         say("reading the record")
         self.is_finished = (run / "run.json").exists() or not (run / "survey.toml").exists()
@@ -63,43 +71,30 @@ class RunReport:
         self.figures = figures_of(run)
         self.energy = Energy(record)
         in_answers = recovered if len(self.flights) == len(record.flights) else None
-        home, self.next_flight = self._brought_home(in_answers)
-        self.is_home_known = home is not None
-        unopened = [] if self.is_home_known else [flight.at for flight in record.flights]
-        self.fates = count_fates(history, home, unopened)
-        self.waiting = why_pending(history, self._necks, home or (), last_reasons(read_mote_events(run)))
+        watcher = Watcher(
+            Sources(run / "survey.toml", run / "survey.toml", run, site), SurveyMetadata(probe=probe)
+        )
+        phase: Phase = "finished" if self.is_finished else "unfinished"
+        self.view = view = (
+            watcher.view() if is_live(run) else watcher.view_of_record(record, phase, in_answers)
+        )
+        assert view.mesh
+        if view.archive and view.archive.damage and not is_live(run) and in_answers is not None:
+            words = "frostline: %s is damaged, so what came home is counted by the flights' answers"
+            logging.getLogger("frostline").warning(words, archive_at(run))
+        self.answer = answer_of(view)
+        self.fates, self.waiting = view.mesh.whereabouts, view.mesh.waiting
+        self.roll_calls = view.mesh.roll_calls
+        self.is_home_known = not view.mesh.unopened
+        self.next_flight = view.next_flight or view.deadline(record.survey, view.mesh.chain())
         visits = archive_at(run).with_name("visits.csv")
         self.pulled = motes_pulled(visits, record.flights) if is_live(run) else None
         self.gaps = list(gaps_of(record))
+        risks = (risk for risk in self.answer.risks if risk.kind != "gap" or not self.gaps)
+        self.warnings = [line for risk in risks for line in risk.describe()]
         self.obstacles = [*filter(None, [lasting_split(history)]), *_name_necks(self._necks)]
 
-    def _brought_home(self, in_answers: set[str] | None) -> tuple[set[str] | None, NextFlight]:
-        """The readings, if they are known, and when the next flight is due.
-
-        A scenario's flights are the drone's own. A live mesh records more of each flight than the drone took,
-        for the checker, so there the archive tells. So does a sound one that has all of a scenario's flights.
-        """
-        path, survey, now_s = archive_at(self.record.path), self.record.survey, self.record.hours * HOUR_S
-        by_the_record = in_answers, next_flight(survey, chain_of(self.record), now_s)
-        if not path.exists():
-            return by_the_record
-        with open_archive(path) as archive, archive.snapshot():
-            flown_s = [flight.at_s for flight in archive.flights() if flight.finished]
-            has_all = all(
-                any(abs(one.at * HOUR_S - at_s) < 1 for at_s in flown_s) for one in self.record.flights
-            )
-            if not is_live(self.record.path) and not (has_all and archive.is_of(survey)):
-                return by_the_record
-            archive.check()
-            if archive.damage() and not is_live(self.record.path):  # whose page says so
-                words = "frostline: %s is damaged, so what came home is counted by the flights' answers"
-                logging.getLogger("frostline").warning(words, path)
-                return by_the_record
-            due = next_flight(survey, archive.chain(), now_s, archive.damaged_hours())
-            return {found.reading for found in archive.readings()}, due
-
-    def write(self, warnings: Sequence[str] = (), must_fly: bool = False) -> Path:
-        """Those are what a live mesh's page says too."""
+    def write(self) -> Path:
         record = self.record
         readings = Readings(self.record)
         path = self.record.path / "report.html"
@@ -107,12 +102,11 @@ class RunReport:
             path,
             "report.html",
             report=self,
-            warnings=warnings,
-            must_fly=must_fly,
+            must_fly=bool(self.view.stoppage),
             calendar=Calendar.of(record.survey),
-            basin_map=run_map(self._history, readings, self.energy, self._necks),
+            basin_map=run_map(self.view, self._history, readings, self.energy, self._necks),
             timeline=timeline(record, readings),
-            events=events_of(record),
+            events=events_of(record, self.roll_calls),
             headline=headline(self.fates),
             plain_words=in_plain_words(record.survey),
             outcomes=Counter(row.outcome for row in record.ledger),
@@ -125,6 +119,7 @@ class RunReport:
         """For scripts. A figure with nothing behind it is None."""
         lives, duty = self.energy.lives(), self.energy.duty()
         return {
+            "risks": {risk.kind: risk.headline for risk in self.answer.risks},
             "finished": self.is_finished,
             "readings": {line.fate: line.readings for line in self.fates},
             "next_flight": self.next_flight._asdict(),

@@ -22,3 +22,10 @@ VISITS = {
     "silent": DEAD._replace(label="silent"),
     "retired": Style("retired", GREY, "ring"),
 }
+_NEWLY_MET = Style("newly met", BLUE)
+VISIT_STYLES = *VISITS.values(), _NEWLY_MET
+
+
+def style_of_visit(state: str | None, is_newly_met: bool) -> Style:
+    """A mote is `behind` for a window after the drone first meets it, and that is no warning."""
+    return _NEWLY_MET if is_newly_met else VISITS[state or "unvisited"]

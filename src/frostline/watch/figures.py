@@ -365,6 +365,7 @@ def figure_of(traces: list[Figure], layout: Figure) -> Figure:
     common = {
         "margin": {"l": 55, "r": 10, "t": 10, "b": 40},
         "font": {"family": "system-ui, sans-serif", "color": "#5a6877"},
+        "hoverlabel": {"namelength": -1},  # or plotly.js would cut a long name, even inside an escape
         "showlegend": True,
         "legend": {
             "orientation": "h",

@@ -6,7 +6,7 @@ from frostline.assessment.motes import Defect, MoteFigures
 from frostline.assessment.view import View
 from frostline.report.basin_map import Style
 from frostline.report.charts import GREY, ORANGE, PALE, PURPLE, RED
-from frostline.report.states import STATES, VISITS
+from frostline.report.states import STATES, VISIT_STYLES, style_of_visit
 from frostline.watch.figures import FROZEN_TO_THAWED, GROUND, INK, Figure, as_text, figure_of
 
 _SYMBOLS = {
@@ -53,7 +53,9 @@ def map_figure(view: View, layer: str, depth: int, selected: int | None) -> Figu
     if layer == "State":
         traces = _classes(view, STATES, lambda mote: mote.state)
     elif layer == "Drone":
-        traces = _classes(view, list(VISITS.values()), lambda mote: VISITS[mote.visit or "unvisited"].label)
+        traces = _classes(
+            view, VISIT_STYLES, lambda mote: style_of_visit(mote.visit, mote.is_newly_met).label
+        )
     elif layer == "Temperature":
         traces = _temperatures(view, depth)
     elif layer == "Battery":
@@ -105,7 +107,9 @@ def _batteries(view: View) -> list[Figure]:
 
 
 def _temperatures(view: View, depth: int) -> list[Figure]:
-    values = {one.mote: view.last_temperature_c(one.mote, depth) for one in view.placed}
+    depth_m = view.metadata.probe.depths_m[depth] if view.metadata.probe else 0
+    latest = {one.mote: one.by_depth[depth_m] for one in view.temperatures if depth_m in one.by_depth}
+    values = {one.mote: latest.get(one.mote) for one in view.placed}
     marker = {"colorscale": FROZEN_TO_THAWED, "cmid": 0, "line": {"color": GREY, "width": 0.5}}
     return _scale(view, "latest temperature", " °C", values, marker)
 

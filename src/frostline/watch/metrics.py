@@ -1,7 +1,7 @@
 """A view as Prometheus metrics (docs/data.md lists them). Their seconds are survey seconds."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, get_args
 
 from prometheus_client import generate_latest
@@ -10,7 +10,7 @@ from prometheus_client.registry import Collector
 
 from frostline.assessment.archive_view import CAUSES, ArchiveView
 from frostline.assessment.motes import Defect
-from frostline.assessment.risks import risks_of
+from frostline.assessment.risks import answer_of
 from frostline.assessment.rounds import RoundOutcome
 from frostline.assessment.states import Cause, Whereabouts
 from frostline.assessment.view import NOT_FETCHED, View
@@ -40,8 +40,10 @@ class _ViewCollector(Collector):
         view = self._view
         yield from _of_any(view)
         yield from _of_each_mote(view)
-        if probe := view.metadata.probe:
-            yield from _of_each_probe(view, probe.depths_m)
+        if view.metadata.probe or view.site:
+            yield from _of_each_probe(view)
+        if view.known_at is not None:
+            yield from _of_the_losses(view)
         if view.mesh:
             yield from _of_the_mesh(view.mesh)
         if view.archive:
@@ -61,16 +63,21 @@ def _of_any(view: View) -> Iterator[Metric]:
         yield _gauge("next_flight_due_seconds", meaning, view.hours_to_fly * HOUR_S)
     yield _gauge("archived_readings", "Readings in the drone's archive.", view.archived)
     at_risk = GaugeMetricFamily("frostline_at_risk", "1 for each risk that the page names.", labels=["risk"])
-    for risk in risks_of(view):
+    for risk in answer_of(view).risks:
         at_risk.add_metric([risk.kind], 1)
     yield at_risk
+    if view.known_at is not None:
+        meaning = "The time of the latest news of the motes. Nothing is known of any later time."
+        yield _gauge("known_as_of_seconds", meaning, view.known_at * HOUR_S)
+    if view.has_sealing_stopped is not None:
+        meaning = "1 while the mesh may be unable to seal. It is 0 only while the news is current."
+        yield _gauge("sealing_stopped", meaning, view.has_sealing_stopped)
     if not (view.mesh or (view.archive and view.archive.flights)):
         return
-    if view.survey:
-        yield _gauge("sealing_stopped", "1 while the whole mesh may be unable to seal.", bool(view.stoppage))
     causes = [cause.value[0] for cause in Cause] if view.mesh else CAUSES
     pending = {line.cause: line.readings for line in view.waiting}
-    yield _counts("pending_readings", "Readings that await a seal.", "cause", causes, pending)
+    known = causes if view.is_current or not view.survey else pending  # old news cannot say that none wait
+    yield _counts("pending_readings", "Readings that await a seal.", "cause", known, pending)
     defects = {defect.value: count for defect, count in view.defects.items()}
     reasons = [defect.value for defect in Defect]
     yield _counts("motes_to_replace", "Motes that the next trip should replace.", "reason", reasons, defects)
@@ -100,7 +107,8 @@ def _of_the_archive(archive: ArchiveView) -> Iterator[Metric]:
     yield _counts("visited_motes", "Motes, as the drone last found them.", "state", VISITS, archive.visits)
     yield CounterMetricFamily("frostline_flights", "Flights in the archive.", len(archive.flights))
     if archive.reports:
-        yield _gauge("refused_readings", "Readings that motes have told of refusing.", archive.refused)
+        refused = sum(one.readings for account in archive.accounts.values() for one in account.refusals)
+        yield _gauge("refused_readings", "Readings that motes have told of refusing.", refused)
     if len(archive.flights) > len(archive.undated):
         yield _gauge("last_flight_seconds", "When the last dated flight began.", archive.hour * HOUR_S)
 
@@ -118,22 +126,34 @@ def _of_each_mote(view: View) -> Iterator[Metric]:
         yield family
 
 
-def _of_each_probe(view: View, depths_m: Sequence[float]) -> Iterator[Metric]:
+def _of_the_losses(view: View) -> Iterator[Metric]:
+    missing = sum(one.readings for one in view.losses if one.kind != "refused")
+    yield _gauge("missing_readings", "Readings that are known to be lost, or in doubt.", missing)
+    lacking = {
+        name: one.records_lacking
+        for name, one in view.stations.items()
+        if one.records_lacking or (one.is_whole and one.row["records"])
+    }
+    yield _counts(
+        "lacking_records", "Records that a station's series lacks, at least.", "station", lacking, lacking
+    )
+
+
+def _of_each_probe(view: View) -> Iterator[Metric]:
     temperatures = GaugeMetricFamily(
         "frostline_ground_temperature_celsius",
-        "The temperatures in a mote's latest profile in the archive, however old that is.",
+        "The latest temperatures in the archive, of a borehole or a mote, however old they are.",
         labels=[*_MOTE_LABELS, "depth_m"],
     )
     ages = GaugeMetricFamily(
-        "frostline_ground_temperature_age_seconds", "The time since it was measured.", labels=_MOTE_LABELS
+        "frostline_ground_temperature_age_seconds", "The time since they were measured.", labels=_MOTE_LABELS
     )
-    for mote, reading in view.last_readings.items():
-        if reading.profile:
-            if (age_s := view.age_s(reading)) is not None:
-                ages.add_metric(_labels_of(view, mote), age_s)
-            for depth_m, value in zip(depths_m, reading.profile.temperatures_c, strict=True):
-                if value is not None:
-                    temperatures.add_metric([*_labels_of(view, mote), f"{depth_m:g}"], value)
+    for mote, borehole, by_depth, age_s in view.temperatures:
+        whose = [str(mote), borehole] if borehole else _labels_of(view, mote)
+        if age_s is not None:
+            ages.add_metric(whose, age_s)
+        for depth_m, value in by_depth.items():
+            temperatures.add_metric([*whose, f"{depth_m:g}"], value)
     yield from (temperatures, ages)
 
 

@@ -2,23 +2,19 @@
 
 import re
 from collections.abc import Mapping
-from html import escape
-from math import inf
 from typing import Any
 
 import jinja2
 
 from frostline.assessment.outlook import outlook_of
 from frostline.assessment.profiles import LISTED_MAX, MoteReadings, latest_of, series_of
-from frostline.assessment.risks import risks_of
-from frostline.assessment.site_view import SiteView
-from frostline.assessment.states import tally
+from frostline.assessment.risks import answer_of
 from frostline.assessment.view import View
 from frostline.assessment.watcher import Watcher
 from frostline.exports.boreholes import name_flags
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
-from frostline.watch.site_panels import SiteState, panels_of
+from frostline.watch.site_panels import site_state, station_named
 
 # Of panels.html.
 _PANELS = "header", "map", "mote", "readings", "compare", "hours", "replace", "tiles", "rounds", "pending"
@@ -32,7 +28,7 @@ def page_state(
     layer = next((name for name in layers if name == chosen.get("layer")), layers[0])
     depths_m = view.metadata.probe.depths_m if view.metadata.probe else ()
     depth = next((depth for depth in range(len(depths_m)) if str(depth) == chosen.get("depth")), 0)
-    mote = view.find_mote(chosen.get("mote", ""))
+    mote = view.find_mote(chosen.get("mote") or _mote_of_station(view, chosen.get("station", "")))
     readings = MoteReadings() if mote is None else watcher.readings_of(view, mote)
     home, series = [one for one in readings.singled_out if one.is_home], series_of(readings)
     the_map = map_figure(view, layer, depth, mote)
@@ -45,7 +41,7 @@ def page_state(
     addressed = {"mote": [mote], "compare": list(others.values())}
     context = {
         "outlook": outlook_of(view),
-        "risks_found": risks_of(view),
+        "answer": answer_of(view),
         "compared": dict(zip(compared, figures.BOREHOLE_COLOURS, strict=False)),
         "compared_max": len(figures.BOREHOLE_COLOURS),
         "unknown": [name for name, one in others.items() if one is None],
@@ -54,11 +50,9 @@ def page_state(
         "not_compared": sum(not one.is_home for its_own in of_each.values() for one in its_own.singled_out),
         "curves": figures.depth_colours(depths_m) if temperatures else {},
         "flags": list(name_flags(flag for one in readings.singled_out for flag in one.flags)),
-        "fates": tally(one.fate for one in readings.singled_out),
         "traces": the_map["data"] if the_map else [],
         "view": view,
-        "site": watcher.site if isinstance(watcher.site, SiteView) else None,
-        "inf": inf,
+        "site": view.site,
         "layer": layer,
         "depth": depth,
         "selected": mote,
@@ -68,12 +62,12 @@ def page_state(
         "colours": figures.VERDICT_COLOURS,
     }
     panels: Any = templates.get_template("panels.html").make_module(context)
-    of_site, station = _site_state(watcher.site, templates, chosen, mote if chosen.get("mote") else None)
+    of_site, station = site_state(view, templates, chosen, mote if chosen.get("mote") else None)
     return {
         "version": view.version,
         "name": view.name,
         "layers": layers,
-        "compares_motes": bool(depths_m or not watcher.site),
+        "compares_motes": bool(depths_m or not (view.site or view.site_error)),
         "layer": layer,
         "mote": mote,
         "ids": {key: ",".join(map(str, motes)) for key, motes in addressed.items() if None not in motes},
@@ -92,12 +86,10 @@ def page_state(
     }
 
 
-def _site_state(
-    site: SiteView | str | None, templates: jinja2.Environment, chosen: Mapping[str, str], mote: int | None
-) -> SiteState:
-    if isinstance(site, SiteView):
-        return panels_of(site).state(templates, chosen, mote)
-    return {"site": f'<p class="alert">{escape(site)}</p>' if site else "", "station": ""}, None
+def _mote_of_station(view: View, name: str) -> str:
+    """The id of the mote that serves it last, so that picking a borehole picks its mote."""
+    status = station_named(view, name)
+    return str(status.station.deployments[-1].mote) if status else ""
 
 
 def _named_in(text: str, view: View) -> dict[str, int | None]:

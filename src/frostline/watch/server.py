@@ -5,18 +5,20 @@ It serves no file of the watched folder, so no path can lead to a key.
 
 import csv
 import io
+import secrets
 from importlib.resources import files
+from math import inf
 
 import msgspec
 from flask import Flask, Response, abort, request
 from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
+from frostline.assessment.risks import MADE_GOOD
 from frostline.assessment.view import View
 from frostline.assessment.watcher import Watcher
 from frostline.csv_files import as_text
 from frostline.drone.coverage import name_spans
 from frostline.errors import UserError
-from frostline.formats.dates import minute_of
 from frostline.report.page import template_environment
 from frostline.watch.metrics import metrics_text
 from frostline.watch.page_state import page_state
@@ -30,6 +32,7 @@ _HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'self'; connect-src 'self';"
     " style-src 'unsafe-inline'; img-src data: blob:; frame-ancestors 'none'",
     "Cross-Origin-Resource-Policy": "same-origin",
+    "Referrer-Policy": "no-referrer",
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-store",
 }
@@ -37,16 +40,28 @@ _SCRIPTS = {
     "plotly.js": files("plotly") / "package_data" / "plotly.min.js",
     **{name: files(__package__) / "templates" / name for name in ("watch.js", "patch.js", "keys.js")},
 }
-_UNAVAILABLE = 503
+_FORBIDDEN, _UNAVAILABLE = 403, 503
+_NO_TOKEN = "This needs the token. Open the whole address that `frostline watch` printed when it started."
 
 
-def application(watcher: Watcher) -> Flask:
+def application(watcher: Watcher, token: str | None) -> Flask:
+    """With no `token`, every user of the machine can read it."""
     app = Flask(__name__, static_folder=None)
     app.config["TRUSTED_HOSTS"] = _TRUSTED_HOSTS
     templates = template_environment(__package__).overlay(trim_blocks=False)  # sentences span blocks
-    templates.filters.update(
-        name_spans=name_spans, date=minute_of, sentence=lambda text: text[:1].upper() + text[1:]
-    )
+    templates.filters.update(name_spans=name_spans, sentence=lambda text: text[:1].upper() + text[1:])
+
+    templates.globals.update(inf=inf, made_good=MADE_GOOD, query=f"?token={token}" if token else "")
+
+    @app.before_request
+    def require_the_token() -> Response | None:
+        """The scripts hold nothing of the survey, and a page's tags could not give the token for them."""
+        if token is None or request.endpoint == "script":
+            return None
+        given = request.args.get("token") or (request.authorization and request.authorization.token) or ""
+        if secrets.compare_digest(given.encode(), token.encode()):
+            return None
+        return Response(_NO_TOKEN, _FORBIDDEN, mimetype="text/plain")
 
     @app.get("/")
     def page() -> str:

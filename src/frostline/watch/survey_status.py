@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from frostline.assessment.risks import risks_of
+from frostline.assessment.risks import answer_of
 from frostline.assessment.view import View
 from frostline.assessment.wording import counted
 from frostline.formats.survey import HOUR_S
@@ -19,6 +19,7 @@ def status_facts(view: View) -> dict[str, Any]:
     return {
         "survey": view.name,
         "hour": view.hour,
+        "known_as_of": view.known_at,
         "flights": len(archive.flights) if archive else 0,
         "last_flight_at": archive.hour if archive and archive.flights and archive.is_dated else None,
         "readings": view.archived,
@@ -27,7 +28,7 @@ def status_facts(view: View) -> dict[str, Any]:
         "motes": dict(archive.visits) if archive else {},
         "to_replace": {one.mote: one.defect and one.defect.value for one in view.to_replace},
         "next_flight": view.next_flight._asdict() if view.next_flight else None,
-        "risks": {risk.kind: risk.headline for risk in risks_of(view)},
+        "risks": {risk.kind: risk.headline for risk in answer_of(view).risks},
         "troubles": list(troubles(view)),
         "remarks": list(remarks(view)),
     }
@@ -48,6 +49,8 @@ def overview(view: View) -> Iterator[str]:
         date = f"at {when(last.at_s / HOUR_S)}" if archive.is_dated else "undated"
         end = "" if last.finished else "; it has not landed"
         yield f"last flight: {date}, with {counted(last.new_readings, 'new reading')}{end}"
+        if not (answer := answer_of(view)).risks:
+            yield f"at risk: {answer.headline}"
         yield f"hours: {_tally(Counter(hour.label for hour in view.hours))}"
         yield f"motes, as last heard: {_tally(archive.visits)}"
     else:
@@ -58,11 +61,11 @@ def overview(view: View) -> Iterator[str]:
 
 def troubles(view: View) -> Iterator[str]:
     """What the team must act on, or bear in mind when it uses the readings."""
-    return (line for risk in risks_of(view) if risk.fails for line in risk.describe())
+    return (line for risk in answer_of(view).risks if risk.alarms for line in risk.describe())
 
 
 def remarks(view: View) -> Iterator[str]:
-    yield from (line for risk in risks_of(view) if not risk.fails for line in risk.describe())
+    yield from (line for risk in answer_of(view).risks if not risk.alarms for line in risk.describe())
     yield from view.archive.source_lines if view.archive else ()
     for line in view.waiting:
         yield f"pending: {counted(line.readings, 'reading')} on {counted(line.motes, 'mote')}. {line.cause}"
@@ -74,7 +77,7 @@ def remarks(view: View) -> Iterator[str]:
 
 def write_report(view: View, path: Path) -> None:
     lines = {one.__name__: list(one(view)) for one in (overview, troubles, remarks)}
-    write_page(path, "survey.html", view=view, risks=risks_of(view), **lines)
+    write_page(path, "survey.html", view=view, answer=answer_of(view), **lines)
 
 
 def _tally(counts: Counter[Any]) -> str:

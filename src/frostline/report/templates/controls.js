@@ -2,6 +2,7 @@
 
 const PLAY_STEP_MS = 350;
 const MOST_ZOOM = 64;
+const PAGES = 10; // of motes, for Page Up and Page Down
 
 const element = (id) => document.getElementById(id);
 const each = (selector, act) => document.querySelectorAll(selector).forEach(act);
@@ -13,6 +14,7 @@ const slider = element("slider");
 let layer = map.layers[0];
 let moment = map.moments.length - 1;
 let player = null;
+let cursor = -1; // the mote that the keyboard is on
 
 function show() {
   map.paint(layer, moment);
@@ -56,13 +58,30 @@ function describe(mote) {
   return [`Mote ${mote}${name}${map.origin ? "\n" : " at "}${place}`, ...lines].join("\n");
 }
 
-function probe({ offsetX: x, offsetY: y }) {
-  const [box, mote] = [element("probe"), map.moteNear(x, y)];
+function probe({ offsetX: x, offsetY: y }, mote = map.moteNear(x, y)) {
+  const box = element("probe");
   box.hidden = mote === null;
   if (box.hidden) return;
   box.textContent = describe(mote);
   box.style.left = `${Math.max(x + 14 + box.offsetWidth < map.width ? x + 14 : x - 14 - box.offsetWidth, 0)}px`;
   box.style.top = `${Math.max(Math.min(y + 14, map.height - box.offsetHeight), 0)}px`;
+}
+
+// The keys go from mote to mote in the order of their ids. Each is ringed, and brought into view if it is not.
+function readByKeys(event) {
+  const page = Math.ceil(map.motes / PAGES);
+  const steps = { ArrowLeft: -1, ArrowUp: -1, ArrowRight: 1, ArrowDown: 1, PageUp: -page, PageDown: page, Home: -map.motes, End: map.motes };
+  const [step, factor] = [steps[event.key], { "+": 2, "=": 2, "-": 0.5 }[event.key]];
+  if (!(step || factor) || event.altKey || event.ctrlKey || event.metaKey) return;
+  event.preventDefault();
+  cursor = Math.min(Math.max(cursor + (step ?? 0), 0), map.motes - 1);
+  if (factor) zoomBy(factor);
+  const [x, y] = map.placeOf(cursor);
+  if (x < 0 || x > map.width || y < 0 || y > map.height) map.pan(x - map.width / 2, y - map.height / 2);
+  show();
+  map.paintPin(map.canvas.getContext("2d"), { label: "", place_m: map.positions.subarray(2 * cursor, 2 * cursor + 2) });
+  const [offsetX, offsetY] = map.placeOf(cursor);
+  probe({ offsetX, offsetY }, cursor);
 }
 
 // The ground under the point (x, y), in pixels from the middle, stays where it is.
@@ -106,6 +125,8 @@ function wireMap() {
     held = event;
     show();
   };
+  canvas.onkeydown = readByKeys;
+  canvas.onblur = show;
   new ResizeObserver(show).observe(canvas);
 }
 

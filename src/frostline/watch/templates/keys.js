@@ -38,6 +38,7 @@ export function readByKeys(chart, on = {}) {
   chart.parentElement.append(line);
   Object.assign(chart, { tabIndex: 0, role: "application" });
   let [row, column] = [0, -1];
+  let last; // the cursor's time and the count of points then. A zoom may put records in place of means
 
   chart.addEventListener("focus", () => {
     if (!chart.matches(":focus-visible")) return;
@@ -61,8 +62,12 @@ export function readByKeys(chart, on = {}) {
     event.preventDefault();
     row = (row + (rows ?? 0) + all.length) % all.length;
     const { trace, curveNumber, numbers, say, level = 0 } = all[row];
+    if (last?.row === row && last.count !== numbers.length && typeof last.x === "string") {
+      column = numbers.findLastIndex(n => trace.x[n] <= last.x);
+    }
     column = Math.min(Math.max(column + (columns ?? 0), 0), numbers.length - 1);
     const number = numbers[column];
+    last = { row, x: trace.x[number], count: numbers.length };
     line.textContent = `${say(number)} (${column + 1} of ${numbers.length})`;
     if (isPicked) return on.pick(trace, number);
     if (factor) await on.zoom(factor, trace, number);

@@ -8,6 +8,7 @@ const PAUSE_FACTOR = 3; // times as long as an update took, so that a large surv
 const PATIENCE_MS = 60000;
 const PRESS_MAX_MS = 10000; // a press on a scroll bar may never be seen to end
 const ZOOM_MAX = 256;
+const AUTHORIZATION = { Authorization: `Bearer ${new URLSearchParams(location.search).get("token")}` };
 
 const element = id => document.getElementById(id);
 const map = element("map-figure");
@@ -75,6 +76,20 @@ async function drawMap(ranges) {
   if (isFirst) map.on("plotly_click", event => pickMote(event.points[0].customdata));
 }
 
+// A long record is drawn as means, so the server must know what times the reader has zoomed in to.
+async function drawStation(figure, dragmode) {
+  const chart = element("station-figure");
+  const isFirst = !chart.on;
+  await draw(chart, figure, ["station", "mote", "field"].map(key => chosen.get(key)).join() + !chosen.get("times"), dragmode);
+  if (!isFirst || !figure) return;
+  chart.on("plotly_relayout", changes => {
+    if (!Object.keys(changes).some(key => /^xaxis\.(auto)?range/.test(key))) return;
+    const { range, r2l, autorange } = chart._fullLayout.xaxis;
+    remember("times", autorange ? "" : range.map(time => Math.round(r2l(time))).join());
+    refresh();
+  });
+}
+
 function zoomBy(factor) {
   const before = zoom;
   zoom = Math.min(Math.max(zoom * factor, 1), ZOOM_MAX);
@@ -90,10 +105,11 @@ function rangesAround(place) {
   return ranges.map(([low, high], axis) => [-1, 1].map(side => place[axis] + (side * (high - low)) / 2));
 }
 
-// Narrows or widens a chart's time by this factor, and puts a point in its middle.
+// Narrows or widens a chart's time by this factor, and puts this time, if one is given, in its middle.
 function centre(chart, time, factor) {
   const { range, r2l, l2r } = chart._fullLayout.xaxis;
-  const [low, high, middle] = [...range, time].map(one => r2l(one));
+  const [low, high] = range.map(one => r2l(one));
+  const middle = time === undefined ? (low + high) / 2 : r2l(time);
   if (factor === 1 && low <= middle && middle <= high) return;
   return Plotly.relayout(chart, { "xaxis.range": [-1, 1].map(side => l2r(middle + (side * (high - low)) / factor / 2)) });
 }
@@ -121,7 +137,7 @@ async function show(state) {
   const hasMouse = matchMedia("(pointer: fine)").matches;
   element("comparison").hidden = !state.compares_motes;
   element("site").hidden = !state.panels.site;
-  await draw(element("station-figure"), state.figures.station, `${chosen.get("station")} ${chosen.get("field")}`, hasMouse && "zoom");
+  await drawStation(state.figures.station, hasMouse ? "zoom" : Boolean(chosen.get("times")) && "pan");
   await draw(element("temperatures-figure"), state.figures.temperatures, `mote ${state.mote}`, hasMouse && "zoom");
   await draw(element("envelope-figure"), state.figures.envelope, `mote ${state.mote}`);
   await draw(element("comparison-figure"), state.figures.comparison, `${chosen}`, hasMouse && "zoom");
@@ -135,7 +151,7 @@ async function update() {
   const began = performance.now();
   let trouble = "";
   try {
-    const response = await fetch(`state?${chosen}&seen=${seen}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(`state?${chosen}&seen=${seen}`, { headers: AUTHORIZATION, signal: AbortSignal.timeout(PATIENCE_MS) });
     if (!response.ok) throw new Error(await response.text());
     const state = response.status === 204 ? null : await response.json();
     while (release) await release;
@@ -160,6 +176,9 @@ function remember(key, value) {
 // Each choice is a step for Back to undo.
 function choose(choices) {
   const before = `${chosen}`;
+  // A station brings its own mote, and another chart begins with all its times.
+  if (choices.station) chosen.delete("mote");
+  if ("station" in choices || "mote" in choices) chosen.delete("times");
   for (const [key, value] of Object.entries(choices)) chosen.set(key, value);
   if (`${chosen}` !== before) history.pushState("seen", "", `#${chosen}`);
   refresh();
@@ -198,8 +217,9 @@ document.addEventListener("pointerdown", ({ button }) => {
   });
 }, { capture: true });
 document.addEventListener("click", ({ target }) => {
-  const { zoom: factor, goto, ...choices } = target.closest("button")?.dataset ?? {};
+  const { zoom: factor, stretch, goto, ...choices } = target.closest("button")?.dataset ?? {};
   if (factor) zoomBy(Number(factor));
+  if (stretch) centre(element("station-figure"), undefined, Number(stretch));
   if (goto) goTo(goto);
   if (choices.mote) destination = "readings";
   if (Object.keys(choices).length) choose(choices);

@@ -1,0 +1,130 @@
+"""What has come home of one borehole or other sensor of a site file, and what it lacks."""
+
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+from math import ceil
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from frostline.drone.waits import LATE_S
+from frostline.sites import tables
+from frostline.sites.gaps import LATE, Gap, UnplacedGap
+from frostline.sites.history import History, Holdings
+from frostline.sites.series import Flag, has_a_slot
+from frostline.sites.stations import Station
+
+_NOTHING_LOST = "flagged", "not_deployed"  # the records of such a gap came home, or were never measured
+
+
+class LatestValues(NamedTuple):
+    """The good values in the latest record of a borehole's logger, with the site file's corrections."""
+
+    mote: int
+    time_s: int  # since 1970
+    by_depth: dict[float, float]
+
+
+class StationStatus(NamedTuple):
+    """One station, as of the latest news."""
+
+    station: Station
+    row: dict[str, Any]  # of an export's stations.csv
+    gaps: list[Gap]
+    lacking: list[Gap]  # the gaps whose records are lacking, and not just flagged or still on their way
+    has_stopped: bool  # a logger has given nothing lately
+    is_empty: bool  # a logger that was deployed has given nothing at all
+    latest: list[LatestValues]
+
+    @classmethod
+    def of(cls, history: History, holdings: Holdings) -> "StationStatus":
+        station, flown = history.station, holdings.metadata.time_of(holdings.flown_s)
+        flown_s = flown.timestamp() if flown else np.nan  # so that nothing is due in a survey without dates
+        giving = set(history.raw.deployments[has_a_slot(history.raw, history.raw_flags)].tolist())
+        is_empty = any(
+            place not in giving and one.from_s + one.every_s < flown_s
+            for place, one in enumerate(station.deployments)
+            if not giving or flown_s < one.until_s
+        )
+        lacking = [
+            gap
+            for gap in history.gaps
+            if gap.cause not in _NOTHING_LOST and (isinstance(gap, UnplacedGap) or not gap.until_s >= flown_s)
+        ]
+        row = dict(zip(tables.STATIONS.split(","), tables.station_row(history), strict=True))
+        has_stopped = bool(flown) and _has_stopped(history.gaps, holdings, flown_s)
+        latest = _latest_values(history) if station.kind == "borehole" else []
+        return cls(station, row, history.gaps, lacking, has_stopped, is_empty, latest)
+
+    @property
+    def is_whole(self) -> bool:
+        return not (self.lacking or self.has_stopped or self.is_empty)
+
+    @property
+    def records_lacking(self) -> int:
+        """At least so many. A gap whose count is not known adds nothing."""
+        counted = self.gaps if self.has_stopped or self.is_empty else self.lacking
+        return sum(gap.records for gap in counted if gap.cause not in _NOTHING_LOST)
+
+    def with_lost(self, lost: Iterable[tuple[int, int]]) -> "StationStatus":
+        """With gaps for the records that only the testbed knows to be lost, each as its mote and time."""
+        hidden = sorted(
+            (mote, time_s)
+            for mote, time_s in lost
+            if not any(gap.records and gap.from_s <= time_s < gap.until_s for gap in self.gaps)
+        )
+        if not hidden:
+            return self
+        every_s = max(one.every_s for one in self.station.deployments)
+        steps = enumerate(pairwise(hidden), 1)
+        cuts = [
+            place for place, (one, other) in steps if one[0] != other[0] or other[1] - one[1] > LATE * every_s
+        ]
+        found = [
+            UnplacedGap(
+                hidden[first][1], hidden[end - 1][1] + 1, end - first, "missing", hidden[first][0], ""
+            )
+            for first, end in pairwise([0, *cuts, len(hidden)])
+        ]
+        return self._replace(
+            gaps=sorted([*self.gaps, *found], key=lambda gap: gap[:2]), lacking=[*self.lacking, *found]
+        )
+
+
+def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> bool:
+    """Whether a logger lacks more than one record up to the last flight. Gaps that touch count as one.
+
+    One record may merely be on its way from the logger. Those since its mote's last visit may be waiting for
+    their seals.
+    """
+    lacking: dict[tuple[int, str, int], int] = {}  # by logger, up to each time
+    for from_s, until_s, count, _, mote, logger in gaps:
+        if mote is None or not count:
+            continue
+        heard_s = holdings.accounts[mote].heard_s if mote in holdings.accounts else None
+        unheard_s = LATE_S if heard_s is None else min(holdings.flown_s - heard_s, LATE_S)
+        due = ceil((flown_s - unheard_s - from_s) * count / max(until_s - from_s, 1))
+        lacking[mote, logger, until_s] = lacking.get((mote, logger, from_s), 0) + min(max(due, 0), count)
+    return any(until_s >= flown_s and count > 1 for (_, _, until_s), count in lacking.items())
+
+
+def _latest_values(history: History) -> list[LatestValues]:
+    """Newest first. A deployment that ended before the borehole's latest record has none."""
+    station, series, raw = history.station, history.series, history.raw
+    is_good, lasts = (history.raw_flags == Flag.good).any(axis=1), []
+    for place, one in enumerate(station.deployments):
+        if len(times_s := raw.times_s[is_good & (raw.deployments == place)]):
+            lasts.append((int(times_s.max()), one))
+    lasts.sort(key=lambda last: -last[0])
+    found, given = [], set[float]()
+    for time_s, one in lasts:
+        if one.until_s > lasts[0][0]:
+            others = {depth for _, other in lasts if other.meets(one) for depth in other.channels}
+            skipped = given | (others - set(one.channels))
+            values = zip(
+                series.channels, series.values[series.times_s.searchsorted(time_s)].tolist(), strict=True
+            )
+            by_depth = {depth: value for depth, value in values if value == value and depth not in skipped}
+            found.append(LatestValues(one.mote, time_s, by_depth))
+            given |= by_depth.keys()
+    return [one for one in found if one.by_depth]

@@ -1,0 +1,147 @@
+"""What a mote's numbers prove to be lost shows in gaps, means and curves, whatever the declared interval."""
+
+import random
+from itertools import pairwise
+
+import pytest
+
+from frostline.sites.site_file import read_site
+from tests.sites.camp import ONE, START, Camp, at
+from tests.watch.watching import PROBE, Watched
+
+CRACK = """
+[[sensor]]
+name = "Crack"
+every = "10min"
+field = [{ name = "width", unit = "mm" }]
+deployment = [{ mote = 0 }]
+"""
+LONG = CRACK.replace(
+    '[{ name = "width"',
+    "[" + "".join(f'{{ name = "f{n}", unit = "mm" }}, ' for n in range(20)) + '{ name = "width"',
+)
+MINUTES = 8 * 60
+
+
+def log(camp, name: str, minute: int) -> list[int]:
+    """Hand one record over. Return the places of its readings among those that were taken."""
+    station, first = read_site(camp.site)[name], len(camp.taken)
+    for payload in station.pack(dict.fromkeys(station.fields, -1.23456), at(minute / 60)):
+        camp.take(0, payload)
+    return list(range(first, len(camp.taken)))
+
+
+def with_an_event(rng: random.Random) -> list[int]:
+    """Each tenth minute, and each minute of an event."""
+    begins = rng.randrange(60, 200)
+    return sorted({*range(0, MINUTES, 10), *range(begins, begins + rng.randrange(20, 150))})
+
+
+def some_runs(rng: random.Random, minutes: list[int]) -> set[int]:
+    firsts = rng.sample(range(2, len(minutes) - 25), rng.randint(1, 4))
+    return {minute for first in firsts for minute in minutes[first : first + rng.choice([1, 2, 5, 20])]}
+
+
+def gaps_of(camp, name: str) -> list[tuple[float, float, int]]:
+    """In minutes."""
+    gaps = camp.load().site.gaps.query("name == @name")
+    rows = gaps[["from", "until", "records"]].itertuples(index=False)
+    return [(*((time - START).total_seconds() / 60 for time in row[:2]), row[2]) for row in rows]
+
+
+def hours_with_no_mean(camp, name: str) -> set[int]:
+    means = camp.load().site.means(name, "1h").iloc[:, 0]
+    return {time.hour for time in means.index[means.isna()]}
+
+
+def bridged(curve, minutes) -> set[int]:
+    """Those of the minutes that a line of this curve passes over."""
+    points = [
+        ((ms / 1_000 - START.timestamp()) / 60, y) for ms, y in zip(curve["x"], curve["y"], strict=True)
+    ]
+    lines = [(one[0], other[0]) for one, other in pairwise(points) if None not in (one[1], other[1])]
+    return {minute for minute in minutes if any(first < minute < last for first, last in lines)}
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize(
+    "site", [CRACK, LONG, CRACK + ONE], ids=["alone", "long records", "beside a borehole"]
+)
+def test_every_lost_row_is_in_a_gap_and_in_no_mean_or_line(camp, site, seed):
+    rng = random.Random(seed)
+    camp.site.write_text(site)
+    minutes = with_an_event(rng)
+    gone, lost = some_runs(rng, minutes), []
+    for minute in minutes:
+        camp.hour = minute / 60
+        lost += log(camp, "Crack", minute) * (minute in gone)
+        if ONE in site and minute % 60 == 0:
+            log(camp, "Ridge", minute)
+    camp.fly((MINUTES - 5) / 60, lost=lost)
+
+    gaps = gaps_of(camp, "Crack")
+    assert all(any(first <= minute < until for first, until, _ in gaps) for minute in gone)
+    assert all(any(first <= minute < until for minute in gone) for first, until, _ in gaps)
+    counted = sum(records for *_, records in gaps)
+    assert counted <= len(gone) if ONE in site else counted == len(gone)
+    touched = {int(end // 60) for first, until, _ in gaps for end in (first, until - 0.01)}
+    hours = {minute // 60 for minute in gone}
+    assert hours <= hours_with_no_mean(camp, "Crack") <= hours | touched
+    page = Watched(camp.folder)
+    assert page.metric("lacking_records", by="station").get("Crack") == (counted or None)
+    assert page.metric("missing_readings") == len(lost) and "site_gaps" in page.metric("at_risk", by="risk")
+    [curve] = page.traces("station", station="Crack").values()
+    assert not bridged(curve, gone)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_second_submission_closes_just_the_gaps_whose_rows_it_brings(camp, seed):
+    rng = random.Random(seed)
+    camp.site.write_text(CRACK)
+    minutes, lost = with_an_event(rng), []
+    gone = some_runs(rng, minutes)
+    gone_again = set(rng.sample(sorted(gone), seed % 2))
+    for camp.hour, its_losses in (7.7, gone), (7.8, gone_again):
+        for minute in minutes:
+            lost += log(camp, "Crack", minute) * (minute in its_losses)
+    camp.fly((MINUTES - 5) / 60, lost=lost)
+    gaps = gaps_of(camp, "Crack")
+    assert [records for *_, records in gaps] == [1] * len(gone_again)
+    assert all(gaps[0][0] <= minute < gaps[0][1] for minute in gone_again)
+    assert bool(hours_with_no_mean(camp, "Crack")) == bool(gone_again)
+
+
+def test_a_loss_that_one_loggers_slots_explain_is_not_charged_to_another(camp):
+    camp.site.write_text(CRACK + ONE)
+    lost = []
+    for minute in range(0, MINUTES, 10):
+        camp.hour = minute / 60
+        lost += log(camp, "Crack", minute) * (minute in (130, 140))
+        if minute % 60 == 0:
+            log(camp, "Ridge", minute)
+    camp.fly((MINUTES - 5) / 60, lost=lost)
+    assert (gaps_of(camp, "Crack"), gaps_of(camp, "Ridge")) == ([(130, 150, 2)], [])
+    assert (hours_with_no_mean(camp, "Crack"), hours_with_no_mean(camp, "Ridge")) == ({2}, set())
+
+
+def test_rows_that_were_refused_between_two_slots_leave_their_hour_no_mean(camp):
+    camp.site.write_text(CRACK)
+    for minute in range(0, MINUTES, 10):
+        camp.hour, camp.has_refused = minute / 60, minute == 140
+        log(camp, "Crack", minute)
+    camp.fly((MINUTES - 5) / 60)
+    [(_, until, records, cause)] = camp.gaps()
+    assert (until, records, cause) == (140 / 60, 0, "refused")
+    assert hours_with_no_mean(camp, "Crack") == {2}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_without_a_site_file_no_line_passes_over_a_lost_row(tmp_path, monkeypatch, seed):
+    camp, rng = Camp(tmp_path, monkeypatch, PROBE.depths_m), random.Random(seed)
+    minutes = sorted(rng.sample(range(MINUTES), 120))
+    gone = some_runs(rng, minutes)
+    camp.hour = 8
+    for minute in minutes:
+        camp.take(0, PROBE.pack([-1] * 3, at(minute / 60)))
+    camp.fly(9, lost=[minutes.index(minute) for minute in gone])
+    assert not bridged(Watched(camp.folder).traces("temperatures", mote=0)["0 m"], gone)
