@@ -170,7 +170,7 @@ def test_a_time_that_cannot_be_corrected_is_marked_in_every_export(tmp_path, mon
         assert data.to_xarray()["time_in_doubt"].sum() == 2
         tables = (
             data.temperatures.query("depth_m == 0"),
-            data.to_xarray().sel(mote=2, depth_m=0).to_dataframe(),
+            data.to_xarray()["time_in_doubt"].sel(mote=2).to_dataframe(),
         )
         for table in tables:
             pairs = zip(table.earliest, table.latest, strict=True)
