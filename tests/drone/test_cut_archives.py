@@ -5,7 +5,9 @@ import os
 import pytest
 
 from frostline.drone.archive.tables import PAGE_BYTES
-from tests.drone.teams import Teams, page_of
+from frostline.drone.collector import Collector
+from frostline.drone.visit_client import VisitFailed
+from tests.drone.teams import Teams, blank, page_of
 
 
 @pytest.mark.parametrize("before", ["totals", "start", "rosters", "flights", "motes", "health", "landings"])
@@ -85,3 +87,48 @@ def test_a_whole_copy_ends_the_doubt_even_after_an_older_backup(tmp_path, monkey
         staleness = teams.merge("a", team).orders.rosters.staleness
     assert not staleness.has_missed_a_flight
     assert teams.lasting("a") == teams.lasting("c") != set()
+
+
+@pytest.mark.parametrize("flies_first", [False, True])
+def test_an_older_backup_gives_its_verdicts_back_to_a_lost_list_of_flights(
+    tmp_path, monkeypatch, flies_first
+):
+    teams = Teams(tmp_path, monkeypatch, motes=6)
+    teams.log(6)
+    teams.fly("a")
+    teams.copy("a", "b")
+    teams.fly("a")
+    blank(teams.path("a"), page_of(teams.path("a"), "flights"))
+    if flies_first:
+        teams.fly("a", over=[0])
+    teams.merge("a", "b")
+    assert teams.lasting("a") >= teams.lasting("b") != set()
+
+
+@pytest.mark.parametrize("shown_by", ["a recovery", "a recovery after the damage", "a merge"])
+def test_but_none_that_was_voided_since(tmp_path, monkeypatch, shown_by):
+    def lose_the_flights():
+        blank(teams.path("b"), page_of(teams.path("b"), "flights"))
+
+    teams = Teams(tmp_path, monkeypatch)
+    teams.copy("a", "b")
+    teams.desk.apart = {5, 6, 7}
+    assert "version 1" in teams.fly("a", "--roll-call", over=range(5)).stdout
+    teams.desk.until(2.05)
+    assert teams.log(4.1, range(5)) <= teams.sealed_by_s.keys()
+    teams.fly("b", over=teams.desk.apart)
+    assert 2 in teams.lasting("b")  # falsely, and no mote that it met could know
+    teams.copy("b", "c")
+    if "after" in shown_by:
+        lose_the_flights()
+    with monkeypatch.context() as patch:  # so that the readings stay away
+        patch.setattr(Collector, "pull_shares", break_off)
+        teams.merge("b", "a") if "merge" in shown_by else teams.fly("b", "--recover", "0-7", over=[0])
+    if "after" not in shown_by:
+        lose_the_flights()
+    teams.merge("b", "c")
+    teams.assert_true("b")
+
+
+def break_off(*_):
+    raise VisitFailed

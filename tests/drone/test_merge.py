@@ -11,6 +11,7 @@ import pytest
 
 from frostline.drone.archive import open_archive, open_for_flight
 from frostline.drone.archive.merge import merge_archives
+from frostline.drone.archive.saves import TWINS, saves_in, text_of
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
@@ -98,11 +99,23 @@ def test_a_backup_gives_back_lost_flights_and_a_lost_record(path):
     assert told(in_every_order([path, backup])) == before
 
 
-def test_but_no_lost_cover_that_a_later_flight_may_have_voided(path):
+@pytest.mark.parametrize("later", ["voids covers", "is by 0.5.0", "is routine"])
+def test_but_no_lost_cover_that_a_later_flight_may_have_voided(path, later):
     backup = copy_of(path, "backup")
     spoil(path, stored(path)["flights"][1][-1].to_bytes(8, signed=True))
     add_flight(path, 36, since=30)
-    assert all(one.is_gap for one in told(in_every_order([path, backup]))["judged"][:30])
+    with open_for_flight(path) as archive, archive.saving():
+        if later == "voids covers":
+            archive.void_covers(0, archive.rosters())
+            archive.keep_rosters(archive.rosters())
+        elif later == "is by 0.5.0":
+            for table in TWINS:
+                archive.tables.replace(table, [(text_of(archive.rosters(), saves_in(archive.tables)),)])
+    judged = told(in_every_order([path, backup]))["judged"]
+    if later == "is routine":
+        assert not any(one.is_gap for one in judged[:21])
+    else:
+        assert all(one.is_gap for one in judged[:30])
 
 
 def test_what_made_one_team_doubt_the_motes_voids_the_others_flights_too(path):

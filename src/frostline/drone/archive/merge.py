@@ -141,6 +141,14 @@ class _Input:
             )
         )
 
+    def has_the_covers_of(self, later: "_Input") -> bool:
+        """Whether it is a backup of `later`, which has since voided no cover and displaced no date."""
+        own, theirs = self.branch.saves, later.branch.saves
+        if not (self.keys and self.branch.rosters and later.branch.rosters) or saves.lacking_in(theirs, own):
+            return False
+        are_in_order = min(saves.lacking_in(own, theirs), default=inf) >= max(self.keys)[0]
+        return are_in_order and saves.count_of(own) >= saves.covers_stand_since(later.archive.tables)
+
     def confine_damage(self, others: Sequence["_Input"]) -> None:
         """Damage to every hour then voids only the covers for which no other team's archive stands."""
         own = self.branch
@@ -237,7 +245,9 @@ class _Merge:
             for mote, sighting in sightings_between(self.tips, self._reports_of):
                 rosters.devices.note_sightings(mote, sighting)
             saved = saves.pooled(one.saves for one in self.tips)
-            tables["rosters"] = [(saves.text_of(rosters, saved),)]
+            newest = (one.archive.tables for one in self._inputs if one.branch.saves == saved)
+            stand_since = max(map(saves.covers_stand_since, newest), default=saves.count_of(saved))
+            tables["rosters"] = [(saves.text_of(rosters, saved, stand_since),)]
         missing = {self._due(one, row) for one in (*self.tips, *healers) for row in one.missing}
         sealed = self._pool_batches(tables, missing)
         decoded = self._decode(tables)
@@ -346,8 +356,13 @@ class _Merge:
                     other.branch
                     for other in self._inputs
                     if other.lacks_only(one, (flight, what, first, last))
-                    and then.isdisjoint(one.branch.beyond(other.branch))
-                    and other.has_every_visit_of(one, then)
+                    and (
+                        (
+                            then.isdisjoint(one.branch.beyond(other.branch))
+                            and other.has_every_visit_of(one, then)
+                        )
+                        or (what == "flights" and other.has_the_covers_of(one))
+                    )
                 ]
                 is_healed = whole or (ids not in (None, CONFINED) and ids == self._ids_of(then, first, last))
                 if what != STRUCTURE and not is_healed:

@@ -16,7 +16,7 @@ import msgspec
 from frostline.drone.archive.patches import Fields, as_one_row, joined, patch_text
 from frostline.drone.archive.tables import COLUMNS, Row, Tables, select
 from frostline.drone.state import SurveyState
-from frostline.drone.state.stored import to_json
+from frostline.drone.state.stored import flattened
 from frostline.drone.state.visit_names import SORTIE_BYTES, VisitName
 
 TWINS = "rosters", "rosters_copy"  # the tables with the state's two copies
@@ -34,6 +34,7 @@ Saves = dict[str, Saved]  # by a name that the sortie drew, since two teams' clo
 
 class _Text(msgspec.Struct):
     saves: Saves | None = None
+    covers_stand_since: int | None = None  # none was voided after so many saves in all
     in_the_air_s: dict[int, int] = {}
 
 
@@ -44,6 +45,7 @@ class Saver:
         self._tables = tables
         self._saves: Saves = {}
         self._sortie = ""
+        self._covers_stand_since: int | None = None
         self._stored: tuple[int, Fields] = 0, {}  # the table's checksum after the last save, and its record
 
     def save(self, rosters: SurveyState) -> VisitName:
@@ -52,10 +54,12 @@ class Saver:
         query = "SELECT coalesce(began_s, at_s) FROM flights ORDER BY flight DESC LIMIT 1"
         (take_off_s,) = tables.run(query).fetchone() or (0.0,)
         saves = self._own_saves()
+        if self._covers_stand_since is None:
+            self._covers_stand_since = covers_stand_since(tables)
         if self._sortie not in saves or saves[self._sortie].take_off_s != take_off_s:
             self._sortie = secrets.token_hex(SORTIE_BYTES)
         saves[self._sortie] = Saved(take_off_s, saves.get(self._sortie, Saved(0, 0)).times + 1)
-        text = text_of(rosters, saves)
+        text = text_of(rosters, saves, self._covers_stand_since)
         total, old = self._stored
         new = joined([text])
         (rows,) = tables.run("SELECT count(*) FROM rosters").fetchone()
@@ -65,6 +69,10 @@ class Saver:
             tables.insert(table, [(text,)])
         self._stored = tables.total("rosters", 0), new
         return VisitName(self._sortie, saves[self._sortie].times, rosters.keys.recovered_epoch)
+
+    def note_voiding(self) -> None:
+        """Earlier flights' covers are being voided, and a save follows in the same transaction."""
+        self._covers_stand_since = count_of(self._own_saves()) + 1
 
     def has(self, name: VisitName) -> bool:
         """Whether the archive has the save that a visit is named for."""
@@ -82,6 +90,16 @@ class Saver:
         return self._saves
 
 
+def count_of(saves: Saves) -> int:
+    return sum(one.times for one in saves.values())
+
+
+def covers_stand_since(tables: Tables) -> int:
+    """A backup with at least so many saves has each of its flights' covers as this archive last had it."""
+    since = msgspec.convert(record_in(tables), _Text, str_keys=True).covers_stand_since
+    return count_of(saves_in(tables)) if since is None else since
+
+
 def has_save(saves: Saves, sortie: str, times: int) -> bool:
     return sortie in saves and times <= saves[sortie].times
 
@@ -91,8 +109,9 @@ def record_in(tables: Tables) -> Fields:
     return joined(text for (text,) in tables.run("SELECT record FROM rosters").fetchall())
 
 
-def text_of(rosters: SurveyState, saves: Saves) -> str:
-    return (b'{"saves":%b,%b' % (msgspec.json.encode(saves), to_json(rosters)[1:])).decode()
+def text_of(rosters: SurveyState, saves: Saves, covers_stand_since: int | None = None) -> str:
+    fields = {"saves": saves, "covers_stand_since": covers_stand_since, **flattened(rosters)}
+    return msgspec.json.encode(fields).decode()
 
 
 def saves_in(tables: Tables) -> Saves:

@@ -176,6 +176,7 @@ class Archive(Queries):
 
     def void_covers(self, from_s: float, rosters: SurveyState) -> None:
         """The flights since then may have counted motes that a roster which could still seal had left out."""
+        self._saver.note_voiding()
         covers = list(
             starmap(Cover, self._run("SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"))
         )
