@@ -3,7 +3,7 @@
 ## The problem
 A seal counts a copy of a mote, the drone meets only the original, and a quorum is one short.
 Releases 0.4.0 and 0.5.0 [bound an id to the first radio that its daemon found](late-binding.md), and let the operator move it with `--moved-to`. So a folder that was copied before its first start ran on two boards until the drone had met both.
-Eight pages of [bugs](bugs/README.md) came from repairing that afterwards: the word that stays in a unit's file, the board that must not leave before it is emptied, the dismissal on a full disk, and two boards told apart by their uptimes. M4 was still open.
+Ten pages of [bugs](bugs/README.md) came from repairing that afterwards: the word that stays in a unit's file, the board that must not leave before it is emptied, the dismissal on a full disk, and two boards told apart by their uptimes. M4 was still open.
 
 The fact that was missing is simply which board the id is for. Provisioning now records it, and nothing moves it.
 

@@ -6,6 +6,8 @@ import pytest
 
 from frostline.csv_files import rows_of
 from frostline.device.eui64 import pack_eui64
+from frostline.device.settings_file import format_of
+from frostline.formats.version import FORMAT
 from tests.support.boards import FIRST, SECOND, THIRD
 from tests.support.commands import frostline
 from tests.support.daemon_boots import boot, told
@@ -49,6 +51,10 @@ def test_one_that_was_not_goes_on_as_a_bench_or_with_its_address(home, mote):
     (home / "radios.csv").write_text(f"mote,eui64\n{mote},{THIRD}\n")
     give_new_settings(home, mote, "--eui64s", home / "radios.csv")
     assert boot(folder, THIRD, *steps) and not boot(folder, SECOND)
+
+
+def test_no_earlier_release_starts_on_a_folder_that_this_one_has_used(home):
+    assert boot(home / "motes/3", "", on="udp") and format_of(home / "motes/3/mote.toml") == FORMAT
 
 
 def test_the_time_in_which_it_found_two_boards_stays_silent(tmp_path):

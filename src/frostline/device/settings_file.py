@@ -61,9 +61,9 @@ def read_settings(path: Path) -> MoteSettings:
         raise UserError(f"{path} is damaged or was edited: {error}; provision this mote --again") from error
 
 
-def has_former_format(path: Path) -> bool:
-    """Whether these settings, which `read_settings` has taken, were last written by 0.2.0 or 0.3.0."""
-    return msgspec.toml.decode(path.read_bytes()).get("format") in FORMER_FORMATS
+def format_of(path: Path) -> int:
+    """The format of the release that last wrote these settings, or today's if there are none."""
+    return int(msgspec.toml.decode(path.read_bytes()).get("format", 0)) if path.exists() else FORMAT
 
 
 def _checksum(values: dict[str, Any]) -> str:

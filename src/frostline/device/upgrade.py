@@ -17,13 +17,14 @@ from frostline.device.flash import BAD_BLOCKS_MAX, DeviceFlash
 from frostline.device.flash_contents import has_store, records_in
 from frostline.device.folder import MoteFolder
 from frostline.device.image_flash import ERASED, ImageFlash
-from frostline.device.settings_file import has_former_format, read_settings, write_settings
+from frostline.device.settings_file import format_of, read_settings, write_settings
 from frostline.device.unread_blocks import note_unread, recall_unread
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
 from frostline.formats.reading import describe_reading, salt_of, sign_reading
 from frostline.formats.records import OwnerRecord
 from frostline.formats.survey import MoteConfig
+from frostline.formats.version import FORMAT, FORMER_FORMATS
 from frostline.mote.store.store import NoRoom
 from frostline.upgrade.flash import write_store
 from frostline.upgrade.former_mote import FormerMote
@@ -66,10 +67,12 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
     if new:
         is_due = is_former(held) and _is_outrun(old, held, seen)
     else:  # a flash of which no block shows the ring may have been misread all over
-        is_due = is_former(held) or (
-            not (first or has_store(held)) and (bool(old) or has_former_format(folder.settings))
-        )
+        is_owed = bool(old) or format_of(folder.settings) in FORMER_FORMATS
+        is_due = is_former(held) or (is_owed and not (first or has_store(held)))
     if not (is_due or new or is_former(first)):
+        if format_of(folder.settings) < FORMAT:  # 0.4.0 and 0.5.0 would misread what this release adds
+            with suppress(OSError, UserError):  # a disk that takes no writes stops no mote
+                write_settings(folder.settings, read_settings(folder.settings))
         return held
     _refuse_anothers_readings(held, config, flash)
     write_settings(folder.settings, read_settings(folder.settings))  # no former release starts from now on
