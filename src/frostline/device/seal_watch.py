@@ -1,0 +1,41 @@
+"""Noticing that a mote's readings wait while none of them seals, and which neighbours it still hears."""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from math import inf
+
+from frostline.formats.survey import HOUR_S
+from frostline.mote.mote import Mote
+from frostline.mote.ports import ReadingEvent
+from frostline.mote.store.readings import age_s
+
+_LATE_HOURS = 3  # the longest that promise 7 lets a reading wait
+
+
+class SealWatch:
+    """For the daemon's status. The age of a reading is on the flash, so a restart hides no wait."""
+
+    def __init__(self, mote: Mote) -> None:
+        self._mote = mote
+        self._sealed_s = -inf  # when a reading last sealed, by the mote's monotonic time
+
+    def note(self, notices: Iterable[ReadingEvent]) -> None:
+        if any(notice.state == "sealed" for notice in notices):
+            self._sealed_s = self._mote.state.now_s
+
+    def neighbours(self) -> int:
+        """Those that it has heard lately. A living neighbour is heard in every round."""
+        return sum(link.silent_hours < _LATE_HOURS for link in self._mote.radio.neighbours.table.values())
+
+    def trouble(self) -> str:
+        """Empty unless a reading has waited too long, and none has sealed in as long."""
+        state, late_s = self._mote.state, _LATE_HOURS * HOUR_S
+        if state.now_s - self._sealed_s <= late_s:
+            return ""
+        with suppress(OSError):  # a flash that fails has a trouble of its own
+            if any(age_s(one.record, state.now_s) > late_s for one in state.store.readings.pending()):
+                return (
+                    f"nothing seals: its readings have waited for over {_LATE_HOURS} hours. It is cut off, or"
+                    " too many motes are silent; fly over the whole basin with --roll-call"
+                )
+        return ""
