@@ -2,12 +2,14 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
 from frostline.assessment.outlook import Outlook, outlook_of
 from frostline.assessment.view import View
 from frostline.assessment.wording import counted, some_of
 from frostline.drone.coverage import name_spans
+from frostline.formats.dates import minute_of
 
 MADE_GOOD = (
     "Even so, no borehole or sensor of the site file has a gap on {motes}. Rows that were submitted again are"
@@ -165,9 +167,9 @@ def _of_the_site(view: View) -> Iterator[Risk]:
         count, names = sum(gap.records for gap in every), some_of(list(gaps))
         least = "" if all(gap.records for gap in every) else "at least "
         lacks = f"{'lack' if len(gaps) > 1 else 'lacks'} {least}{counted(count, 'record')}"
-        why = (
-            f"That is in {counted(len(every), 'gap')}. If the logger has those rows, submit its file --again."
-        )
+        latest = minute_of(datetime.fromtimestamp(max(gap.from_s for gap in every), UTC))
+        which = f"The latest of {len(every):,} gaps" if len(every) > 1 else "The gap"
+        why = f"{which} begins at {latest} UTC. If the logger has those rows, submit its file with --again."
         yield Risk("site_gaps", f"{names} {lacks if count else 'may lack records'}", [why])
     if view.site and (unread := view.site.unread):
         readings = counted(sum(one.readings for one in unread), "reading")
