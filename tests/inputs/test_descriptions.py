@@ -199,8 +199,9 @@ def test_an_undeclared_column_is_refused_or_else_named(tmp_path, extra, ignored,
     text = f"time,T1,{extra},T2\n2025-08-01T06:00Z,1,2,3\n"
     told = Told(by_heading={"T1": 0, "T2": 1}, ignored=ignored)
     if is_refused:
-        with pytest.raises(UserError, match=f"lacks `{extra}`.* --ignore {extra}"):
+        with pytest.raises(UserError, match=f"lacks `{extra}`.* --ignore {extra}") as refusal:
             read(tmp_path, text, told)
+        assert tomllib.loads("\n".join(refusal.value.proposal))["columns"][extra] == "?"
     else:
         assert f"left out: `{extra}`" in read(tmp_path, text, told).notes[0]
     assert read(tmp_path, text, told._replace(ignored=[extra])).rows[0][2] == [1, 3]

@@ -28,7 +28,7 @@ _DRAW_EVERY_ROWS = 50
 _FAULTS_NAMED = 5  # with their causes
 _TO_DESCRIBE = (
     "to describe this logger once, correct these lines, replace each ?, and paste them into its deployment in"
-    " a site file, in place of any `depths_m`:"
+    " a site file, in place of `depths_m` and of any with the same keys:"
 )
 _KEEP_FLYING = "keep flying meanwhile: a row is kept for the survey's window after its mote took it"
 

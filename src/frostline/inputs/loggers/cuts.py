@@ -18,7 +18,6 @@ from frostline.inputs.tables import TITLE_ROWS_MAX, Record, number_in
 
 RARE_ROWS = 3  # more that end alike were not cut
 _CELL_LINES_MAX = 50
-_PADDED = re.compile(r"[.,]\d*0([eE].*|-?)$")
 _WHOLE_START = re.compile(
     r"\D|\d{4}|\d\d\W\w+\W\d{4}|\d+[,;\t]"
 )  # where 1.8.2026 may be the end of 21.8.2026
@@ -107,33 +106,6 @@ def _form_of(date: str) -> re.Pattern[str] | None:
 def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
     """Whether a cell that should repeat the `first` is a part of it, perhaps with the next row's after it."""
     return (ends_its_line or cell.endswith(first)) and first.startswith(cell.removesuffix(first))
-
-
-def decimals_in(cell: str) -> int:
-    """The characters after a number's decimal mark, so that an exponent which is cut off counts too."""
-    return len(re.sub(r"^[^.,]*[.,]?|-$", "", cell))
-
-
-def fixed_decimals(cells: Sequence[str]) -> int | None:
-    """The decimals to which these numbers are padded, if they show that.
-
-    They do if one ends in a needless zero, none has more decimals, and nearly all have as many. A logger
-    that keeps a count of digits instead, as in -9.990 and -10.01, has no fixed decimals.
-    """
-    counts = Counter(map(decimals_in, cells))
-    most = max(counts, default=0)
-    full = {one for one in cells if decimals_in(one) == most}
-    if not any(map(_PADDED.search, full)) or counts[most] < RARE_ROWS * (len(cells) - counts[most]):
-        return None
-    digits = max(len(one.strip("+-")) for one in full)
-    return (
-        None if any(len(one.strip("+-")) >= digits for one in set(cells) - full if decimals_in(one)) else most
-    )
-
-
-def is_nearly_fixed(cells: Sequence[str]) -> bool:
-    """Whether all of these numbers but one at most have as many decimals."""
-    return max(Counter(map(decimals_in, cells)).values(), default=0) >= len(cells) - 1
 
 
 def cut_times(cells: Mapping[int, str], read: Mapping[int, Written]) -> dict[int, str]:

@@ -4,7 +4,6 @@ Each row is given back or is named as left out, and so is each column. If anythi
 back, and one message asks every question.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from datetime import UTC, datetime, tzinfo
 from pathlib import Path
@@ -13,9 +12,10 @@ from typing import NamedTuple
 from frostline.formats.probe import DEPTHS_MAX, is_error_code
 from frostline.inputs.loggers import columns
 from frostline.inputs.loggers.channels import check_fields, chosen, offered, temperature_units
-from frostline.inputs.loggers.cuts import RARE_ROWS, cut_times, decimals_in, fixed_decimals, is_nearly_fixed
-from frostline.inputs.loggers.description import OPEN, Decimals, Told, Undescribed, named
+from frostline.inputs.loggers.cuts import cut_times
+from frostline.inputs.loggers.description import OPEN, Told, Undescribed, named
 from frostline.inputs.loggers.labels import Labels, is_a_label
+from frostline.inputs.loggers.last_values import LastValues
 from frostline.inputs.loggers.long_form import Line, depths_offered, gathered, long_form, with_depths
 from frostline.inputs.loggers.table import Table, read_table
 from frostline.inputs.loggers.time_columns import CLOCK, ask_about_hours, time_columns, time_in, timelike
@@ -39,8 +39,6 @@ _HOW_ZONED = (
     "the offset that the logger's clock keeps all year, such as UTC or UTC-9, or as a place if it follows"
     " summer time, such as America/Anchorage"
 )
-_SAMPLED_ROWS = 200
-_VALUES_MIN = 8  # that show a logger's decimals. Fewer are often typed
 
 
 class Values(NamedTuple):
@@ -73,9 +71,6 @@ class _Reader:
         self._events: list[int] = []
         self._keys: dict[str, object] = {}  # of the description that is proposed
         self._unread: list[int] = []  # the headed columns that are neither times nor values
-        self._signs_last = False  # whether a minus follows its number, as HOBOware may have it
-        self._ends_early = False  # whether just one row ends at its last value, and the others go on
-        self._is_sure = False  # whether the decimals are declared, or shown by enough numbers
         self._is_cut = False  # whether the last line is left out, since the file may end within it
         of_times: list[str] = []
         self._times = time_columns(table, told, of_times)
@@ -99,7 +94,6 @@ class _Reader:
             check_fields(table, self._channels, self._labels, told, self._questions)
         else:
             self._units = temperature_units(table, self._channels, self._labels, told, self._questions)
-        self._last = self._places.index(max(self._places))  # the channel that is furthest to the right
         taken = {one.name for one in self._channels}
         self._left_out = [one.name for one in offers if one.name not in taken and not one.has_words]
 
@@ -174,12 +168,21 @@ class _Reader:
     def _lines(self) -> list[Line]:
         """The values of each row. A faulty row is kept too, since its time may raise a question."""
         table, times, lines = self._table, self._times, []
-        last, decimals = max(self._places), self._decimals()
+        last = max(self._places)
+        ends = LastValues(table, self._rows, self._channels, self._units, self._told)
+        self._keys["decimals"] = ends.decimals
+        if ends.are_unchecked:
+            name = table.names[last]
+            self._notes.append(f"`{name:.60}` is not checked for cuts, since it has no fixed decimals")
         grouping = table.grouping() if self._told.field_units else ""  # no temperature has thousands
         for line, cells in self._rows:
             own = [cells[at] for at in self._places]
             values = columns.values_in(own)
-            if len(cells) == last + 1 and not self._ends_whole(line, cells[last], decimals):
+            if len(cells) == last + 1 and line == table.unended and ends.may_grow(cells[last]):
+                self._is_cut = True
+                continue
+            if len(cells) == last + 1 and line != table.unended and (fault := ends.fault_of(cells[last])):
+                self._faults[line] = fault
                 continue
             if (
                 not any(own)
@@ -205,62 +208,6 @@ class _Reader:
             if not (self._long and line in self._faults):
                 lines.append(Line(line, time_in(cells, times), values))
         return lines
-
-    def _decimals(self) -> Decimals:
-        """The decimals of the last column that is taken, by the description or else by its own numbers."""
-        last, ended = max(self._places), [cells for line, cells in self._rows if line != self._table.unended]
-        numbers = [cells[last] for cells in ended if self._is_measured(cells[last])]
-        shown = fixed_decimals(numbers)
-        if len(numbers) < _VALUES_MIN or (
-            not shown and is_nearly_fixed(numbers)
-        ):  # other columns may show it
-            others = (cells[at] for cells in ended[:_SAMPLED_ROWS] for at in self._places if at != last)
-            shown = fixed_decimals(numbers := numbers + list(filter(self._is_measured, others)))
-        widths = Counter(map(len, ended))
-        self._ends_early = (
-            last + 1 < len(self._table.headings) and widths[last + 1] == 1 < len(ended) - RARE_ROWS + 1
-        )
-        self._signs_last = any(cells[at][1:].endswith("-") for cells in ended for at in self._places)
-        self._is_sure = self._told.decimals is not None or len(numbers) >= _VALUES_MIN
-        decimals = self._told.decimals if self._told.decimals is not None else shown or "any"
-        self._keys["decimals"] = decimals if self._is_sure else None
-        if any(len(cells) == last + 1 for cells in ended) and self._is_sure and decimals in ("any", 0):
-            name = self._table.names[last]
-            self._notes.append(f"`{name:.60}` is not checked for cuts, since it has no fixed decimals")
-        return decimals
-
-    def _is_measured(self, cell: str) -> bool:
-        """Whether a cell of the last column is a number, and no error code, which has a length of its own."""
-        if (value := columns.value_in(cell)) is None or not self._channels:
-            return False
-        channel, unit = self._channels[self._last], self._units[self._last]
-        if value in (self._told.codes or {}).get(channel.field or channel.depth_m or 0.0, ()):
-            return False
-        if not is_error_code(value) or (channel.field and value > 0):
-            return True
-        value_c = celsius(value, unit or "C")
-        return value_c is not None and not is_error_code(value_c)
-
-    def _ends_whole(self, line: int, cell: str, decimals: Decimals) -> bool:
-        """Whether a value that ends its line may be taken. If not, the line is named."""
-        is_fixed = isinstance(decimals, int) and decimals > 0
-        is_short = isinstance(decimals, int) and decimals_in(cell) < decimals
-        if line == self._table.unended:
-            may_grow = is_short or not is_fixed or (self._signs_last and not cell.endswith("-"))
-            self._is_cut = (
-                may_grow or (decimals == 1 and self._told.decimals is None) or not self._is_measured(cell)
-            )
-            return not self._is_cut
-        if is_short and self._is_sure and (cell == "-" or self._is_measured(cell)):
-            self._faults[line] = (
-                f"{cell!r:.20} has fewer decimals than {decimals}, so it may be cut; if it is whole, add"
-                f" zeros, or make {self._told.option('decimals')} any"
-            )
-        elif self._ends_early and (is_short or not is_fixed):
-            self._faults[line] = (
-                "it ends before the other rows do, so it may be cut; if it is whole, add its empty cells"
-            )
-        return line not in self._faults
 
     def _timed(self, lines: list[Line]) -> list[tuple[datetime, Line]]:
         table, times = self._table, self._times
@@ -392,12 +339,20 @@ class _Reader:
         table, told, units = self._table, self._told, set(self._units)
         rivals = [table.names[at] for at in timelike(table) if at in self._unread and not self._is_time_open]
         unit = OPEN if None in units else told.unit or (units.pop() if len(units) == 1 else None)
+        # A column that the description lacks may be a new sensor, so it is not proposed as ignored.
+        lacking = [
+            one
+            for one in self._left_out
+            if told.by_heading and not told.ignores(one) and one not in told.of_others
+        ]
+        ignored = [one for one in (*(told.ignored or ()), *self._left_out, *rivals) if one not in lacking]
         return {
             "columns": {
                 one.name: one.field or (OPEN if one.depth_m is None else one.depth_m)
                 for one in self._channels
-            },
-            "ignore": list(dict.fromkeys([*(told.ignored or ()), *self._left_out, *rivals])),
+            }
+            | dict.fromkeys(lacking, OPEN),
+            "ignore": list(dict.fromkeys(ignored)),
             "time_column": [OPEN] if self._is_time_open else [table.names[at] for at in self._times],
             "unit": None if told.field_units else unit,
         } | self._keys
