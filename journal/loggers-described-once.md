@@ -24,7 +24,7 @@ The same rules refused plain titles such as `Soil depths in cm`, and asked their
 | Cut numbers were sought by votes among their neighbours, by habits of earlier files, and as spikes | A number that ends its line must have the logger's fixed decimals, which are declared or shown by the whole file. |
 | `ZoneInfo(name)`, which prefers the system's rules | The file of the package `tzdata`. Abbreviations are checked against all the offsets that it gives them. |
 
-The package went from 3,241 lines to about 2,750, and from 110 uses of a regular expression to 80. That is less than was hoped. About 400 lines follow growing files and remember rows, and 200 read dates; those were left alone.
+The package went from 3,241 lines to 2,786, and from 110 lines that use a regular expression to 80. That is less than was hoped. About 400 lines follow growing files and remember rows, and 200 read dates; those were left alone.
 The description, its questions and `--column` are new, and cost about 250.
 
 ## What it costs
