@@ -21,4 +21,4 @@ Six fields fit no subject, since they are only copies of the survey's settings f
 The rules of `fly_by_radio` then moved to `drone/real_sortie.py` under the same check. The digests missed one thing there: a test that patched a name in the old module.
 
 ## What is left
-The rules that compare two teams' whole records, such as which team made every roster and key, are still in `drone/archive/branches.py`. They belong to no one subject.
+The rules that compare two teams' whole records, such as which team made every roster and key, are still in `drone/merging/branches.py`. They belong to no one subject.

@@ -18,9 +18,9 @@ from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 import numpy as np
 
 from frostline.drone.archive import Archive, HourVerdict, Readings, open_archive
+from frostline.drone.archive.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
-from frostline.drone.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.verdicts import Verdict
 from frostline.drone.whereabouts import archive_at, survey_at
 from frostline.errors import UserError, how_to_install

@@ -9,8 +9,8 @@ import pytest
 
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
+from frostline.drone.archive.sources import Account, accounts_of
 from frostline.drone.collector import Collector
-from frostline.drone.sources import Account, accounts_of
 from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Devices
 from frostline.drone.visit_client import VisitClient, VisitFailed

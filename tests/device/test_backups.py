@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import Archive
-from frostline.drone.archive.merge import merge_archives
+from frostline.drone.merging.merge import merge_archives
 from frostline.formats.survey_file import read_survey
 from tests.drone.archives import close_early, told
 from tests.support.desk import Desk

@@ -17,7 +17,7 @@ from tempfile import TemporaryDirectory
 import pytest
 
 from frostline.drone.archive import ARCHIVE, open_archive
-from frostline.drone.archive.merge import merge_archives
+from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX

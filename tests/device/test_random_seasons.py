@@ -12,7 +12,7 @@ from tempfile import TemporaryDirectory
 import pytest
 
 from frostline.drone.archive import open_archive
-from frostline.drone.sources import accounts_of
+from frostline.drone.archive.sources import accounts_of
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk

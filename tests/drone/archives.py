@@ -6,10 +6,10 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from frostline.drone.archive import Health, HealthRow, blocks, open_archive
+from frostline.drone.archive.sources import accounts_of
 from frostline.drone.archive.tables import COLUMNS
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
-from frostline.drone.sources import accounts_of
 from frostline.drone.state import SurveyState
 from frostline.formats.health import Battery, Link, Vitals
 from frostline.formats.probe import ProbeLayout

@@ -7,8 +7,8 @@ import sqlite3
 from contextlib import closing
 
 from frostline.drone.archive import ARCHIVE
-from frostline.drone.archive.merge import merge_archives
 from frostline.drone.archive.tables import PAGE_BYTES
+from frostline.drone.merging.merge import merge_archives
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.drone.archives import told

@@ -10,11 +10,11 @@ import pytest
 
 from frostline.analysis import SurveyWarning, load
 from frostline.drone.archive import HealthRow, Readings, open_archive, open_for_flight, queries
+from frostline.drone.archive.sources import _account_of, _Ground
 from frostline.drone.archive.summaries import Basis, Summary
 from frostline.drone.clock_errors import Correction
 from frostline.drone.coverage import Cover, CoverChain
 from frostline.drone.numbered import Numbered, condensed, proof_by
-from frostline.drone.sources import _account_of, _Ground
 from frostline.errors import UserError
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.survey import HOUR_S

@@ -21,7 +21,7 @@ import pytest
 from frostline import analysis
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive, open_for_flight
-from frostline.drone.archive.merge import merge_archives
+from frostline.drone.merging.merge import merge_archives
 from frostline.drone.state import SurveyState
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName

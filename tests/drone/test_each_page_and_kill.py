@@ -8,8 +8,8 @@ import pytest
 
 from frostline.drone.archive import open_for_flight
 from frostline.drone.archive.file import mend
-from frostline.drone.archive.merge import merge_archives
 from frostline.drone.archive.tables import PAGE_BYTES
+from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from tests.drone.archives import close_early, told
 from tests.drone.teams import Teams, blank, page_of, values_in

@@ -16,8 +16,8 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive, open_for_flight
 from frostline.drone.archive.file import awaits_upgrade
-from frostline.drone.archive.merge import merge_archives
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
+from frostline.drone.merging.merge import merge_archives
 from tests.drone.archives import SURVEY, spoil, stored, told
 from tests.drone.flights import EARLIER
 from tests.support.commands import frostline

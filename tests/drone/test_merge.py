@@ -10,8 +10,8 @@ from itertools import permutations
 import pytest
 
 from frostline.drone.archive import open_archive, open_for_flight
-from frostline.drone.archive.merge import merge_archives
 from frostline.drone.archive.saves import TWINS, saves_in, text_of
+from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey

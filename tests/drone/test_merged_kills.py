@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from frostline.drone.archive.merge import merge_archives
+from frostline.drone.merging.merge import merge_archives
 from frostline.formats.survey import HOUR_S
 from tests.support.statements import Field, after_each_commit
 

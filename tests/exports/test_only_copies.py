@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import open_for_flight
-from frostline.drone.archive.merge import merge_archives
+from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.exports.earlier import NOTE
 from tests.drone.archives import PROBE, SURVEY, add_flight, reading, season, spoil

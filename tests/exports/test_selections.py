@@ -12,8 +12,8 @@ import pytest
 from frostline.analysis import load
 from frostline.csv_files import rows_of
 from frostline.drone.archive import Readings, open_for_flight, queries
-from frostline.drone.archive.merge import merge_archives
 from frostline.drone.clock_errors import Correction, Doubt
+from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.exports import bulk, cells, drafts, profiles
 from frostline.exports.boreholes import measurements_of

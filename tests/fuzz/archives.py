@@ -19,10 +19,10 @@ import pytest
 from frostline.drone.archive import ARCHIVE, open_archive, open_for_flight
 from frostline.drone.archive.file import mend
 from frostline.drone.archive.images import LOG, beside
-from frostline.drone.archive.merge import merge_archives
 from frostline.drone.archive.salvage import head_of
 from frostline.drone.archive.tables import PAGE_BYTES
 from frostline.drone.flight import Flight
+from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.sim.drone_link import DroneLink

@@ -12,8 +12,8 @@ from pathlib import Path
 import pytest
 
 from frostline.drone.archive import Archive, open_archive
+from frostline.drone.archive.sources import accounts_of
 from frostline.drone.next_flight import next_flight
-from frostline.drone.sources import accounts_of
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.mote.ports import Refused

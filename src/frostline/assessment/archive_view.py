@@ -10,9 +10,9 @@ from frostline.assessment.profiles import is_ahead, may_be_latest
 from frostline.assessment.sealing import has_sealed_lately, stalled_motes
 from frostline.assessment.states import Cause, Waiting
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow, Readings
+from frostline.drone.archive.sources import Account, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.decode import Recovered
 from frostline.drone.messengers import MEASURING_S
-from frostline.drone.sources import Account, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.waits import VISIT_S_MAX, late_motes
 from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.probe import own_time_s

@@ -1,7 +1,7 @@
 """The readings that are missing, by mote. The headline, each panel, the reports and the metrics all ask here.
 
 The testbed's ledger knows every offer, so a run is judged by that. A real survey is judged by what its motes'
-numbers and reports prove (drone/sources.py).
+numbers and reports prove (drone/archive/sources.py).
 """
 
 from collections import Counter

@@ -14,9 +14,9 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from frostline.assessment.states import Fate, Whereabouts, state_of
 from frostline.drone.archive import Readings
+from frostline.drone.archive.sources import Account
 from frostline.drone.decode import Recovered
 from frostline.drone.numbered import Span
-from frostline.drone.sources import Account
 from frostline.errors import Malformed
 from frostline.exports.boreholes import Flag, measurements_of, merge_by_depth
 from frostline.exports.metadata import SurveyMetadata

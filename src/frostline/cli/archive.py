@@ -13,8 +13,8 @@ from frostline.drone.archive import ARCHIVE, Archive, open_archive
 from frostline.drone.archive.checking import check_archive
 from frostline.drone.archive.file import awaits_upgrade, mend, sole_flight
 from frostline.drone.archive.images import LOG, beside, is_blank
-from frostline.drone.archive.merge import Merged, merge_archives
 from frostline.drone.coverage import id_ranges, name_spans
+from frostline.drone.merging.merge import Merged, merge_archives
 from frostline.drone.whereabouts import (
     archive_at,
     folder_to_merge_into,

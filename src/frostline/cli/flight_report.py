@@ -16,10 +16,10 @@ from rich.text import Text
 from frostline.assessment.sealing import stalled_motes
 from frostline.csv_files import append_rows, as_text
 from frostline.drone.archive import ARCHIVE, Archive
+from frostline.drone.archive.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.drone.coverage import in_hours, name_spans
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
-from frostline.drone.sources import accounts_of, doubts_by_hour, source_lines
 from frostline.drone.waits import late_motes
 from frostline.errors import UserError
 from frostline.formats.dates import Calendar

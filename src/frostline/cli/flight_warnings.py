@@ -1,6 +1,6 @@
 """What a flight asks of its operator. A warning is filed by what must be done, and always says what that is.
 
-Losses of readings have words of their own, which `export` and `health` print too (drone/sources.py).
+Losses of readings have words of their own, which `export` and `health` print too (drone/archive/sources.py).
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping

@@ -13,7 +13,7 @@ from frostline.cli.options import (
     print_result,
 )
 from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, open_archive
-from frostline.drone.sources import Account, accounts_of, source_lines
+from frostline.drone.archive.sources import Account, accounts_of, source_lines
 from frostline.drone.whereabouts import archive_at
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from frostline.atomic_write import atomic_writes, publishing, sole_writer
 from frostline.drone.archive import Archive
-from frostline.drone.sources import accounts_of, source_lines
+from frostline.drone.archive.sources import accounts_of, source_lines
 from frostline.exports.boreholes import name_flags, write_flags
 from frostline.exports.by_mote import ByMote
 from frostline.exports.drafts import Drafts, has_an_export, remove_stale

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from frostline.csv_files import write_rows
 from frostline.drone.archive import Archive, HourVerdict
+from frostline.drone.archive.sources import Account, HourDoubts, accounts_of, doubts_by_hour
 from frostline.drone.coverage import in_hours
-from frostline.drone.sources import Account, HourDoubts, accounts_of, doubts_by_hour
 from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.exports.selection import EVERYTHING, Selection
 from frostline.formats.health import Link

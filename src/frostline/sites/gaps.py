@@ -18,8 +18,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings
+from frostline.drone.archive.sources import Account
 from frostline.drone.numbered import RIGHT_TO_S
-from frostline.drone.sources import Account
 from frostline.formats import numbers
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.reading import salt_of

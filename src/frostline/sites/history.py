@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Archive, Readings
+from frostline.drone.archive.sources import Account, accounts_of
 from frostline.drone.decode import Recovered
-from frostline.drone.sources import Account, accounts_of
 from frostline.errors import Malformed
 from frostline.exports.boreholes import is_possible_for
 from frostline.exports.metadata import SurveyMetadata

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Readings
-from frostline.drone.sources import Account
+from frostline.drone.archive.sources import Account
 from frostline.formats import numbers
 from frostline.formats.probe import own_time_s
 from frostline.formats.reading import salt_of

@@ -22,6 +22,7 @@ from frostline.drone.archive.record import doubted, fingerprint_of, remembered
 from frostline.drone.archive.rows import Health, HealthRow, MissingBatch, MoteState
 from frostline.drone.archive.saves import Saver
 from frostline.drone.archive.series import BATCH, SERIES, STATE, Closer, HourCounts, period_of
+from frostline.drone.archive.sources import accounts_of
 from frostline.drone.archive.tables import ARCHIVE_FORMAT, Row, Tables, into, select
 from frostline.drone.coverage import Cover
 from frostline.drone.decode import Recovered
@@ -59,8 +60,6 @@ class Archive(Queries):
 
     @remembered()
     def hours_with_holes(self) -> set[int]:
-        from frostline.drone.sources import accounts_of  # which stands on the archive
-
         holes = (hole for one in accounts_of(self).values() for hole in one.holes)
         return {int(one.from_s // HOUR_S) for one in holes if one.from_s // HOUR_S == one.until_s // HOUR_S}
 

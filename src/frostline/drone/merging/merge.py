@@ -17,14 +17,6 @@ from typing import NamedTuple
 import msgspec
 
 from frostline.drone.archive import saves, series
-from frostline.drone.archive.branches import (
-    Branch,
-    Orders,
-    combined,
-    copies_that_count,
-    in_order_flown,
-    tips_of,
-)
 from frostline.drone.archive.building import SMALL, Contents, Progress, fill, new_archive
 from frostline.drone.archive.checking import is_signed
 from frostline.drone.archive.earlier import lacks_checksums
@@ -33,9 +25,17 @@ from frostline.drone.archive.salvage import head_of
 from frostline.drone.archive.same_flights import LOST, FlightKey, FlightRow, flight_rows, keys_of, one_flight
 from frostline.drone.archive.series import BATCH, FLIGHT, STATE
 from frostline.drone.archive.tables import CONFINED, LAST_HOUR, STRUCTURE, SUM_MASK, Row, select
-from frostline.drone.archive.team_boards import sightings_between
 from frostline.drone.archive.updates import Archive
 from frostline.drone.haul import Haul
+from frostline.drone.merging.branches import (
+    Branch,
+    Orders,
+    combined,
+    copies_that_count,
+    in_order_flown,
+    tips_of,
+)
+from frostline.drone.merging.team_boards import sightings_between
 from frostline.drone.state.stored import unflattened
 from frostline.formats.batch import BatchName
 from frostline.formats.survey import HOUR_S, Survey

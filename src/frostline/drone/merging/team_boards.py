@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import permutations
 
-from frostline.drone.archive.branches import Branch
 from frostline.drone.archive.tables import COLUMNS, Row
+from frostline.drone.merging.branches import Branch
 from frostline.drone.rival_boards import Moment, Sighting
 
 _FLIGHT = COLUMNS["health"].index("flight")

@@ -10,10 +10,10 @@ from itertools import starmap
 from math import inf
 from typing import NamedTuple
 
-from frostline.drone.archive import HealthRow, with_the_one_before
+from frostline.drone.archive.placing import Interval
+from frostline.drone.archive.rows import HealthRow, with_the_one_before
 from frostline.drone.archive.true_times import Lead
 from frostline.drone.numbered import RIGHT_TO_S, Span
-from frostline.drone.placing import Interval
 from frostline.drone.state.devices import Spell
 
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from math import inf
 from typing import NamedTuple
 
-from frostline.drone.archive import HealthRow, with_the_one_before
+from frostline.drone.archive.rows import HealthRow, with_the_one_before
 from frostline.drone.clock_check import DRIFT_MAX
 from frostline.drone.numbered import RIGHT_TO_S, Boot, Span
 

@@ -16,7 +16,10 @@ from itertools import accumulate
 from math import ceil, floor, inf
 from typing import NamedTuple
 
-from frostline.drone.archive import Archive, HealthRow, with_the_one_before
+from frostline.drone.archive.placing import Interval, intervals_of
+from frostline.drone.archive.queries import Queries
+from frostline.drone.archive.refused import Refusal, refusals_of
+from frostline.drone.archive.rows import HealthRow, with_the_one_before
 from frostline.drone.archive.summaries import Summary
 from frostline.drone.archive.true_times import Lead, Period
 from frostline.drone.coverage import date_of, name_spans
@@ -30,8 +33,6 @@ from frostline.drone.numbered import (
     united,
     without,
 )
-from frostline.drone.placing import Interval, intervals_of
-from frostline.drone.refused import Refusal, refusals_of
 from frostline.drone.rival_boards import Rival, rivals_of, stretches
 from frostline.drone.slow_clocks import SlowClocks
 from frostline.drone.state import SurveyState
@@ -99,7 +100,7 @@ class _Ground(NamedTuple):
     slow: SlowClocks = SlowClocks()  # the flights that only seem slow, and so keep their dates
 
 
-def accounts_of(archive: Archive) -> dict[int, Account]:
+def accounts_of(archive: Queries) -> dict[int, Account]:
     """By mote. Where motes give reports, one that has given nothing at all has an account too."""
     summaries = archive.summaries()
     rosters = archive.rosters() or SurveyState.at_deployment(0)
@@ -270,7 +271,7 @@ def _hours_of(span: Span | Refusal | Hole, hours: int) -> range:
     return range(first, min(max(ceil(min(span[1] / HOUR_S, hours)), first + 1), hours))
 
 
-def source_lines(accounts: Mapping[int, Account], archive: Archive, since_s: float = 0) -> list[str]:
+def source_lines(accounts: Mapping[int, Account], archive: Queries, since_s: float = 0) -> list[str]:
     """For the user, of what has come to light since that time. A finished run's record has no reports."""
     take_offs_s = [one.at_s for one in archive.flights()]
     if not take_offs_s:
