@@ -1,5 +1,42 @@
 # What evidence may free what
 
+The rule of format 10 comes first. The sections from [the problem](#the-problem) on are of format 9, whose witnesses it narrows.
+
+## No clock frees anything
+Format 9 let the uptime stand beside the mote's clock. Both count one crystal, so fast daemons erased sealed shares (M33), and a fast board expired readings early (M15). The promises then changed: nothing expires.
+
+| to give up | takes |
+| --- | --- |
+| a copy of another mote's share | nothing |
+| the mote's own reading | [proof that it is sealed or fetched](proof-before-erasure.md) |
+| a page | the mote's clock, **and** the visits and the count of fresh readings |
+
+That removed the second clock, the store's own lagging time, the test for a fast crystal, the ages of readings, and expiry.
+
+**A clock was hiding in the count.** Each page with a fresh reading earned at least 48 bytes, which is 12 minutes at k = 800. Clocks time the rounds, so at 20 times the true rate the count showed almost nine hours for each true one.
+This was found by working out why a lightly loaded mote with no flights missed no page, which an honest count cannot do. A page now earns only what its readings do.
+The rest of the 48 bytes is *excused*: it does not count against the spare room, and it ages nothing. Only the sum of excused bytes is kept. A second count in each header would be exact, but needs a migration, and an error here can only make a seal late.
+
+**Plain use stays in time.** With flights a window W apart and a share L of the load, a page can be shown to be old after min(2W, W/L). If sums take S bytes an hour at full load and heads take O, the flash needs W(S + 2O), which is greatest at half the load.
+The earlier table took each page's last batch at its full width, which rounds do not store, and so looked worse than the mote is. These are the pages missed in four windows at 3,000 motes and k = 800, with the shares' real sizes (`tests/mote/test_hearsay.py`).
+
+| window, and hours between flights | 20% load | 40% | 50% | 60% | 80% | 100% |
+| --- | --: | --: | --: | --: | --: | --: |
+| 720, 720 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 790, 790 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 830, 620 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 830, 830 | 0 | 0 | 58 | 0 | 0 | 0 |
+| 720, no flight | 177 | 0 | 0 | 0 | 0 | 0 |
+
+At 720 hours the spare room fell from 26.6 KB to 12.5 KB at half the load, and stayed above 26 KB at 1%, 20%, 80% and 100%.
+
+| option for the last 5% | why not |
+| --- | --- |
+| refuse such windows | Surveys that exist have them, and small surveys would lose the month that they have now |
+| date pages by the mote's clock between two visits that agree with it | A clock that is slow and then fast agrees too |
+| free shares that are home | It weakens promise 2 |
+| fewer rounds while room is short | It halves O, but changes the round's deadlines. It was not built |
+
 ## The problem
 Three bugs pulled against each other. Fast clocks erased sealed shares of the window ([M33](bugs/m33-fast-clocks.md)). A full mote that restarted often never found anything old ([M34](bugs/m34-full-mote-restarts.md)).
 And the account of spare room ran dry beside a free flash ([S20](bugs/s20-spare-room.md)). Each had its own notion of age: monotonic time, a time of the readings with `ages.txt`, and a capped sum of earnings.
@@ -86,8 +123,9 @@ This is of all the store's mends of format 9 together, against 0.4.0.
 The new tables add about 500 bytes to the RAM at its caps.
 
 ## What is left
-- A bare board with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it. A page with one reading counts for 48 bytes, which at the very lowest k is a little more than its share of an hour.
-- Small pages take more than they earn. So a bare board with the longest windows and half the load fills its flash before flights a window apart free any, and misses pages. Release 0.4.0 stored those, on its clock's word. To let each page earn its head would let fast clocks, which time the turns, age pages. This stays open as S20.
-- A bare board that is cut off keeps pages whose age nothing has shown, and so expires its old pending readings sooner than a daemon would. That breaks promise 3's order, and cannot be helped: it cannot tell its history from one with a fast clock, where to erase the pages breaks promise 2. To refuse in both would stop its logging for good, and lose as many readings.
-- A daemon whose crystal is fast has two clocks that agree. Until two flights show that, it erases early, and this stays open as M33. Never to count the uptime would mend it, but would give every daemon both faults above, in plain use. The second of those loses readings.
-- A slow clock only puts erasure off, and readings are refused meanwhile. So does an outage across which the hardware clock stood still.
+This is as of format 10.
+
+- A mote with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it.
+- A window within 5% of the longest misses pages at half the load, if flights are a whole window apart. This stays open as S20.
+- With no flights, a light load fills the flash in the end, and pages then wait. Its history looks just like a full load under fast clocks.
+- A slow clock only puts erasure off. So does an outage across which the hardware clock stood still.

@@ -84,7 +84,7 @@ def count(script: Path) -> None:
 def run(folder: Path, socket: Path, heap_kb: int) -> None:
     """Run the mote that was provisioned into FOLDER, on the SOCKET of `frostline radios`.
 
-    Each line of input is a payload in hex. Lines of output begin with accepted, refused, sealed or expired.
+    Each line of input is a payload in hex. Lines of output begin with accepted, refused, sealed or fetched.
     """
     try:
         programmer.run(folder, socket, heap_kb)

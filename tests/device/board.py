@@ -19,7 +19,7 @@ from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
 from frostline.formats.reading import IN_DOUBT, salt_of, stamp_s_of
 from frostline.formats.survey import Survey
 from tests.support.bench import free_radio
-from tests.support.mote_host import SEGMENT_READINGS, _OneKey
+from tests.support.mote_host import SEGMENT_READINGS, _OneKey, fetch_from
 from tests.support.stored import pending_on
 
 CONFIG = Survey("bench", 4, 4, "guided", bytes(32), 48, 3, 2).config_of(0)
@@ -101,12 +101,20 @@ class Board:
         is_marked = told.run_readings and told.run_salt & IN_DOUBT
         return Correction.of(told, round(true_s), round(true_s)) if is_marked else None
 
+    def fetch(self):
+        """A flight archives its readings, and says so."""
+        fetched = fetch_from(
+            lambda frame: list(self.mote.handle_request(frame, time.time())), CONFIG, time.time()
+        )
+        self.daemon._note_fates()
+        return fetched
+
     def lose_side_files(self):
         for path in self.folder.fates, self.folder.clock_setting:
             path.unlink(missing_ok=True)
 
     def first_reading(self):
-        """Readings expire a segment at a time, so enough follow it to close its own."""
+        """Readings are erased a segment at a time, so enough follow it to close its own."""
         return next(iter([self.offer() for _ in range(SEGMENT_READINGS + 1)]))
 
     def fate_for_room(self, reading):
@@ -117,7 +125,9 @@ class Board:
         return self.fate(reading)
 
     def fate(self, reading: str) -> str:
-        return self.daemon._answer_sensor({"do": "fate", "reading": reading})["state"]
+        """Of a pending reading, it is "fetched" or "erased" if the daemon says so."""
+        reply = self.daemon._answer_sensor({"do": "fate", "reading": reading})
+        return next((word for word in ("erased", "fetched") if reply.get(word)), reply["state"])
 
 
 def dated_s(reading, correction):

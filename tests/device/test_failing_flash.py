@@ -115,7 +115,10 @@ def test_with_a_block_that_cannot_be_read_it_boots_and_leaves_that_alone(board, 
     assert [board.fate(one) for one in readings] == ["pending"] * 46 + ["sealed"] * 54
 
 
-@pytest.mark.parametrize("before", range(5))
+_AFTER_THE_READING = 3  # syncs that may fail: of its flag, and of the marks of a boot's first reading
+
+
+@pytest.mark.parametrize("before", range(6))
 @pytest.mark.parametrize("lasts", [False, True])
 def test_a_reading_that_was_refused_is_not_pending_after_a_boot(before: int, lasts: bool) -> None:
     """A sync fails at every try, or until the test mends it. It is so many `before` the reading's own."""
@@ -127,7 +130,7 @@ def test_a_reading_that_was_refused_is_not_pending_after_a_boot(before: int, las
     sound, syncs = MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing")), []
     sound.flash.sync = lambda: syncs.append(None)
     sound.offer()
-    chip, failed, syncs = MemoryFlash(deployed()), len(syncs) - before, []
+    chip, failed, syncs = MemoryFlash(deployed()), len(syncs) - _AFTER_THE_READING - before, []
     host = MoteHost(FailingFlash(chip, "nothing"))
     host.flash.sync = sync
     with pytest.raises(Refused) as refusal:

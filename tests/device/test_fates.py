@@ -17,17 +17,34 @@ from tests.support.small_mesh import fail
 from tests.support.stored import pending_on
 
 
-def test_a_reading_that_seals_after_a_rollback_is_not_called_expired(board: Board) -> None:
+def test_a_reading_that_seals_after_a_rollback_is_not_called_erased(board: Board) -> None:
     reading, image = board.first_reading(), board.folder.flash.read_bytes()
-    board.wait(CONFIG.window_s + 3 * HOUR_S)
-    assert board.fate_for_room(reading) == "expired"
+    board.fetch()
+    assert board.fate_for_room(reading) == "erased"
     board.restart(image)
-    assert board.fate(reading) == "pending"
+    assert board.fate(reading) == "fetched"
     board.seal()
     assert board.fate(reading) == "sealed"
     board.restart(image)
-    board.wait(CONFIG.window_s + 3 * HOUR_S)
+    board.fetch()
     assert board.fate_for_room(reading) == "sealed"
+
+
+def test_what_an_earlier_release_erased_stays_expired(board: Board) -> None:
+    kept = board.offer()
+    board.folder.fates.write_text(f"\n0-000000-0 expired\n{kept} expired")
+    board.restart()
+    assert (board.fate("0-000000-0"), board.fate(kept)) == ("expired", "pending")
+
+
+def test_without_its_file_of_fates_a_daemon_says_unknown_of_what_it_has_erased(board: Board) -> None:
+    """A flash of fixed size cannot name every reading that it has ever had."""
+    reading = board.first_reading()
+    board.fetch()
+    assert board.fate_for_room(reading) == "erased"
+    board.folder.fates.unlink()
+    board.restart()
+    assert board.fate(reading) == "unknown"
 
 
 def test_a_fate_outlasts_a_disk_that_is_still_full_when_the_daemon_stops(board: Board, monkeypatch) -> None:
@@ -75,19 +92,20 @@ def test_a_fate_outlasts_its_readings_erasure(board):
     assert board.fate(first) == "sealed"
 
 
-def test_a_reading_expires_only_for_room_and_may_seal_after_a_rollback(board):
-    first, *_, last = board.fill()
+def test_a_full_mote_refuses_aloud_until_its_readings_are_fetched(board):
+    first, *_, last = readings = board.fill()
     board.wait(CONFIG.window_s + 3 * HOUR_S)
-    image = board.folder.flash.read_bytes()
-    assert board.fate(first) == "pending"
-    assert len(board.fill()) > 2_000
-    assert (board.fate(first), board.fate(last)) == ("expired", "pending")
-    board.restart()
-    assert board.fate(first) == "expired"
-    board.restart(image)
-    assert board.fate(first) == "pending"
-    board.seal()
-    assert board.fate(first) == "sealed"
+    readings += board.fill()  # an upload has left room for the usual readings
+    assert board.fate(first) == "pending" and "no room" in board.submit()["refused"]
+    assert any("its flash is full" in one for one in board.ask(do="status")["troubles"])
+    assert board.mote._view.report().room_bytes == 0
+    board.fetch()
+    status = board.ask(do="status")
+    assert status["fetched"] == status["pending"] == len(readings) and not status["troubles"]
+    later = [board.offer() for _ in range(1_000)]
+    for _ in range(2):
+        assert [board.fate(one) for one in (first, last, later[0])] == ["erased", "fetched", "pending"]
+        board.restart()
 
 
 def test_more_fates_than_the_flash_holds_outlast_a_full_disk(board: Board, monkeypatch) -> None:
@@ -132,15 +150,15 @@ def test_the_fate_of_an_erased_reading_outlasts_a_disk_that_takes_no_writes(boar
         broken.setattr(fates.Fates, "_append", fail)
         sealed = erased_for_room(board)
         board.seal()
-        expired, *_ = board.fill()
+        fetched, *_ = board.fill()
         for _ in range(3):
-            board.wait(CONFIG.window_s + 3 * HOUR_S)
+            board.fetch()
             board.fill()
         board.restart()
-        assert (board.fate(sealed), board.fate(expired)) == ("sealed", "expired")
+        assert (board.fate(sealed), board.fate(fetched)) == ("sealed", "erased")
     for _ in range(2):
         board.restart()
-        assert (board.fate(sealed), board.fate(expired)) == ("sealed", "expired")
+        assert (board.fate(sealed), board.fate(fetched)) == ("sealed", "erased")
     assert not board.mote.state.store.registers.get(FATES)
 
 
@@ -187,7 +205,9 @@ def test_a_run_gives_its_fate_to_no_other_reading(tmp_path):
         return reading_id(sign_reading(CONFIG.own_key, 0, numbers.salt_of(number, False), at_s, bytes(64)))
 
     path, kept = tmp_path / "missing" / "fates.txt", []
-    told = {reading(number): "expired" if number == 5 else "sealed" for number in (4, 0, 1, 3, 5)}
+    told = {
+        reading(number): {4: "fetched", 5: "expired"}.get(number) or "sealed" for number in (4, 0, 1, 3, 5)
+    }
     fates.Fates(path, b"", kept.append).add(told.items())
     path.parent.mkdir()
     fates.Fates(path, kept[-1])

@@ -16,6 +16,7 @@ from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.formats.survey import Survey
+from frostline.formats.version import FORMAT
 from frostline.mote.mote import Mote
 from frostline.mote.store import chip
 
@@ -44,12 +45,14 @@ def refusal(tmp_path, held, config):
 
 
 def test_earlier_releases_find_a_format_that_they_refuse():
-    assert newest_format(used(SMALL, 2_000)) == 9
+    assert newest_format(used(SMALL, 2_000)) == FORMAT
 
 
 def test_a_later_format_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(chip, "FORMAT", 10)
-    assert "has format 10, and this program knows only up to 9" in refusal(tmp_path, used(SMALL), SMALL)
+    monkeypatch.setattr(chip, "FORMAT", FORMAT + 1)
+    assert f"has format {FORMAT + 1}, and this program knows only up to {FORMAT}" in refusal(
+        tmp_path, used(SMALL), SMALL
+    )
 
 
 def test_another_motes_flash_is_refused(tmp_path):

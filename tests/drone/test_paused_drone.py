@@ -12,7 +12,7 @@ from frostline.drone.state import SurveyState
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import OpenRequest
 from tests.drone.flights import kind_of_request
-from tests.support.mote_host import SEGMENT_READINGS, MoteHost
+from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 
 WINDOW_HOURS = 8
@@ -62,17 +62,14 @@ def test_no_number_of_pauses_makes_a_clock_worse(tmp_path: Path, lead_s: float) 
 
 
 @pytest.mark.parametrize("pauses", [1, 9])
-def test_a_pause_expires_no_reading_early(tmp_path: Path, pauses: int) -> None:
+def test_a_pause_erases_no_reading(tmp_path: Path, pauses: int) -> None:
     link = Pausing(0, [])
-    link.host.offer()
-    for _ in range(SEGMENT_READINGS):  # only a full segment can expire
-        link.host.offer()
-    offered_s = link.now_s()
     link.fly(tmp_path)
     link.pauses_s = iter([HOUR_S] * pauses)
     link.host.wait(60)
     link.fly(tmp_path)
-    link.host.wait_until(offered_s + (WINDOW_HOURS + 2) * HOUR_S)  # with the store's margin
-    assert not link.host.expired_for_room()
-    link.host.wait(HOUR_S)
-    assert link.host.expired_for_room()
+    link.host.offer_a_segment()
+    link.host.wait((WINDOW_HOURS + 3) * HOUR_S)
+    assert not link.host.erased_for_room()
+    link.fly(tmp_path)
+    assert link.host.erased_for_room()

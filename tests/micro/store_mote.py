@@ -26,7 +26,6 @@ class StoreMote:
             if rng.randrange(9):
                 store.readings.seal(position)
             store.registers.put(registers.STATE, rng.randbytes(40))
-            store.drop_expired()
         except (NoRoom, OSError) as error:
             self.outbox.append(type(error).__name__.encode())
 

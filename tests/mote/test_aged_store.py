@@ -7,13 +7,12 @@ from random import Random
 import pytest
 
 from frostline.formats.frames import RoundName
-from frostline.formats.limits import WINDOW_S
 from frostline.formats.survey import HOUR_S
 from frostline.mote.events import DamageFound
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import BLOCKS
 from tests.support.bench import SIX
-from tests.support.mote_host import MARGIN_S, MoteHost
+from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
 from tests.support.stored import (
     MANY_BATCHES,
@@ -23,7 +22,6 @@ from tests.support.stored import (
     seal_all,
     sealed_pages,
     store_page,
-    trust_clock,
     write_blocks,
 )
 from tests.support.unsealed_rounds import UnsealedRounds
@@ -38,14 +36,16 @@ def fill(host: MoteHost) -> None:
 @pytest.mark.parametrize("is_visited", [False, True])
 @pytest.mark.parametrize("hours", [50.1, 96])
 def test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones(host, hours, is_visited) -> None:
-    if not is_visited:
-        trust_clock(host.mote)
     fill(host)
     old = pages_on(host.mote)
     for seconds in 60, hours * HOUR_S:
         host.wait(seconds)
         if is_visited:
             host.tell_time(host.clock_s)
+    if not is_visited:
+        host.mote.state.store.note_fresh(
+            int(hours * host.config.readings_per_hour) + 1, host.mote.state.now_s
+        )
     unsealed = RoundName(1_000, 0), RoundName(1_001, 0)
     for name in unsealed:
         store_page(host.mote, name, MANY_BATCHES, can_seal=False)
@@ -157,13 +157,13 @@ def test_a_full_flash_keeps_a_dead_motes_readings_through_two_days_without_a_sea
     assert {*sealed[-4 * 25 :], *pending} <= set(desk.export()[0])
 
 
-def test_a_reading_that_expires_and_is_erased_in_a_round_is_no_damage(host: MoteHost) -> None:
+def test_a_reading_that_is_fetched_and_erased_in_a_round_is_no_damage(host: MoteHost) -> None:
     host.offer_a_segment()
     mote = host.mote
     offered = pending_on(mote)[0]
     assert mote.state.readable(offered)
-    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
-    assert host.expired_for_room()
+    host.fetch()
+    assert host.erased_for_room()
     host.wait(HOUR_S)
     assert not mote.state.readable(offered) and not mote.telemetry.count(DamageFound)
 

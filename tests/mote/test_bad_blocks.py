@@ -4,16 +4,26 @@ from contextlib import suppress
 
 import pytest
 
-from frostline.formats.limits import BLOCK_BYTES, HOUR_S, WINDOW_S
+from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import is_marked_in_doubt
+from frostline.formats.visit import DOUBTS_NOTICE
 from frostline.mote.events import DamageFound, RepairStarted
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, deployed
 from tests.mote.test_source import PartlyUnreadable
 from tests.store.chips import BadFlash
-from tests.support.mote_host import MARGIN_S, MoteHost, begin_visit
+from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import fail
-from tests.support.stored import address_of, blocks_of, held, overwrite, registers_of, vote_in, write_blocks
+from tests.support.stored import (
+    address_of,
+    blocks_of,
+    held,
+    lose,
+    overwrite,
+    registers_of,
+    vote_in,
+    write_blocks,
+)
 
 
 class Worn(MemoryFlash):
@@ -30,7 +40,8 @@ def test_it_logs_on_though_the_last_free_block_and_one_of_the_registers_wear_out
     host = MoteHost(Worn(deployed()))
     readings = {host.offer() for _ in range(600)}
     write_blocks(host, 2)
-    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    host.fetch()
+    host.wait(HOUR_S)
     free = host.mote.state.store.chip.free
     del free[1:]
     host.flash.worn = free[0], blocks_of(registers_of(host))[0]
@@ -47,7 +58,8 @@ def test_and_though_a_boot_can_read_neither():
     host = MoteHost(flash := PartlyUnreadable(deployed()))
     readings = {host.offer() for _ in range(600)}
     write_blocks(host, 2)
-    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    host.fetch()
+    host.wait(HOUR_S)
     store = host.mote.state.store
     while len(store.chip.free) > 1:
         store.roster.open_block(0)
@@ -73,26 +85,16 @@ def test_shares_that_can_no_longer_be_read_start_a_refill():
     assert host.mote.telemetry.count(RepairStarted)
 
 
-def test_an_unread_newest_segment_does_not_set_the_stores_time_back():
-    host = MoteHost(BadFlash(deployed()))
-    host.offer()
-    host.wait(5 * HOUR_S)
-    host.offer_a_segment()
-    host.wait(HOUR_S)
-    (state := host.mote.state).save_state()
-    start = blocks_of(state.store.readings.stream)[-1] * BLOCK_BYTES
-    host.flash.unreadable = range(start, start + BLOCK_BYTES)
-    assert host.reboot().mote.state.store.ages.stream_s == state.store.ages.stream_s
-
-
-def test_with_no_register_readable_it_answers_the_drone_and_writes_nothing():
+def test_with_no_register_readable_it_answers_the_drone_and_logs_on_outside_the_mesh():
     host = MoteHost(BadFlash(deployed()))
     reading, before = host.offer(), host.flash.snapshot()
     host.flash.unreadable = range(BLOCK_BYTES)
     (host := host.reboot()).wait(HOUR_S)
-    with pytest.raises(Refused):
-        host.offer()
-    assert held(host) == {reading: False} and host.flash.snapshot() == before
+    assert (
+        is_marked_in_doubt(later := host.offer()) and host.mote.radio.layer.mesh_key != host.config.mesh_key
+    )
+    assert held(host) == {reading: False, later: False} and host.flash.snapshot()[0][1:] == before[0][1:]
+    assert host.mote.radio.layer.mesh_key == host.config.mesh_key, "the drone has no newer key"
 
 
 @pytest.mark.parametrize("hours", [1, 60])
@@ -138,17 +140,25 @@ def test_the_drone_has_not_fetched_what_could_not_be_read():
         host.offer()
     start = blocks_of(host.mote.state.store.readings.stream)[1] * BLOCK_BYTES
     host.flash.unreadable = range(start, start + BLOCK_BYTES)
-    mote = host.reboot().mote
-    begin_visit(mote)
-    mote._view.take_archived(mote.state.store.readings.stream.end)
-    assert mote.state.store.readings.fetched <= BLOCK_BYTES
+    fetched = (host := host.reboot()).fetch()
+    host.flash.unreadable = range(0)
+    host.wait(2 * HOUR_S)
+    source = host.mote.source
+    assert (source.pending_count, source.fetched_count) == (120, len(fetched)) == (120, 74)
+    assert {one for one, _ in host.notices} == set(
+        fetched
+    ) and host.mote._view.freshness().marks & DOUBTS_NOTICE
 
 
-def test_each_boot_tells_of_damage_again_until_a_visit(host):
+@pytest.mark.parametrize("may_be_misread", [False, True])
+def test_each_boot_tells_of_a_loss_until_a_visit_and_of_damage_while_it_lasts(host, may_be_misread):
     host.offer()
     host.wait(300)
     stream = host.mote.state.store.readings.stream
-    overwrite(host.flash, address_of(stream, stream.end) - 30, b"ab")
+    if may_be_misread:
+        overwrite(host.flash, address_of(stream, stream.end) - 30, b"ab")
+    else:
+        lose(host.flash, blocks_of(stream))
     for _ in range(3):
         (host := host.reboot()).offer()
         host.wait(300)
@@ -158,4 +168,4 @@ def test_each_boot_tells_of_damage_again_until_a_visit(host):
     assert host.mote.telemetry.count(DamageFound)
     host.mote._view.health()
     host.wait(300)
-    assert not host.reboot().mote.telemetry.count(DamageFound)
+    assert bool(host.reboot().mote.telemetry.count(DamageFound)) == may_be_misread

@@ -36,13 +36,13 @@ def stamp_of_a_new_reading(host: MoteHost) -> float:
 
 
 @pytest.mark.parametrize("jump_s", [50 * HOUR_S, YEAR_S, -50 * HOUR_S, -YEAR_S])
-def test_a_jump_expires_nothing_and_nor_does_a_boot_with_that_clock(jump_s: float) -> None:
+def test_a_jump_erases_nothing_and_nor_does_a_boot_with_that_clock(jump_s: float) -> None:
     host = host_with_data()
     host.jump(jump_s)
     host.wait(23 * HOUR_S)
     host = host.reboot()
     host.wait(24 * HOUR_S)
-    assert not host.expired_for_room() and has_its_data(host)
+    assert not host.erased_for_room() and has_its_data(host)
 
 
 def test_codewords_outlast_the_window_while_there_is_room() -> None:
@@ -51,7 +51,7 @@ def test_codewords_outlast_the_window_while_there_is_room() -> None:
     assert NAME.pack() in [held.name for held in host.reboot().pull().shares]
 
 
-def test_a_jump_back_that_a_later_jump_undoes_expires_nothing() -> None:
+def test_a_jump_back_that_a_later_jump_undoes_erases_nothing() -> None:
     host = MoteHost(clock_s=60 * HOUR_S)
     host.tell_time(host.clock_s)
     host.jump(-50 * HOUR_S)
@@ -59,16 +59,16 @@ def test_a_jump_back_that_a_later_jump_undoes_expires_nothing() -> None:
     host.jump(50 * HOUR_S)
     host.tell_time(host.clock_s)
     host.wait(HOUR_S)
-    assert not host.expired_for_room()
+    assert not host.erased_for_room()
 
 
-def test_a_reading_dated_by_a_slow_clock_does_not_expire_when_the_drone_sets_it() -> None:
+def test_a_reading_dated_by_a_slow_clock_is_not_erased_when_the_drone_sets_it() -> None:
     host = MoteHost(clock_s=0)
     host.offer_a_segment()
     for _ in range(2):
         host.tell_time(host.clock_s + 60 * HOUR_S)
         host.wait(HOUR_S)
-    assert not host.expired_for_room()
+    assert not host.erased_for_room()
 
 
 @pytest.mark.parametrize("lie_s", [-5 * HOUR_S, 200, 5 * HOUR_S])
@@ -129,7 +129,7 @@ def test_no_history_of_jumps_sleeps_and_visits_makes_a_timestamp_older_than_it_i
 
 
 @pytest.mark.parametrize("reboots", [False, True])
-def test_a_flight_with_a_wrong_clock_expires_no_reading(host: MoteHost, reboots: bool) -> None:
+def test_a_flight_with_a_wrong_clock_erases_no_reading(host: MoteHost, reboots: bool) -> None:
     """The first flight's clock was slow, or the second's is fast."""
     reading = host.offer_a_segment()
     host.wait(60)
@@ -138,7 +138,7 @@ def test_a_flight_with_a_wrong_clock_expires_no_reading(host: MoteHost, reboots:
     host.wait(60)
     host.visit(2 * WINDOW_S)
     host.wait(HOUR_S)
-    assert not host.expired_for_room() and host.mote.source.is_pending(reading)
+    assert not host.erased_for_room() and host.mote.source.is_pending(reading)
 
 
 @pytest.mark.parametrize("reboots", [False, True])
@@ -153,7 +153,7 @@ def test_nor_on_a_board_that_has_booted_at_1970_and_was_set(host: MoteHost, rebo
     host = host.reboot() if reboots else host
     host.visit(2 * WINDOW_S)
     host.wait(HOUR_S)
-    assert not host.expired_for_room() and host.mote.source.is_pending(reading)
+    assert not host.erased_for_room() and host.mote.source.is_pending(reading)
 
 
 @pytest.mark.parametrize("reboots", [False, True])
@@ -167,4 +167,4 @@ def test_nor_if_the_first_visit_found_it_at_1970(host: MoteHost, reboots: bool) 
     host = host.reboot() if reboots else host
     host.visit(2 * WINDOW_S)
     host.wait(HOUR_S)
-    assert not host.expired_for_room() and host.mote.source.is_pending(reading)
+    assert not host.erased_for_room() and host.mote.source.is_pending(reading)

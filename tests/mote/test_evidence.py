@@ -13,7 +13,7 @@ from frostline.mote.ports import Refused
 from frostline.mote.store.readings import age_s
 from frostline.mote.store.store import NoRoom
 from tests.store.desk import Desk
-from tests.support.mote_host import MARGIN_S, MoteHost
+from tests.support.mote_host import MARGIN_S, MoteHost, fetch_from
 from tests.support.stored import MANY_BATCHES, SUM, blocks_of, lose, pages_on, registers_of, store_page
 
 SHORT = Survey("short", 4, 4, "guided", bytes(32), 6, 3, 2).config_of(0)
@@ -32,48 +32,48 @@ def test_no_restart_puts_a_reading_in_the_future(host, down_s, loses_state):
 
 
 class Season:
-    """A lone mote with a true uptime, and little room. It is offered more readings and pages than fit."""
+    """A lone mote with little room. It is offered more readings and pages than fit."""
 
     def __init__(self, rate, resumes):
         self.rate, self.resumes = rate, resumes
         self.true_s = self.up_s = 0
-        self.taken, self.pages, self.expired = {}, {}, []
-        self.begin(MoteHost(config=SHORT))
+        self.taken, self.pages, self.fetched = set(), {}, set()
+        self.host = MoteHost(config=SHORT)
         store = self.host.mote.state.store
         while len(store.chip.free) > 14:
             store.roster.open_block(0)
 
-    def begin(self, host):
-        self.host = host
-        host.mote.state.store.ages.hold_to(lambda: self.up_s, host.mote.state.now_s)
-
     def restart(self, down_s):
         self.true_s += down_s
-        self.begin(self.host.reboot(0 if self.resumes else down_s * self.rate))
+        self.host = self.host.reboot(0 if self.resumes else down_s * self.rate)
 
     def run(self, minutes):
         for _ in range(minutes):
             self.true_s, self.up_s = self.true_s + 60, self.up_s + 60
             self.host.wait(60 * self.rate)
             with suppress(Refused):
-                self.taken[self.host.offer()] = self.true_s
+                self.taken.add(self.host.offer())
             if self.up_s % HOUR_S == 0:
+                state = self.host.mote.state
+                state.store.note_fresh(SHORT.readings_per_hour, state.now_s)
+                state.store.save_marks()
                 with suppress(NoRoom):
                     store_page(self.host.mote, name := RoundName(self.up_s // 60, 0), 30)
                     self.pages[name] = self.true_s
-                self.check_pages()
-            for reading, _ in self.host.notices:
-                assert self.taken[reading] < self.true_s - SHORT.window_s
-                self.expired.append(reading)
-            self.host.notices.clear()
+                self.check()
+            if self.up_s % (5 * HOUR_S) == 0:
+                self.fetched.update(fetch_from(self.host.ask, SHORT, self.true_s))
 
-    def check_pages(self):
+    def check(self):
         owed = {name for name, at_s in self.pages.items() if at_s >= self.true_s - SHORT.window_s}
         assert owed <= pages_on(self.host.mote)
+        assert self.taken - self.fetched <= set(self.host.pending())
 
 
 @pytest.mark.parametrize("minutes", [1, 7, 18, 200])
-@pytest.mark.parametrize(("rate", "resumes"), [(1, False), (1, True), (1.5, False), (3, False), (0.7, False)])
+@pytest.mark.parametrize(
+    ("rate", "resumes"), [(1, False), (1, True), (1.5, False), (3, False), (20, False), (0.7, False)]
+)
 def test_with_any_restarts_and_clock_the_window_stays_and_logging_goes_on(minutes, rate, resumes):
     season, rng = Season(rate, resumes), Random(minutes)
     lap_s = 1.3 * (SHORT.window_s + MARGIN_S) / min(rate, 1)
@@ -83,7 +83,7 @@ def test_with_any_restarts_and_clock_the_window_stays_and_logging_goes_on(minute
             season.run(minutes)
             season.restart(rng.choice([1, 30, 900]))
         assert len(season.taken) > before + 200
-    assert season.expired and season.pages.keys() - pages_on(season.host.mote)
+    assert season.taken - set(season.host.pending()) and season.pages.keys() - pages_on(season.host.mote)
 
 
 def fill_with_pages(host):
@@ -121,16 +121,6 @@ def test_a_fast_clock_erases_no_page_of_the_window_from_a_flash_that_failed_roun
     assert pages <= pages_on(host.mote)
 
 
-def test_readings_that_two_visits_show_to_have_aged_in_an_outage_make_way(host):
-    first = host.offer_a_segment()
-    host.tell_time(0)
-    host = host.reboot(WINDOW_S)
-    host.tell_time(WINDOW_S)
-    assert not host.expired_for_room()
-    (host := host.reboot()).wait(MARGIN_S + HOUR_S)
-    assert first in host.expired_for_room()
-
-
 def store_hours(desk, hours, earns=True):
     """The pages of so many hours' readings, as far as a round may store them. Return the rest."""
     for left in range(hours, 0, -1):
@@ -142,11 +132,8 @@ def store_hours(desk, hours, earns=True):
 
 
 @pytest.mark.parametrize("every", [1, 6, 12, 24])
-@pytest.mark.parametrize("clocks", [1, 2])
-def test_loggers_that_all_log_at_once_never_use_up_the_spare_room(every, clocks):
+def test_loggers_that_all_log_at_once_never_use_up_the_spare_room(every):
     desk = Desk(720)
-    if clocks == 2:
-        desk.trust_clock()
     for hour in range(0, 2_200, every):
         desk.now_s = hour * HOUR_S
         assert not store_hours(desk, every)
@@ -154,11 +141,9 @@ def test_loggers_that_all_log_at_once_never_use_up_the_spare_room(every, clocks)
     assert len(desk.pages()) > 722
 
 
-@pytest.mark.parametrize(("earns", "witness"), [(True, ""), (False, "uptime"), (False, "drone")])
+@pytest.mark.parametrize(("earns", "witness"), [(True, ""), (False, "drone")])
 def test_the_room_of_an_upload_or_a_backlog_comes_back_under_a_light_load(earns, witness):
     desk = Desk(48)
-    if witness == "uptime":
-        desk.trust_clock()
     assert store_hours(desk, 2_000, earns)
     assert desk.store.page_room_bytes(0) >= desk.room.window_bytes, "it took the window's room"
     for hour in range(0, 73, 24):

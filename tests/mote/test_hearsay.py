@@ -6,16 +6,22 @@ from random import Random
 import pytest
 
 from frostline.formats.limits import FLASH_BYTES, HOUR_S
+from frostline.formats.page_log import share_record
+from frostline.formats.share import pack_shares
+from frostline.formats.survey import Survey
 from frostline.mote.pages.context import PERIOD_MAX_S
 from frostline.mote.pages.hearsay import Hearsay
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.sizes import room_of, shape_of
+from frostline.mote.store.pages import SHARE_BYTES_MAX
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom
+from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
 from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
 from tests.store.desk import Desk
 from tests.support.bench import SIX
 from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import share_sealed, started
-from tests.support.stored import trust_clock
 
 K = 800
 
@@ -56,10 +62,67 @@ def test_with_one_clock_any_load_is_stored_for_months(window_hours, flies_every,
     assert pages_missed(window_hours, load, flies_every) == 0
 
 
+def real_pages_missed(window_hours, load, flies_every):
+    """By a mote of the full survey, whose shares have the sizes that rounds give them in fair weather."""
+    config = Survey("full", 3_000, K, DEFAULT_PROTOCOL, bytes(32), window_hours).config_of(0)
+    shape, desk, rng = shape_of(config), Desk(), Random(1)
+    coding = choose_with_slack(config.deployed, 0, shape, config.quorum, PART_BYTES_MAX).coding
+    desk.room, missed, flown_s, owed = room_of(config), 0, 1, 0
+    store = desk.boot()
+    for now_s in range(0, 4 * window_hours * HOUR_S, PERIOD_MAX_S):
+        if now_s > flown_s:
+            store.hear_of_visit(flown_s, now_s, now_s)
+            flown_s += flies_every * HOUR_S
+        readings, owed = divmod(owed + rng.uniform(0.9, 1.1) * load * K * PERIOD_MAX_S / HOUR_S, 1)
+        counts = [min(int(readings) - at, shape.readings) for at in range(0, int(readings), shape.readings)]
+        widths = [
+            coding.width_of(-(-shape.symbol_bytes * (one + 1) // (shape.readings + 1))) for one in counts
+        ]
+        try:
+            for share in pack_shares(
+                coding, 1, 0, [bytes(coding.sums * one) for one in widths], SHARE_BYTES_MAX
+            ):
+                store.add_to_pages(share_record(bytes(7), share, 0), now_s)
+        except NoRoom:
+            missed += 1
+        store.note_fresh(int(readings), now_s)
+    return missed
+
+
+@pytest.mark.parametrize("load", [0.01, 0.2, 0.4, 0.5, 0.6, 0.8, 1])
+@pytest.mark.parametrize("window_hours", [48, 720])
+def test_so_it_is_if_flights_are_a_whole_window_apart(window_hours, load):
+    assert real_pages_missed(window_hours, load, window_hours) == 0
+
+
+def test_with_no_flight_for_windows_a_light_load_waits_and_the_full_load_does_not():
+    """A limit of the design: to the mote, the first looks like the full load under fast clocks."""
+    assert real_pages_missed(720, 0.2, 10**6) > 0 == real_pages_missed(720, 1, 10**6)
+
+
 @known_bug("S20")
-def test_so_it_is_if_flights_are_a_whole_month_apart():
+def test_and_if_that_window_is_the_longest_that_the_flash_allows():
     with promised():
-        assert pages_missed(830, 0.45, 830) == 0
+        assert real_pages_missed(830, 0.5, 830) == 0
+
+
+@pytest.mark.parametrize("rate", [1.7, 5, 20, 300])
+@pytest.mark.parametrize("load", [0.02, 0.3, 1])
+def test_nor_do_rounds_that_fast_clocks_bring_on_age_a_page(rate, load):
+    """All clocks are as fast, so each round has few readings. No drone comes, and the flash is full."""
+    desk, stored, owed, page_s = Desk(window_hours=6), [], 0, PERIOD_MAX_S / rate
+    del desk.store.chip.free[5:]
+    for number in range(int(9 * HOUR_S / page_s)):
+        desk.now_s += PERIOD_MAX_S
+        readings, owed = divmod(owed + load * K * page_s / HOUR_S, 1)
+        desk.store.note_fresh(int(readings), desk.now_s)
+        with suppress(NoRoom):
+            for _ in range(20):
+                desk.add_page(len(stored))
+                stored.append(number * page_s)
+        oldest = int.from_bytes(next(one.record for one in desk.store.pages.entries() if one.record)[:4])
+        assert oldest == 0 or stored[oldest - 1] < number * page_s - 6 * HOUR_S
+    assert (oldest > 0) <= (load == 1)
 
 
 @pytest.mark.parametrize("seed", range(30))
@@ -90,13 +153,12 @@ def test_whatever_its_clock_does_a_full_mote_erases_no_page_of_the_window(seed):
     assert oldest > 0
 
 
-def test_a_crystal_that_visits_show_to_be_fast_ages_no_page_though_the_uptime_agrees(host):
-    trust_clock(host.mote)
+def test_a_crystal_that_visits_show_to_be_fast_ages_no_page(host):
     fill_with_pages(host)
     host.tell_time(0)
     host.wait(1.7 * 20 * HOUR_S)
     host.tell_time(20 * HOUR_S)
-    trust_clock((host := host.reboot()).mote)
+    host = host.reboot()
     host.wait(1.7 * 25 * HOUR_S)
     assert not has_room_for_a_page(host)
     host.wait(1.7 * 6 * HOUR_S)

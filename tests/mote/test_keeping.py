@@ -19,7 +19,7 @@ from tests.support.bench import SIX
 from tests.support.mote_host import SEGMENT_READINGS, MoteHost
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import SURVEY, small_mesh
-from tests.support.stored import held, pages_on, seal_all, store_page, trust_clock, write_blocks
+from tests.support.stored import held, pages_on, seal_all, store_page, write_blocks
 from tests.support.stub_motes import traffic
 
 
@@ -46,7 +46,6 @@ def test_sealed_readings_outlast_the_window_and_laps_of_the_log(host: MoteHost) 
 
 
 def test_rounds_from_long_before_the_window_go_before_its_own_sealed_readings(host: MoteHost) -> None:
-    trust_clock(host.mote)
     readings = [host.offer() for _ in range(500)]
     seal_all(host)
     for lap in range(3):
@@ -54,27 +53,28 @@ def test_rounds_from_long_before_the_window_go_before_its_own_sealed_readings(ho
             store_page(host.mote, RoundName(tick, lap), 40)
         host.tell_time(host.clock_s)
         host.wait(2 * WINDOW_S)
+        host.tell_time(host.clock_s)
+        host.mote.state.store.note_fresh(2 * 48 * host.config.readings_per_hour, host.mote.state.now_s)
     assert RoundName(0, 0) not in pages_on(host.mote)
     assert held(host) == dict.fromkeys(readings, True)
 
 
-def test_only_a_new_reading_expires_old_ones_and_only_the_oldest() -> None:
+def test_only_a_new_reading_erases_fetched_ones_and_only_the_oldest() -> None:
     host, readings = MoteHost(config=replace(SURVEY, window_hours=6).config_of(0)), []
     with suppress(Refused):
         while True:
             readings.append(host.offer())
-    host.wait(5.9 * HOUR_S)
+    host.wait(15 * HOUR_S)
     with pytest.raises(Refused, match="no room"):
         while True:
             readings.append(host.offer())
+    fetched = host.fetch()
     host.wait(9 * HOUR_S)
-    assert not host.notices
-    while not host.notices:
+    assert fetched == readings == host.pending()
+    assert host.notices == [ReadingEvent(reading, "fetched") for reading in readings]
+    while host.mote.source.pending_count == len(readings):
         readings.append(host.offer())
-    assert host.notices == [ReadingEvent(reading, "expired") for reading in readings[:SEGMENT_READINGS]]
-    rebooted = host.reboot()
-    assert rebooted.notices == host.notices, "the power may have gone before they were told"
-    assert held(rebooted) == dict.fromkeys(readings[SEGMENT_READINGS:], False)
+    assert held(host.reboot()) == dict.fromkeys(readings[SEGMENT_READINGS:], False)
 
 
 def test_a_reading_that_has_waited_for_several_windows_seals_and_comes_home(tmp_path, monkeypatch) -> None:

@@ -33,7 +33,6 @@ from tests.support.stored import (
     lose,
     registers_of,
     store_page,
-    trust_clock,
     vote_in,
     write_blocks,
 )
@@ -209,13 +208,13 @@ class Life:
 
     def boot(self) -> None:
         self.state = State(FULL_SIZE, self.flash, ROOM, 0, Telemetry())
-        trust_clock(self)
         assert self.has_lost or not self.state.store.registers.is_damaged, "a power cut was taken for a loss"
         assert not (self.state.is_first_boot and self.rounds)
 
     def vote(self) -> None:
         self.state.clock.monotonic_s += HOUR_S
         self.rounds += 1
+        self.state.store.note_fresh(FULL_SIZE.readings_per_hour, self.state.now_s)
         self.state.save_state()
         store_page(self, RoundName(self.rounds, 0), BATCHES)
         self.voted.append(self.rounds)

@@ -45,16 +45,18 @@ def test_a_clock_that_goes_to_and_fro_does_not_renew_the_frame_budget(host: Mote
 
 
 @pytest.mark.parametrize("reboots", [False, True])
-def test_nor_does_it_expire_a_reading_early(host: MoteHost, reboots: bool) -> None:
+def test_nor_does_it_erase_a_reading(host: MoteHost, reboots: bool) -> None:
     host.offer_a_segment()
     for _ in range(20):
         host.wait(600)
         host = to_and_fro(host, reboots)
     host = host.reboot()
     host.wait_until(WINDOW_S)
-    assert not host.expired_for_room()
+    assert not host.erased_for_room()
     host.wait(MARGIN_S + 4 * HOUR_S)
-    assert host.expired_for_room()
+    assert not host.erased_for_room()
+    host.fetch()
+    assert host.erased_for_room()
 
 
 def test_nor_if_the_flash_took_no_writes_meanwhile(host: MoteHost) -> None:
@@ -68,9 +70,11 @@ def test_nor_if_the_flash_took_no_writes_meanwhile(host: MoteHost) -> None:
     host.wait(HOUR_S)
     host = host.reboot()
     host.wait_until(WINDOW_S)
-    assert not host.expired_for_room()
+    assert not host.erased_for_room()
     host.wait(MARGIN_S + HOUR_S)
-    assert host.expired_for_room()
+    assert not host.erased_for_room()
+    host.fetch()
+    assert host.erased_for_room()
 
 
 @pytest.mark.parametrize(("set_backs", "is_spent"), [(1, False), (2, True)])
@@ -153,7 +157,7 @@ def test_a_wiped_basin_whose_clocks_make_up_a_set_back_is_not_complete(
 
 @pytest.mark.parametrize(("boots", "fails_at_first"), [(1, False), (2, False), (1, True)])
 @pytest.mark.parametrize("first_foreign", [1, 2, 3])
-def test_blocks_of_another_history_expire_no_reading_early(
+def test_blocks_of_another_history_erase_no_reading(
     host: MoteHost, first_foreign: int, boots: int, fails_at_first: bool
 ) -> None:
     """A backup from before a rollback is copied over the later blocks of the flash, but for the readings'."""
@@ -178,6 +182,8 @@ def test_blocks_of_another_history_expire_no_reading_early(
     for _ in range(boots):
         host = host.reboot()
     host.wait_until(due_s)
-    assert not host.expired_for_room()
+    assert not host.erased_for_room()
     host.wait(MARGIN_S + HOUR_S)
-    assert host.expired_for_room()
+    assert not host.erased_for_room()
+    host.fetch()
+    assert host.erased_for_room()

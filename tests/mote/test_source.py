@@ -6,7 +6,7 @@ from collections.abc import Collection
 import pytest
 
 from frostline.formats.survey import HOUR_S, WINDOW_S
-from frostline.mote.events import FlashFailed, ReadingRefused, ReadingsExpired
+from frostline.mote.events import FlashFailed, ReadingRefused
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.sim.flash import MemoryFlash, deployed
@@ -48,21 +48,14 @@ def test_a_reboot_loop_on_a_stuck_clock_never_brings_an_id_back() -> None:
     assert len(ids) == 300
 
 
-def test_a_lone_reading_may_expire_after_its_window_and_is_then_reported(host: MoteHost) -> None:
+def test_a_lone_reading_is_erased_only_once_it_is_fetched_and_its_room_is_needed(host: MoteHost) -> None:
     reading = host.offer_a_segment()
-    host.wait(WINDOW_S)
-    assert not host.expired_for_room()
-    host.wait(MARGIN_S + HOUR_S / 4)
-    assert reading in held(host), "it stays on flash while there is room"
-    assert host.expired_for_room()[0] == reading
-    assert host.mote.telemetry.count(ReadingsExpired) == 1
-
-
-def test_a_jump_too_small_to_notice_expires_nothing_early(host: MoteHost) -> None:
-    host.offer_a_segment()
-    host.jump(230)
-    host.wait(WINDOW_S)
-    assert not host.expired_for_room()
+    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    assert not host.erased_for_room() and not host.notices
+    assert reading in host.fetch()
+    host.wait(HOUR_S)
+    assert ReadingEvent(reading, "fetched") in host.notices and host.mote.source.is_pending(reading)
+    assert host.erased_for_room()[0] == reading
 
 
 @pytest.mark.parametrize("operation", ["program", "sync"])
@@ -88,14 +81,13 @@ def test_a_seal_that_the_flash_did_not_take_leaves_the_reading_pending() -> None
     assert held(host) == {reading: True} and host.notices == [ReadingEvent(reading, "sealed")]
 
 
-def test_nothing_expires_on_a_failing_flash(host: MoteHost) -> None:
+def test_nothing_is_erased_on_a_failing_flash(host: MoteHost) -> None:
     reading = host.offer_a_segment()
-    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
-    host.mote.state.save_state()
+    host.fetch()
     snapshot = host.flash.snapshot()
-    assert MoteHost(MemoryFlash(snapshot), host.clock_s).expired_for_room()[0] == reading
+    assert MoteHost(MemoryFlash(snapshot), host.clock_s + 1).erased_for_room()[0] == reading
     host = MoteHost(FailingFlash(MemoryFlash(snapshot), "program"), host.clock_s)
-    assert not host.expired_for_room() and held(host)[reading] is False
+    assert not host.erased_for_room() and held(host)[reading] is False
 
 
 class PartlyUnreadable(MemoryFlash):
@@ -109,17 +101,18 @@ class PartlyUnreadable(MemoryFlash):
         return super().read(offset, size)
 
 
-def test_a_reading_that_cannot_be_read_expires_only_once_it_can_be() -> None:
+def test_a_reading_that_cannot_be_read_is_erased_only_once_it_can_be() -> None:
     host = MoteHost(flash := PartlyUnreadable(deployed()))
     unreadable = host.offer_a_segment()
     address = address_of(host.mote.state.store.readings.stream, pending_on(host.mote)[0].address)
+    host.fetch()
     flash.failing = range(address, address + 64)
     with pytest.raises(OSError):
         host.mote.source.is_pending(unreadable)
-    host.wait(WINDOW_S + MARGIN_S + HOUR_S / 2)
-    assert unreadable not in host.expired_for_room()
+    assert not host.erased_for_room()
     flash.failing = ()
-    assert unreadable in host.expired_for_room()
+    host.wait(2 * HOUR_S)
+    assert unreadable in host.erased_for_room()
 
 
 def test_nor_does_it_hide_the_readings_after_it() -> None:
@@ -130,17 +123,17 @@ def test_nor_does_it_hide_the_readings_after_it() -> None:
     assert host.mote.source.is_pending(other) and other in held(host)
 
 
-def test_a_reading_whose_seal_failed_to_sync_is_told_only_one_fate() -> None:
+def test_a_reading_whose_seal_failed_to_sync_is_told_sealed_before_it_is_erased() -> None:
     host = MoteHost(flash := FailingFlash(chip := MemoryFlash(deployed()), "nothing"))
     reading = host.offer_a_segment()
-    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    host.fetch()
     flash.sync = fail
     host.mote.source.seal(pending_on(host.mote)[:1])
     flash.sync = chip.sync
-    host.expired_for_room()
+    host.erased_for_room()
     rebooted = MoteHost(MemoryFlash(chip.snapshot()), host.clock_s + 1)
     host.wait(HEARTBEAT_S + 1)
-    assert len({fate for one, fate in host.notices + rebooted.notices if one == reading}) == 1
+    assert ReadingEvent(reading, "sealed") in host.notices and reading not in rebooted.pending()
 
 
 def test_a_reading_that_seals_in_two_pages_hides_no_other() -> None:

@@ -4,13 +4,13 @@ from random import Random
 
 import pytest
 
-from frostline.formats.limits import HOUR_S, WINDOW_S
+from frostline.formats.limits import HOUR_S
 from frostline.formats.numbers import number_in
 from frostline.formats.reading import salt_of
 from frostline.mote.events import DamageFound
 from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash
-from tests.support.mote_host import MARGIN_S, PAYLOAD, SEGMENT_READINGS
+from tests.support.mote_host import PAYLOAD, SEGMENT_READINGS
 from tests.support.small_mesh import fail
 from tests.support.stored import address_of, held, overwrite, pending_on
 
@@ -27,9 +27,9 @@ def test_seals_that_a_kill_left_untold_are_told_before_they_are_erased(host, pen
     assert erased and erased <= {one for one, fate in host.notices if fate == "sealed"}
 
 
-def test_readings_stay_pending_if_the_flash_will_not_take_their_expiry(host):
+def test_readings_stay_pending_if_the_flash_will_not_take_their_erasure(host):
     first, *_ = [host.offer() for _ in range(2 * SEGMENT_READINGS - 1)]
-    host.wait(WINDOW_S + MARGIN_S + HOUR_S)
+    host.fetch()
     host.offer()
     del host.mote.state.store.chip.free[1:]
     host.flash.fail("write", 1, Random(1))

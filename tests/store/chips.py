@@ -1,6 +1,6 @@
 """Chips with blocks that have gone bad, and a source that holds its store to promise 3."""
 
-from frostline.formats.limits import BLOCK_BYTES, HOUR_S
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id
 from frostline.mote.store.readings import reading_in
 from frostline.mote.store.store import NoRoom
@@ -42,15 +42,18 @@ def id_of(entry):
 
 
 class Logger(Desk):
-    """It takes a reading every ten minutes. `pending` has the time of each that is owed a fate."""
+    """It takes a reading every ten minutes. A drone comes when it is full, and fetches what it can read.
+
+    `pending` has the time of each reading that is not sealed.
+    """
 
     def __init__(self, snapshot, payload_bytes=64, like=None):
         super().__init__(2, BadFlash(snapshot), len(snapshot) * BLOCK_BYTES)
         self.payload_bytes = payload_bytes
-        self.taken, self.pending, self.sealed, self.expired = 0, {}, set(), 0
+        self.taken, self.pending, self.sealed, self.fetched, self.flights = 0, {}, set(), set(), 0
         if like:
             self.payload_bytes, self.now_s, self.taken = like.payload_bytes, like.now_s, like.taken
-            self.pending, self.sealed = dict(like.pending), set(like.sealed)
+            self.pending, self.sealed, self.fetched = dict(like.pending), set(like.sealed), set(like.fetched)
 
     def copy(self):
         return Logger(self.flash.snapshot(), like=self)
@@ -61,25 +64,18 @@ class Logger(Desk):
         try:
             position = self.store.add_reading(raw, self.now_s)
         except NoRoom:
-            chip = self.store.chip
-            assert self.store.has_expired and (chip.worn or chip.unread), (
-                "it was refused, and not for a bad block"
-            )
-            self.take_expired()
+            self.fetched.update(map(id_of, self.fetch()))
+            self.flights += 1
             position = self.store.add_reading(raw, self.now_s)
         if seals:
             self.sealed.add(reading_id(raw))
             assert self.store.readings.seal(position)
         else:
             self.pending[reading_id(raw)] = self.now_s
-        self.take_expired()
         return position
 
-    def take_expired(self):
-        for one in self.store.expired_readings():
-            assert self.pending.pop(id_of(one), 0) < self.now_s - 2 * HOUR_S, "it expired within its window"
-            self.expired += 1
-        self.store.drop_expired()
+    def look_again(self):
+        self.store.try_bad_blocks(self.now_s)
 
     def log_segments(self, count):
         stream = self.store.readings.stream
@@ -88,7 +84,7 @@ class Logger(Desk):
             self.log()
 
     def check(self, hit=()):
-        """No reading is lost but those that were `hit`, and none is falsely sealed."""
+        """No reading is lost but those that were `hit` or fetched, and none is falsely sealed."""
         readings = self.store.readings
-        assert self.pending.keys() - set(hit) <= {id_of(one) for one in readings.pending()}
+        assert self.pending.keys() - set(hit) - self.fetched <= {id_of(one) for one in readings.pending()}
         assert {id_of(one) for one in readings.stream.entries() if one.is_flagged} <= self.sealed

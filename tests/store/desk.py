@@ -1,10 +1,11 @@
 """A store on a chip in memory, with time that the test moves."""
 
 import random
+from zlib import crc32
 
 from frostline.formats.limits import FLASH_BYTES, HOUR_S
 from frostline.formats.reading import sign_reading
-from frostline.mote.store.readings import reading_in
+from frostline.mote.store.readings import MINUTE_BYTES, reading_in
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import Store
 from frostline.mote.store.stream import NOTHING
@@ -54,9 +55,16 @@ class Desk:
         self.store = Store(self.flash, self.room, lambda _: None)
         return self.store
 
-    def trust_clock(self):
-        """Until the next boot, a second clock agrees with it."""
-        self.store.ages.hold_to(lambda: self.now_s, self.now_s)
+    def fetch(self):
+        """As a drone does. Return the entries that it has archived."""
+        *entries, end = self.store.readings.stream.entries(0, -1, True)
+        digest = crc32(b"".join(one.record[MINUTE_BYTES:] for one in entries))
+        assert self.store.readings.note_fetched(0, end.position, digest)
+        return entries
+
+    def visit(self):
+        """The drone tells the time, which is the desk's."""
+        self.store.note_visit(self.now_s, self.now_s, self.now_s, self.now_s)
 
     def add_page(self, number):
         return self.store.add_to_pages(page(number), self.now_s)

@@ -8,7 +8,7 @@ import pytest
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store import registers
 from frostline.mote.store.entry import OVERHEAD_BYTES
-from frostline.sim.flash import PowerCut, blank
+from frostline.sim.flash import PowerCut, blank, deployed
 from tests.store.chips import Logger, id_of
 from tests.support.stored import address_of
 
@@ -87,7 +87,7 @@ def test_each_block_and_each_sector_in_turn(times, size, fault):
             logger.check(hit)
             assert logger.store.chip.is_damaged or not hit, "the drone would not hear of it"
             logger.payload_bytes = 64
-            while not logger.expired:
+            while not logger.flights:
                 logger.log_segments(1)
             logger.boot()
             logger.log_segments(2)
@@ -148,19 +148,14 @@ def test_a_read_error_at_a_boot_loses_nothing_once_it_has_passed(times, blocks, 
     for first in [block for block, held in enumerate(sound.flash.snapshot()) if held]:
         logger = sound.copy()
         logger.flash.unreadable = range(first * BLOCK_BYTES, (first + blocks) * BLOCK_BYTES)
-        assert logger.boot().registers.get(registers.KEYS) == b"the key" or logger.store.chip.is_frozen
-        if logger.store.chip.is_frozen:
-            assert blocks > times
-            with pytest.raises(OSError):
-                logger.log()
-            logger.flash.unreadable = range(0)
-            assert logger.boot().registers.get(registers.KEYS) == b"the key"
+        has_key = logger.boot().registers.get(registers.KEYS) == b"the key"
+        assert has_key or (logger.store.are_keys_in_doubt and blocks > times)
         for _ in range(150):
             logger.flash.unreadable = range(0) if passes_at_once else logger.flash.unreadable
             logger.log()
         seal_all(logger)
         logger.flash.unreadable = range(0)
-        logger.boot()
+        assert b"the key" in logger.boot().registers.of_every_history(registers.KEYS)
         logger.check()
 
 
@@ -250,15 +245,16 @@ def test_readings_whose_segment_has_lost_its_number_are_taken_in():
     for _ in range(30):
         place = address_of(logger.store.readings.stream, logger.log()) // BLOCK_BYTES
     block = logger.flash.snapshot()[place]
-    logger.flash.overwrite(place * BLOCK_BYTES, b"\xff" * BLOCK_BYTES)
+    logger.flash.restore(blank(FLASH_BYTES))  # with the marks, which would keep its number from being used
     logger.boot().chip.free.remove(place)
     logger.log()
     logger.flash.overwrite(place * BLOCK_BYTES, block)
     logger.boot()
     logger.flash.arm(20, random.Random(1))
     with pytest.raises(PowerCut):
-        logger.store.tidy(logger.now_s)
-    logger.boot().tidy(logger.now_s)
+        logger.look_again()
+    logger.boot()
+    logger.look_again()
     logger.check()
     assert logger.store.readings.pending_count == 31 and place in logger.store.chip.free
 
@@ -301,3 +297,33 @@ def test_nor_is_a_torn_write_taken_for_damage(seed):
     assert not logger.boot().chip.is_damaged
     logger.log()
     assert not logger.boot().chip.is_damaged
+
+
+def test_readings_seal_at_nine_bad_places_behind_one_that_stays_pending():
+    logger = Logger(blank(FLASH_BYTES))
+    readings, positions = logger.store.readings, [logger.log() for _ in range(18)]
+    for position in positions[1::2]:
+        for of_mark in 0, 5:
+            logger.flash.overwrite(address_of(readings.stream, position) + of_mark, b"\0")
+    assert all(map(readings.seal, positions[1::2]))
+
+
+def test_and_at_any_number_once_that_one_seals_too():
+    logger = Logger(blank(FLASH_BYTES))
+    readings, positions = logger.store.readings, [logger.log() for _ in range(200)]
+    for position in positions:
+        for of_mark in 0, 5:
+            logger.flash.overwrite(address_of(readings.stream, position) + of_mark, b"\0")
+    for position in positions[1::2]:
+        if readings.seal(position):
+            logger.pending.pop(id_of(readings.stream.entry_at(position)))
+    seal_all(logger)
+    assert not logger.pending and not list(logger.boot().readings.pending())
+
+
+def test_a_mote_whose_registers_stay_unreadable_logs_on():
+    logger = Logger(deployed())
+    logger.flash.unreadable = range(BLOCK_BYTES)
+    logger.boot()
+    logger.log_segments(2)
+    logger.check()

@@ -20,51 +20,39 @@ def test_time_alone_erases_nothing():
     assert desk.pending() == list(range(0, 25_000, 10))
 
 
-@pytest.mark.parametrize("clocks", [1, 2])
-def test_from_before_the_window_go_the_fetched_then_pages_then_the_sealed_and_last_the_pending(clocks):
-    """One clock shows no page to be old, so there they stay."""
+@pytest.mark.parametrize("are_pages_old", [False, True])
+def test_first_go_the_sealed_and_fetched_then_old_pages_then_the_sealed_and_last_the_fetched(are_pages_old):
     desk = Desk()
-    if clocks == 2:
-        desk.trust_clock()
-    for number in range(94):
-        desk.add_reading(number)
-    for number in range(94, 282):
+    for number in range(188):
+        desk.add_reading(number, is_sealed=number >= 94)
+    desk.fetch()
+    for number in range(188, 282):
         desk.add_reading(number, is_sealed=True)
-    desk.store.readings.fetched = desk.store.readings.stream.start_of(desk.store.readings.stream.segments[4])
     for number in range(39):
         desk.add_page(number)
+    desk.visit()
+    desk.now_s = 1_000 * HOUR_S
+    if are_pages_old:
+        desk.visit()
     gone = []
-
-    def add(hour):
-        desk.add_reading(hour)
-        expired = [desk.number_of(one) for one in desk.store.expired_readings()]
-        desk.store.drop_expired()
-        if len(desk.store.chip.free) < 3 and (expired or hour % 20 == 0):
-            held = desk.readings()
-            assert not held.keys() & set(expired)
+    for number in range(1_000, 3_800):
+        if desk.store.is_full(desk.now_s):
+            break
+        desk.add_reading(number)
+        del desk.store.chip.free[8:]
+        held = desk.readings() if len(desk.store.chip.free) < 3 and number % 20 == 0 else None
+        if held:
             kept = {
-                "fetched": 100 in held,
+                "both": 100 in held,
                 "pages": 0 in desk.pages(),
-                "sealed": 200 in held,
-                "pending": 0 in held,
+                "sealed": 250 in held,
+                "fetched": 0 in held,
             }
             gone.extend(kind for kind in kept if not kept[kind] and kind not in gone)
-            assert bool(expired) <= ("pending" in gone)
-
-    hours_of(desk, range(1_000, 3_800), add)
-    assert gone == ["fetched", *["pages"] * (clocks == 2), "sealed", "pending"]
-
-
-def test_an_expired_reading_is_still_named_after_a_boot_until_it_is_dropped():
-    desk = Desk()
-    hour = 0
-    while not desk.store.has_expired:
-        desk.now_s, hour = hour * HOUR_S, hour + 1
-        desk.add_reading(hour)
-    told = [desk.number_of(one) for one in desk.store.expired_readings()]
-    assert told == list(range(1, 47))
-    assert [desk.number_of(one) for one in desk.boot().expired_readings()] == told
-    assert desk.pending() == list(range(47, hour + 1))
+    assert gone == ["both", *["pages"] * are_pages_old, "sealed", "fetched"]
+    assert set(range(1_000, number)) <= set(desk.pending())
+    with pytest.raises(NoRoom):
+        desk.add_reading(number)
 
 
 def test_within_the_window_sealed_readings_go_before_one_is_refused_and_the_pending_among_them_stay():
@@ -97,14 +85,15 @@ def test_pages_of_the_window_are_never_given_up_and_never_take_all_the_room():
     assert desk.pages() == list(range(number))
 
 
-def test_a_month_that_cannot_seal_refuses_nothing_and_goes_on():
+def test_a_month_that_cannot_seal_but_has_flights_refuses_nothing_and_goes_on():
     desk = Desk(720)
 
     def add(hour):
         desk.add_page(hour)
         desk.store.note_fresh(800, desk.now_s)
         desk.add_reading(hour)
-        desk.store.drop_expired()
+        if hour % 500 == 0:
+            desk.fetch()
         if hour % 50 == 0:
             window = set(range(max(hour - 720, 0), hour + 1))
             assert window <= set(desk.pages()) and window <= set(desk.pending())

@@ -9,7 +9,6 @@ from frostline.formats.records import KeyRecord
 from frostline.sim.flash import deployed
 from tests.store.chips import BadFlash
 from tests.store.test_misreads import WRONG, misread_blocks
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 from tests.support.stored import blocks_of, held, registers_of, write_blocks
@@ -58,7 +57,7 @@ def used(host):
 def after_a_spell(patch, host, fault, number):
     hide_registers(patch, host, fault)
     host = host.reboot()
-    host.wait(3 * HOUR_S if host.mote.state.store.chip.is_frozen else 600)
+    host.wait(600)
     host.mote.state.save_state()
     return take_settings(host.reboot(), number)
 
@@ -73,13 +72,12 @@ def test_after_one_spell(host, monkeypatch, fault):
         write_blocks(host, 3)
 
 
-@known_bug("M35")
-def test_they_count_again_if_no_drone_came_meanwhile(host, monkeypatch):
+def test_the_key_counts_again_and_the_clock_is_in_doubt_if_no_drone_came_meanwhile(host, monkeypatch):
     with monkeypatch.context() as patch:
         hide_registers(patch, host := used(host), "noise")
         (host := host.reboot()).wait(600)
-    with promised():
-        assert has_settings(host.reboot(), 1)
+    mote = host.reboot().mote
+    assert mote.radio.layer.mesh_key == bytes([1]) * 16 and mote.clock.is_in_doubt
 
 
 @pytest.mark.parametrize("first_passes", [False, True])
@@ -96,14 +94,12 @@ def test_after_two(host, monkeypatch, first, second, first_passes):
     assert has_settings(host.reboot(), 3)
 
 
-@known_bug("M35")
 def test_nor_at_a_boot_that_can_read_only_the_old_ones(host, monkeypatch):
     with monkeypatch.context() as patch:
         host = after_a_spell(patch, used(host), "unreadable", 2)
     hide_registers(monkeypatch, host, "unreadable")
     host = host.reboot()
-    with promised():
-        assert has_settings(host, 2) or host.mote.clock.is_in_doubt
+    assert has_settings(host, 2) or host.mote.clock.is_in_doubt
 
 
 @pytest.mark.parametrize("stream", ["roster", "copies"])
@@ -116,7 +112,6 @@ def test_a_late_block_of_another_stream_does_not_rank_the_first_spell_higher(hos
     assert has_settings(host.reboot(), 3)
 
 
-@known_bug("M35")
 def test_nor_does_a_late_block_of_a_large_segment():
     config = replace(SURVEY.config_of(0), flash_bytes=4 * FLASH_BYTES)
     (host := used(MoteHost(BadFlash(deployed(flash_bytes=config.flash_bytes)), config=config))).wait(
@@ -126,11 +121,10 @@ def test_nor_does_a_late_block_of_a_large_segment():
     with pytest.MonkeyPatch.context() as patch:
         for number in 2, 3:
             host = after_a_spell(patch, host, "unreadable", number)
-    with promised():
-        assert has_settings(host.reboot(), 3)
+    assert has_settings(host.reboot(), 3)
 
 
-@pytest.mark.parametrize("wrong", ["noise", "zeros", pytest.param("ones", marks=known_bug("M35"))])
+@pytest.mark.parametrize("wrong", ["noise", "zeros", "ones"])
 def test_readings_that_are_misread_with_them_are_kept(host, monkeypatch, wrong):
     readings = {host.offer() for _ in range(100)}
     with monkeypatch.context() as patch:
@@ -139,5 +133,4 @@ def test_readings_that_are_misread_with_them_are_kept(host, monkeypatch, wrong):
         host = host.reboot()
         readings |= {host.offer() for _ in range(200)}
     host.wait(2 * HOUR_S)
-    with promised():
-        assert readings <= held(host.reboot()).keys()
+    assert readings <= held(host.reboot()).keys()

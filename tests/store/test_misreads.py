@@ -8,7 +8,6 @@ from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.retry import succeeds
 from frostline.sim.flash import blank
 from tests.store.chips import Logger, id_of
-from tests.support.known import known_bug, promised
 from tests.support.stored import address_of, blocks_of, lose
 
 SECTOR_BYTES = 512
@@ -50,11 +49,11 @@ def seal_while_misread(monkeypatch, logger, start, wrong, boots):
         if boots == "during":
             logger.boot()
         seal_and_settle(logger)
-        logger.store.try_bad_blocks()
+        logger.look_again()
     assert logger.pending
     if boots == "after":
         logger.boot()
-    logger.store.try_bad_blocks()
+    logger.look_again()
 
 
 @pytest.mark.parametrize("boots", ["never", "during", "after"])
@@ -68,12 +67,10 @@ def test_readings_that_were_misread_while_the_others_sealed_are_pending_again(mo
         assert logger.store.readings.settled == logger.store.readings.stream.end
 
 
-@known_bug("M35")
 def test_so_are_the_newest_if_a_boot_misread_them(monkeypatch):
     logger, sectors = backlog()
     seal_while_misread(monkeypatch, logger, sectors[-1], "noise", "during")
-    with promised():
-        logger.check()
+    logger.check()
 
 
 @cache
@@ -111,18 +108,18 @@ def test_no_misread_reading_is_erased_to_make_room(monkeypatch, wrong, history):
                 patch.undo()
             for _ in range(150):
                 log_at_once(logger, seals=True)
-        logger.store.try_bad_blocks()
+        logger.look_again()
         logger.check()
 
 
 def begin_at_the_first_copy(patch, readings, begin):
     add, awaited = readings.add, [next(readings.pending()).record]
 
-    def adding(record, now_s):
+    def adding(record, *others):
         if record in awaited:
             awaited.clear()
             begin()
-        return add(record, now_s)
+        return add(record, *others)
 
     patch.setattr(readings, "add", adding)
 
@@ -140,7 +137,7 @@ def test_a_boot_that_misreads_the_newest_readings_loses_none(monkeypatch, wrong,
                 logger.log()
             seal_and_settle(logger)
             logger.store.tidy(logger.now_s)
-    logger.store.try_bad_blocks()
+    logger.look_again()
     logger.check()
     logger.boot()
     logger.check()
@@ -156,7 +153,7 @@ def test_nor_one_that_misreads_all_of_a_later_segment_while_nothing_seals(monkey
         misread(patch, logger.flash, address_of(logger.store.readings.stream, BLOCK_BYTES), WRONG[wrong])
         logger.boot().readings.advance_settled()
     logger.check()
-    logger.store.try_bad_blocks()
+    logger.look_again()
     assert logger.store.readings.pending_count == 50
 
 
@@ -176,32 +173,31 @@ def test_nor_one_that_misreads_a_whole_block(monkeypatch, wrong, block, logs):
         seal_and_settle(logger)
         logger.log_segments(2 * (logs == "meanwhile"))
     logger.log_segments(2 * (logs == "afterwards"))
-    logger.store.try_bad_blocks()
+    logger.look_again()
     logger.store.tidy(logger.now_s)
     logger.check()
 
 
 @pytest.mark.parametrize("passes", [True, False])
 @pytest.mark.parametrize("wrong", WRONG)
-def test_an_expiry_waits_some_hours_for_readings_that_are_misread(monkeypatch, wrong, passes):
+def test_readings_that_are_misread_during_flights_stay_and_the_mote_logs_on(monkeypatch, wrong, passes):
     logger = Logger(blank(FLASH_BYTES))
     logger.log_segments(3)
     del logger.store.chip.free[3:]
     misread(monkeypatch, logger.flash, address_of(logger.store.readings.stream, SECTOR_BYTES), WRONG[wrong])
     logger.log_segments(6)
-    assert logger.expired
+    assert logger.flights and logger.store.bad_segments() == 1
     if passes:
         monkeypatch.undo()
-    for _ in range(3):
-        logger.store.try_bad_blocks()
-        logger.take_expired()
-        logger.log_segments(1)
-    assert not logger.store.chip.unread
-    if passes:
+        logger.look_again()
         logger.check()
+    logger.log_segments(6)
+    assert logger.store.bad_segments() == (not passes)
+    monkeypatch.undo()
+    logger.boot()
+    logger.check()
 
 
-@known_bug("M35")
 @pytest.mark.parametrize("is_whole", [False, True], ids=["a sector after its window", "a block since a boot"])
 def test_a_full_mote_drops_none_untold(monkeypatch, is_whole):
     logger = nearly_full().copy()
@@ -212,13 +208,10 @@ def test_a_full_mote_drops_none_untold(monkeypatch, is_whole):
             misread(patch, logger.flash, start + sector * SECTOR_BYTES, WRONG["noise"])
         logger.boot()
         logger.log_segments(5 if is_whole else 15)
-    logger.store.try_bad_blocks()
-    logger.take_expired()
-    with promised():
-        logger.check()
+    logger.look_again()
+    logger.check()
 
 
-@known_bug("M35")
 def test_a_full_mote_logs_on_when_a_block_that_it_uses_again_is_still_misread(monkeypatch):
     logger = nearly_full().copy()
     logger.store.tidy(logger.now_s)
@@ -226,8 +219,7 @@ def test_a_full_mote_logs_on_when_a_block_that_it_uses_again_is_still_misread(mo
     for sector in range(8):
         misread(monkeypatch, logger.flash, start + sector * SECTOR_BYTES, WRONG["noise"])
     logger.boot()
-    with promised():
-        assert succeeds(lambda: logger.log_segments(15), tries=1)
+    assert succeeds(lambda: logger.log_segments(15), tries=1)
 
 
 def misread_blocks(patch, flash, blocks, wrong):
@@ -256,25 +248,21 @@ def test_a_block_that_is_misread_through_boots_keeps_its_readings(
             if others_seal:
                 seal_and_settle(logger)
         store = logger.boot() if ends_at_a_boot else logger.store
-        store.try_bad_blocks()
+        logger.look_again()
         store.tidy(logger.now_s)
         logger.check()
         logger.boot()
         logger.check()
 
 
-def test_a_lost_block_is_sought_only_until_every_free_one_has_been_used():
+def test_a_block_that_is_really_lost_is_free_at_the_next_boot():
     logger = nearly_full().copy()
     logger.store.tidy(logger.now_s)
-    lose(logger.flash, blocks_of(logger.store.readings.stream)[:1])
-    for segments in 0, 3:
-        store = logger.boot()
-        logger.log_segments(segments)
-        store.tidy(logger.now_s)
-        assert (logger.boot().chip.is_wanted is None) == bool(segments)
+    lose(logger.flash, lost := blocks_of(logger.store.readings.stream)[:1])
+    chip = logger.boot().chip
+    assert lost[0] in chip.free and chip.is_damaged and not chip.unread
 
 
-@known_bug("M35")
 def test_a_block_that_comes_back_in_part_keeps_the_rest(monkeypatch):
     logger = Logger(blank(FLASH_BYTES))
     logger.log_segments(3)
@@ -285,8 +273,7 @@ def test_a_block_that_comes_back_in_part_keeps_the_rest(monkeypatch):
         store = logger.boot()
         patch.undo()
         misread(patch, logger.flash, block * BLOCK_BYTES + SECTOR_BYTES, WRONG["noise"])
-        store.try_bad_blocks()
+        logger.look_again()
         store.tidy(logger.now_s)
     logger.boot()
-    with promised():
-        logger.check()
+    logger.check()

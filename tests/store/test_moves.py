@@ -34,7 +34,7 @@ def has_sealed(logger):
 def operations_of_the_move(full):
     sound = full.copy()
     sound.log()
-    assert not sound.expired and not has_sealed(sound)
+    assert not sound.flights and not has_sealed(sound)
     return sound.flash.operations
 
 
@@ -77,11 +77,11 @@ def test_a_fault_at_any_write_of_a_move_and_a_cut_in_the_recovery_cost_nothing(
             fail_from(logger, operation)
         cut(logger, 1 + 7 * operation % (last - operation + 2), -operation)
         logger.log()
-        assert not (logger.expired and has_sealed(logger)), "a pending reading went before a sealed one"
+        assert not (logger.flights and has_sealed(logger)), "a pending reading went before a sealed one"
         logger.log_segments(2)
         logger.check()
         pending = [id_of(one) for one in logger.boot().readings.pending()]
-        assert logger.expired and len(pending) == len(set(pending))
+        assert logger.flights and len(pending) == len(set(pending))
 
 
 def test_a_move_ends_though_every_other_write_is_torn():
@@ -93,13 +93,13 @@ def test_a_move_ends_though_every_other_write_is_torn():
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_one_whose_room_torn_writes_have_taken_begins_again_and_expires_nothing(seed):
+def test_one_whose_room_torn_writes_have_taken_begins_again_and_needs_no_flight(seed):
     logger = about_to_move(FLASH_BYTES, 64).copy()
     for number in range(12):
         cut(logger, 9 if number == 0 else 3, 100 * seed + number)
     logger.log()
     logger.check()
-    assert not logger.expired
+    assert not logger.flights
 
 
 def test_an_empty_newest_block_does_not_make_the_segment_before_it_pass_for_moved():

@@ -19,7 +19,7 @@ from tests.support.bench import SIX
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import breaches
-from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page, trust_clock
+from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page
 
 KEYS = {"k": 12, "window_hours": 96}
 WIPE = {"at": 8, "kind": "wipe", "motes": [3], "until": 8.1}
@@ -153,7 +153,7 @@ def test_the_copies_of_the_oldest_pages_go_first_and_that_is_no_damage(refills):
 
 @pytest.mark.parametrize(("tick", "goes_first"), [(1, True), (10_000, False)])
 def test_a_new_copy_in_an_old_segment_outlasts_pages_from_before_the_window(tick, goes_first):
-    trust_clock(mote := MoteHost().mote)
+    mote = MoteHost().mote
     state, pages = mote.state, count(2)
 
     def copy(tick):
@@ -163,6 +163,7 @@ def test_a_new_copy_in_an_old_segment_outlasts_pages_from_before_the_window(tick
     def store_pages_until(is_done):
         while not is_done():
             state.clock.monotonic_s += HOUR_S
+            state.store.note_fresh(mote.config.readings_per_hour, state.now_s)
             store_page(mote, RoundName(next(pages), 1), 20)
 
     copy(0)

@@ -5,7 +5,9 @@ import random
 import pytest
 
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
+from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.entry import OVERHEAD_BYTES
+from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import PowerCut, blank, snapshot_of
 from tests.store.chips import Logger
 from tests.support.stored import address_of
@@ -64,12 +66,13 @@ def test_flipped_bits_never_give_a_wrong_record_a_seal_or_a_silent_loss(bits):
 
 
 @pytest.mark.parametrize("is_noise", [False, True])
-def test_any_image_boots_and_can_be_written(is_noise):
+def test_any_image_boots_and_is_left_alone_since_it_may_be_misread(is_noise):
     image = random.Random(7).randbytes(FLASH_BYTES) if is_noise else bytes(FLASH_BYTES)
-    assert Logger(snapshot_of(image)).store.chip.is_damaged
-    logger, _ = logged(50, 7, snapshot_of(image))
-    logger.boot()
-    logger.check()
+    store = (logger := Logger(snapshot_of(image))).store
+    assert store.chip.is_damaged and store.is_full(0) and store.bad_segments() == SEGMENTS
+    with pytest.raises(NoRoom):
+        logger.add_reading(1)
+    assert [one[1:] for one in logger.flash.snapshot()] == [one[1:] for one in snapshot_of(image)]
 
 
 def test_power_cuts_again_and_again_on_a_full_flash_lose_nothing_and_pass_for_no_damage():

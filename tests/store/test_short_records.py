@@ -2,23 +2,21 @@
 
 import pytest
 
-from frostline.formats.limits import HOUR_S
 from frostline.mote.store.registers import KEYS
 from frostline.mote.store.store import NoRoom
 from tests.store.desk import Desk, reading
 
 
 @pytest.mark.parametrize("size", [0, 8, 30])
-def test_a_lone_mote_takes_in_each_window_as_many_as_may_be_pending(size):
-    desk, expired = Desk(), 0
+def test_a_lone_mote_takes_between_flights_as_many_as_may_be_pending(size):
+    desk, between = Desk(), Desk().room.pending_max - 2 * 46
     desk.store.registers.put(KEYS, b"the key")
     desk.store.registers.copy_again()  # as a device does at its first start
-    for number in range(5 * desk.room.pending_max):
-        desk.now_s = number * 50 * HOUR_S // desk.room.pending_max
+    for number in range(5 * between):
         desk.store.add_reading(reading(number, size), desk.now_s)
-        expired += len(list(desk.store.expired_readings()))
-        desk.store.drop_expired()
-    assert expired
+        if number % between == 0:
+            desk.fetch()
+    assert desk.store.readings.pending_count < 5 * between
 
 
 @pytest.mark.parametrize("size", [0, 8, 30, 64])

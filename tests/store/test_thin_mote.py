@@ -19,6 +19,7 @@ from frostline.mote.sizes import room_of
 from frostline.sim.flash import MemoryFlash, PowerCut, deployed
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.simulator import Simulator
+from tests.support.mote_host import fetch_from
 from tests.support.stub_motes import scenario
 
 BENCH = {"motes": 15, "neighbours": 8, "loss": 0.05, "quorum": 6, "holders": 3}
@@ -170,12 +171,17 @@ def test_numbers_are_consecutive_within_a_boot_and_tell_of_refusals():
     assert [numbers.surely_before(numbers.number_in(salt)) for salt in salts] == [0, 1, 2, 3, 0]
 
 
-def test_a_reading_expires_only_for_room_and_is_never_dropped_untold_whenever_the_power_fails():
+def test_a_reading_is_erased_only_if_fetched_and_never_untold_whenever_the_power_fails():
     lone = Lone()
-    readings = [lone.offer(after_s=HOUR_S / 8) for _ in range(2_700)]
+    readings = [lone.offer(after_s=HOUR_S / 8) for _ in range(2_400)]
     assert lone.told == []
-    snapshot, now_s, expiries = lone.flash.snapshot(), lone.now_s, 0
-    for operations in range(1, 700, 7):
+    fetch_from(lambda frame: list(lone.mote.handle_request(frame, lone.now_s)), lone.config, lone.now_s)
+    lone.mote.notices.clear()  # which the host does not live to take
+    unfetched = [lone.offer() for _ in range(10)]
+    while len(lone.mote.state.store.chip.free) > 2:
+        lone.offer()
+    snapshot, now_s, erasures = lone.flash.snapshot(), lone.now_s, 0
+    for operations in range(1, 1_400, 14):
         lone.flash.restore(snapshot)
         lone.now_s, lone.told = now_s, []
         lone.boot()
@@ -185,7 +191,8 @@ def test_a_reading_expires_only_for_room_and_is_never_dropped_untold_whenever_th
                 lone.offer()
         lone.boot()
         lone.offer(after_s=300)
-        expired = {notice.reading for notice in lone.told}
-        assert all(lone.mote.source.is_pending(one) != (one in expired) for one in readings[:200:23])
-        expiries += bool(expired)
-    assert 10 < expiries < 100
+        told = {notice.reading for notice in lone.told}
+        erased = {one for one in readings[:200:23] if not lone.mote.source.is_pending(one)}
+        assert erased <= told and all(map(lone.mote.source.is_pending, unfetched))
+        erasures += bool(erased)
+    assert 10 < erasures < 100

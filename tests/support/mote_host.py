@@ -14,13 +14,15 @@ from frostline.drone.coverage import date_of
 from frostline.drone.dump import judged, take_all
 from frostline.drone.state import SurveyState
 from frostline.drone.verdicts import window_start_s
-from frostline.drone.visit_client import VisitContext, run_dialogue, visit_mote
+from frostline.drone.visit_client import VisitClient, VisitContext, run_dialogue, visit_mote
 from frostline.formats.answer import NONCE_BYTES, Answer, FlightId
 from frostline.formats.frames import Message, open_frame, pack_frame
 from frostline.formats.limits import HOUR_S
+from frostline.formats.reading import reading_id
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import TimeSync, in_pieces
 from frostline.mote.mote import Mote
+from frostline.mote.notices import id_in
 from frostline.mote.openings import LATEST
 from frostline.mote.ports import Flash, MoteFactory, ReadingEvent, Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -81,6 +83,18 @@ def call_on(
     business = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context)
     answer = run_dialogue(visit_mote(context, config.mote, business), ask)
     return answer and next(judged(context, [answer]))
+
+
+def fetch_from(ask: Callable[[bytes], list[bytes]], config: MoteConfig, now_s: float) -> list[str]:
+    """As the testbed's drone does. Return the readings that it has archived."""
+    survey: Any = _OneKey(config)
+    state, notices = SurveyState.at_deployment(config.deployed), {}
+    context = VisitContext(survey, state, lambda: now_s, window_start_s(survey, now_s), 1, pace=TESTBED_PACE)
+    take = partial(take_all, FlightId(now_s, bytes(NONCE_BYTES)), context, notices=notices)
+    answer = run_dialogue(visit_mote(context, config.mote, take), ask)
+    for notice in notices.values():
+        run_dialogue(visit_mote(context, config.mote, partial(VisitClient.fetch, request=notice)), ask)
+    return [reading_id(one.raw) for one in answer.readings] if answer else []
 
 
 def pull(mote: Mote, config: MoteConfig, clock_s: float) -> Answer:
@@ -153,17 +167,25 @@ class MoteHost:
         return self.call("submit_reading", payload)
 
     def offer_a_segment(self) -> str:
-        """A reading, and then enough to close its segment, so that it can expire."""
+        """A reading, and then enough to close its segment, so that it can be erased."""
         return next(iter([self.offer() for _ in range(SEGMENT_READINGS + 1)]))
 
-    def expired_for_room(self) -> list[str]:
-        """What gives way to more readings, once no segment is free. Only a full segment can."""
-        told = len(self.notices)
+    def erased_for_room(self) -> list[str]:
+        """The pending readings that give way to more, once no segment is free. Only a full segment can."""
+        before = self.pending()
         del self.mote.state.store.chip.free[1:]
         with suppress(Refused):
             for _ in range(SEGMENT_READINGS):
                 self.offer()
-        return [reading for reading, state in self.notices[told:] if state == "expired"]
+        left = set(self.pending())
+        return [one for one in before if one not in left]
+
+    def pending(self) -> list[str]:
+        return [id_in(one.record) for one in self.mote.state.store.readings.pending()]
+
+    def fetch(self) -> list[str]:
+        """A flight archives its readings, and says so. Return those."""
+        return fetch_from(self.ask, self.config, min(max(self.clock_s, 0), LAST_S - 1))
 
     def hear(self, sender: int, message: Message) -> None:
         frame = pack_frame(self.config.mesh_key, sender, 0, message)

@@ -31,11 +31,6 @@ def store_page(mote: Mote, name: RoundName, batches: int = 1, can_seal: bool = T
     return positions
 
 
-def trust_clock(mote: Mote) -> None:
-    """Until its next boot a second clock agrees with its own, as a daemon's uptime would."""
-    mote.state.store.ages.hold_to(lambda: mote.state.now_s, mote.state.now_s)
-
-
 def vote_in(host: MoteHost, nonce: int, batches: int = 1) -> list[int]:
     """Round n follows round n - 1. Forty batches fill a block."""
     host.wait(60)

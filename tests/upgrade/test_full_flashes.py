@@ -5,11 +5,9 @@ import json
 import pytest
 
 from frostline.formats.limits import HOUR_S
-from frostline.mote.ports import Refused
 from frostline.sim.flash import MemoryFlash, snapshot_of
-from tests.store.chips import BadFlash
+from tests.store.chips import BadFlash, id_of
 from tests.store.test_misreads import misread_blocks
-from tests.support.known import known_bug, promised
 from tests.support.mote_host import MoteHost
 from tests.support.stored import address_of, blocks_of, held, overwrite, seal_all
 from tests.upgrade.seasons import unpack
@@ -27,32 +25,46 @@ def test_it_opens_whole_and_logs_again(name, tmp_path):
     host, fates = boot(name, tmp_path)
     pending = {one for one, fate in fates.items() if fate == "pending"}
     assert pending == {one for one, is_sealed in held(host).items() if not is_sealed}
-    if name == "stuck":  # it has no free segment, and its sensor hears of an expiry before the erasure
-        with pytest.raises(Refused):
-            host.offer()
+    fetched = set(host.fetch())
     for _ in range(200):
         host.wait(HOUR_S / 40)
         pending.add(host.offer())
-    expired = {one for one, fate in host.notices if fate == "expired"}
-    assert expired and held(host) == dict.fromkeys(pending - expired, False)
-    assert host.mote.source.pending_count == len(pending - expired)
+    left = set(host.pending())
+    assert pending - fetched <= left < pending and held(host) == dict.fromkeys(left, False)
+    assert host.mote.source.pending_count == len(left)
 
 
 @pytest.mark.parametrize("hit", [1, 20])
-def test_a_zero_that_follows_damage_is_no_seal_and_other_seals_stay(hit, tmp_path):
+def test_a_zero_that_follows_damage_is_no_seal(hit, tmp_path):
     host, fates = boot("young", tmp_path)
     stream, readings = host.mote.state.store.readings.stream, list(fates)
-    assert held(host) == {one: fate == "sealed" for one, fate in fates.items()}
     overwrite(host.flash, address_of(stream, list(stream.entries())[hit + 1].position) - 19, bytes(20))
     host = host.reboot()
-    sealed = readings[: min(hit, 3)]
     del readings[hit]
-    assert held(host) == {one: one in sealed for one in readings}
+    assert held(host) == dict.fromkeys(readings, False)
     seal_all(host)
     assert held(host.reboot()) == dict.fromkeys(readings, True)
 
 
-@pytest.mark.parametrize("wrong", ["noise", "zeros", pytest.param("ones", marks=known_bug("M35"))])
+def test_no_value_of_a_pending_readings_flag_is_a_seal(tmp_path):
+    host, fates = boot("young", tmp_path)
+    stream, snapshot = host.mote.state.store.readings.stream, host.flash.snapshot()
+    position = next(one.position for one in stream.entries() if fates[id_of(one)] == "pending")
+    for value in range(256):
+        overwrite(flash := MemoryFlash(snapshot), address_of(stream, position), bytes([value]))
+        assert MoteHost(flash, host.clock_s).pending() == list(fates)
+
+
+def test_its_seals_that_had_not_settled_are_made_again_and_then_last(tmp_path):
+    host, fates = boot("young", tmp_path)
+    assert "sealed" in fates.values() and held(host) == dict.fromkeys(fates, False)
+    seal_all(host)
+    for _ in range(2):
+        (host := host.reboot()).wait(HOUR_S)
+        assert held(host) == dict.fromkeys(fates, True) and not host.pending()
+
+
+@pytest.mark.parametrize("wrong", ["noise", "zeros", "ones"])
 def test_a_block_that_its_first_boot_misreads_keeps_its_readings(wrong, tmp_path, monkeypatch):
     host, fates = boot("young", tmp_path)
     flash = BadFlash(snapshot_of(next(tmp_path.rglob("young.img")).read_bytes()))
@@ -62,5 +74,4 @@ def test_a_block_that_its_first_boot_misreads_keeps_its_readings(wrong, tmp_path
         for _ in range(3):
             host.offer_a_segment()
     host.wait(2 * HOUR_S)
-    with promised():
-        assert {one for one, fate in fates.items() if fate == "pending"} <= held(host.reboot()).keys()
+    assert {one for one, fate in fates.items() if fate == "pending"} <= held(host.reboot()).keys()

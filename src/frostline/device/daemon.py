@@ -42,20 +42,20 @@ from frostline.mote.events import (
     DamageFound,
     MoteEvent,
     ReadingRefused,
-    ReadingsExpired,
     TwinFound,
     VisitRefused,
 )
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.retry import succeeds
+from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.registers import FATES
 from frostline.mote.time.clock import LAST_S
 
 # A neighbour's daemon needs so long, however fast a bench's clock runs. Earlier repeats would only delay it.
 _ANSWER_REAL_MS = 10
 _ANSWER_MS_MAX = 1_000  # by that clock, or each lost frame would cost too long
-_WARNED_OF = ClockGap, DamageFound, ReadingRefused, ReadingsExpired, TwinFound
+_WARNED_OF = ClockGap, DamageFound, ReadingRefused, TwinFound
 _TEND_EVERY_REAL_S = 10.0
 _SAVE_EVERY_S = HOUR_S // 2
 _SET_BACK_REAL_S_MAX = 10.0  # that leaves a reading's time good to a minute
@@ -110,6 +110,13 @@ def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Call
     return radio_opener(spec, settings.config.mote)
 
 
+def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
+    """A fetched reading is pending. Once it is erased it is only in the archive, and never seals."""
+    if fate != "fetched":
+        return {"state": fate}
+    return {"state": "pending", "fetched": True} | ({} if may_be_kept else {"erased": True})
+
+
 class Daemon:
     """Boots the mote when it is made, and is its host's `Outputs`.
 
@@ -151,13 +158,10 @@ class Daemon:
         saved = self._mote.state.store.registers
         self._own = OwnIndex(self._mote.source, self._mote.state.store)
         self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
-        with suppress(OSError):
-            while self._mote.source.retell():  # before any call can erase those readings
-                self.notify(self._mote.notices)
-                self._mote.notices.clear()
+        self._note_fates()
         self._saved_s = self._mote.state.now_s
-        ages = self._mote.state.store.ages
-        ages.hold_to(lambda: uptime_s() * settings.clock.speed, self._mote.state.now_s)
+        booted_s = uptime_s()
+        self._mote.attach_uptime(lambda: int((uptime_s() - booted_s) * settings.clock.speed))
         self._mote.radio.answer_ms = int(min(_ANSWER_REAL_MS * settings.clock.speed, _ANSWER_MS_MAX))
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
@@ -184,6 +188,15 @@ class Daemon:
     def _open_checked(self, open_radio: Callable[[], Radio], spec: str) -> Radio:
         self._binding.check(eui64_of(spec))
         return open_radio()
+
+    def _note_fates(self) -> None:
+        """All that the mote has yet to tell, before any call can erase those readings."""
+        has_more = self._mote.source.late.has_untold or bool(self._mote.notices)
+        with suppress(OSError):
+            while has_more:
+                has_more = self._mote.source.late.tell_more()
+                self.notify(self._mote.notices)
+                self._mote.notices.clear()
 
     def _has_lost_time(self) -> bool:
         """At the boot. A clock with no battery starts again from 1970, or from a time that was saved.
@@ -255,6 +268,9 @@ class Daemon:
         clock_s, is_steady = self._pace.read(read_clock)
         if self._keeps_pace and not is_steady:
             self._mote.source.stamps.end_run()
+            if self._pace.has_stepped():
+                self._mote.clock.has_stepped = True
+                self._mote.doubt_clock()
         return clock_s
 
     def _take_frame(self, sender: int, frame: bytes) -> None:
@@ -267,6 +283,7 @@ class Daemon:
             self._outages.note()
             self._keys.note_request(frame, mote.config.own_key)
             self._radio.send(reply, DRONE)
+            self._note_fates()
         elif not self._keeps_out():
             opened = mote.radio.opened
             mote.receive_frame(sender, frame, self._clock.now_s())
@@ -320,24 +337,48 @@ class Daemon:
         if self._fates.states.get(reading) == "sealed":
             return {"state": "sealed"}
         try:
-            if self._own.is_pending(reading):  # even one that expired, after a rollback
-                return {"state": "pending"}
-            if state := self._fates.state_of(reading):
-                return {"state": state}
-            if self._own.is_sealed(reading):
-                return {"state": "sealed"}
-            if self._mote.state.store.chip.unread or self._awaits_a_block:
+            if self._own.is_pending(reading):  # even one that an earlier release called expired
+                return _reply_of("fetched" if self._is_fetched(reading) else "pending", may_be_kept=True)
+            if (state := self._fates.state_of(reading)) != "sealed" and self._own.is_sealed(reading):
+                state = "sealed"
+            if state:
+                return _reply_of(state, self._may_hide_readings())
+            if self._may_hide_readings():
                 raise OSError("it may be in a segment that cannot be read")
         except OSError:
             with suppress(UserError):
                 if state := self._fates.state_of(reading):
-                    return {"state": state}
+                    return _reply_of(state, may_be_kept=True)
             failure = self._flash.last_error
             why = f"the flash failed: {failure}" if failure else "it may be in a block that looks damaged"
             return {"error": f"{why}; ask again later"}
         except UserError as error:
             return {"error": str(error)}
         return {"state": "unknown"}
+
+    def _is_fetched(self, reading: str) -> bool:
+        """Of a pending reading. The file is searched only if the newest fates may be too few to say."""
+        if reading in self._fates.states or len(self._fates.states) < KEPT:
+            return self._fates.states.get(reading) == "fetched"
+        with suppress(UserError):
+            return self._mote.source.fetched_count > 0 and self._fates.state_of(reading) == "fetched"
+        return False
+
+    def _may_hide_readings(self) -> bool:
+        store = self._mote.state.store
+        return bool(store.chip.unread or store.readings.with_holes()) or self._awaits_a_block
+
+    def _store_troubles(self) -> Iterator[str]:
+        state = self._mote.state
+        if state.store.is_full(state.now_s):
+            yield "its flash is full, so it refuses readings until some seal or are fetched; fly over it"
+        if bad := state.store.bad_segments():
+            yield (
+                f"{bad} of the {SEGMENTS} segments of its flash are damaged or worn, and are left as they"
+                " are in case they hide readings; if this lasts, fly over it and then replace the flash"
+            )
+        if state.store.are_keys_in_doubt:
+            yield "its newest key may be on flash that it cannot read, so it is out of the mesh; fly over it"
 
     def _flash_trouble(self) -> str:
         is_failing = not succeeds(self._flash.check, tries=1) or self._mote.is_flash_failing
@@ -359,7 +400,7 @@ class Daemon:
         hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
         fates = list(self._fates.states.values())
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
-        troubles.append(self._binding.trouble)
+        troubles += [*self._store_troubles(), self._binding.trouble]
         if mote.state.is_disowned and not self._binding.is_another_board:
             troubles.append(
                 "another device has its id, so it only relays; fly over each while the other is off, then"
@@ -382,6 +423,7 @@ class Daemon:
             "neighbours": len(mote.radio.neighbours.heard_lately()),
             "in_round": mote.rounds.is_in_round(),
             "pending": mote.source.pending_count,
+            "fetched": mote.source.fetched_count,
             "sealed": fates.count("sealed"),
             "expired": fates.count("expired"),
             "of_latest": len(fates) if len(fates) >= KEPT else None,

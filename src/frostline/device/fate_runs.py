@@ -12,9 +12,11 @@ from frostline.formats.numbers import number_in
 from frostline.formats.reading import salt_of, stamp_s_of
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 
-_RUN = Struct(">QII")  # the first is whether it has sealed, its first number, and its count
+_RUN = Struct(">QII")  # the first has the bits of its fate, its first number, and its count
 _COUNTS = 1 << 28
 _SEALED = 1 << 63
+_FETCHED = 1 << 27
+_BITS = {"sealed": _SEALED, "fetched": _FETCHED, "expired": 0}
 RUN_BYTES = _RUN.size
 RUNS_MAX = (RECORD_BYTES_MAX - 1) // RUN_BYTES
 
@@ -54,7 +56,7 @@ def runs_of(fates: Iterable[tuple[str, str]], known: Iterable[Run] = ()) -> list
 
 def pack_runs(runs: Iterable[Run]) -> bytes:
     return b"".join(
-        _RUN.pack(_SEALED * (state == "sealed") + first * _COUNTS + last - first, *times_s)
+        _RUN.pack(_BITS[state] + first * _COUNTS + last - first, *times_s)
         for state, first, last, *times_s in runs
     )
 
@@ -63,7 +65,6 @@ def parse_runs(packed: bytes) -> list[Run]:
     runs = []
     for head, earliest_s, latest_s in _RUN.iter_unpack(packed[: len(packed) // RUN_BYTES * RUN_BYTES]):
         first, more = divmod(head % _SEALED, _COUNTS)
-        runs.append(
-            Run("sealed" if head >= _SEALED else "expired", first, first + more, earliest_s, latest_s)
-        )
+        state = "sealed" if head >= _SEALED else "fetched" if more >= _FETCHED else "expired"
+        runs.append(Run(state, first, first + more % _FETCHED, earliest_s, latest_s))
     return runs

@@ -1,4 +1,4 @@
-"""The final states of a mote's readings, kept for a sensor that asks late.
+"""Which of a mote's readings are sealed or fetched, kept for a sensor that asks late.
 
 A mote forgets a reading when it needs the room. This file never does.
 A mote runs on while it cannot be read or written, says so, and keeps the new fates on its flash as runs.
@@ -23,7 +23,7 @@ from frostline.errors import UserError
 from frostline.mote.ports import ReadingEvent
 
 KEPT = 10_000  # the newest are in RAM too, and the file has room for as many more
-_STATES = "sealed", "expired"  # the first outranks the second
+_STATES = "sealed", "fetched", "expired"  # each outranks the later ones. Only earlier releases wrote the last
 _LINE_BYTES_MAX = 41
 _PIECE_BYTES = 1 << 20
 _RUN_LINE = re.compile(rb"\n#([0-9a-f]{%d})([0-9a-f]{6})" % (2 * RUN_BYTES))
@@ -32,7 +32,7 @@ _log = logging.getLogger("frostline.mote")
 
 
 class Fates:
-    """`states` maps the newest readings' ids to "sealed" or "expired", oldest first.
+    """`states` maps the newest readings' ids to their fates, oldest first.
 
     `on_flash` is what was last given to `put_on_flash`, which may raise `OSError`.
     """
@@ -91,7 +91,7 @@ class Fates:
                 text = b""
                 while state != "sealed" and (piece := file.read(_PIECE_BYTES)):
                     text = text[-_LINE_BYTES_MAX:] + piece
-                    state = next((one for one in _STATES if start + one.encode() in text), state)
+                    state = _best(state, *(one for one in _STATES if start + one.encode() in text))
                     for line in _RUN_LINE.finditer(text):
                         packed = bytes.fromhex(line[1].decode())
                         runs += parse_runs(packed) if _run_line(packed) == line[0] else ()
@@ -102,7 +102,7 @@ class Fates:
         found = {state, *(run.state for run in runs if run.includes(reading))}
         if failure and not any(found):
             raise UserError(f"{self._path} cannot be read: {failure}") from failure
-        return next((one for one in _STATES if one in found), None)
+        return _best(*found)
 
     def _read_newest(self) -> dict[str, str]:
         try:
@@ -113,7 +113,7 @@ class Fates:
         states: dict[str, str] = {}
         for line in tail.decode(errors="replace").split("\n")[1:]:
             reading, _, state = line.partition(" ")
-            if state in _STATES and states.get(reading) != "sealed":  # or it is torn
+            if state == _best(state, states.get(reading)):  # or it is torn
                 states[reading] = state
         return states
 
@@ -139,8 +139,16 @@ def _tail_of(file: BinaryIO, most_bytes: int) -> tuple[int, bytes]:
 
 
 def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, str]:
-    """A rollback of the flash gives a reading a second fate. If either is a seal, it has sealed."""
-    return {reading: state for reading, state in fates if known.get(reading) not in (state, "sealed")}
+    """Those that outrank what is known."""
+    news: dict[str, str] = {}
+    for reading, state in fates:
+        if _best(state, old := news.get(reading) or known.get(reading)) != old:
+            news[reading] = state
+    return news
+
+
+def _best(*states: str | None) -> str | None:
+    return next((one for one in _STATES if one in states), None)
 
 
 def _run_line(packed: bytes) -> bytes:

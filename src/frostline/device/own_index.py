@@ -51,7 +51,7 @@ class OwnIndex:
 
     def _is_due(self, one: Entry) -> bool:
         readings = self._store.readings
-        if one.is_flagged or one.position < max(readings.settled, readings.expired):
+        if one.is_flagged or readings.is_settled(one.position):
             return False
         if not (first := next(readings.pending(one.position), None)) or first.position != one.position:
             raise OSError("it was there a moment ago")
@@ -105,9 +105,10 @@ class _Index:
                 continue
             first = stream.start_of(segment)
             known, start = self._read.get(segment.number, (segment, first))
-            start = max(start if known is segment else first, readings.settled * self._is_of_pending)
+            unsettled = readings.unsettled_from(segment)
+            start = max(start if known is segment else first, unsettled * self._is_of_pending)
             end = min(first + stream.segment_bytes, stream.end)
-            is_whole, self._unflagged = start <= max(first, readings.settled), 0
+            is_whole, self._unflagged = start <= unsettled, 0
             for at in range(start - start % BLOCK_BYTES, end if start < end else 0, BLOCK_BYTES):
                 found += self._read_block(max(at, start))
             self._read[segment.number] = segment, end

@@ -47,6 +47,7 @@ _ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-o
 _COPIED_WITHIN_S = 50 * HOUR_S  # of its name, so the last visit had the copies of any older page
 _OPENING_S_MAX = 20
 _SWITCHED_ON_WITHIN_S = HOUR_S // 2  # of hour 0, which leaves no time to seal and then be set up again
+_UNKNOWN = None, b""  # of a reading that the archive lacks
 _SINCE_THE_NOTICE = 1  # any tick will do
 
 
@@ -182,23 +183,29 @@ class Collector:
         # One with an earlier stamp is at worst fetched again.
         self._listed_since_s[mote] = self._starts.visited_s[mote] - HOUR_S if is_recent else -inf
         listed = Counter(short_id for listing in listings for short_id, _ in listing.heads if short_id)
-        are_sealed = self._own_in_archive(mote) if listed else {}
-        left = set()
+        archived = self._own_in_archive(mote) if listed else {}
+        left, cuts = set(), list[bytes]()
         for listing in listings:
             places = []
             for place, (short_id, marks) in enumerate(listing.heads):
                 is_sealed = bool(marks & FLAGGED)
                 # Two readings may share a short id. So all but a plain match is fetched.
-                if short_id and (listed[short_id] > 1 or are_sealed.get(short_id) != is_sealed):
+                if short_id and (listed[short_id] > 1 or archived.get(short_id, _UNKNOWN)[0] != is_sealed):
                     if is_sealed and not sealed_too:
                         left.add(short_id)
                     else:
                         places.append(place)
-            yield from read_records(client, listing, places, partial(self._take_own, mote))
+            given: list[bytes] = []
+            yield from read_records(client, listing, places, partial(self._take_own, mote, given))
+            by_place = dict(zip(places, given, strict=True))
+            cuts[-1:] = [  # a listing begins with the last entry of the one before
+                by_place.get(place) or archived.get(short_id, _UNKNOWN)[1]
+                for place, (short_id, _) in enumerate(listing.heads)
+                if short_id
+            ]
         self._left[mote] = left
-        # Its next visit can tell whose notice this was only if this one has a date.
-        if listed and not left and client.was_told_time:
-            yield from client.fetch(ArchivedNotice(end))
+        if listed and not left:
+            yield from client.fetch(ArchivedNotice(end, is_recent, zlib.crc32(b"".join(cuts))))
 
     def _sent_its_last_notice(self, client: VisitClient) -> bool:
         """Whether its last visit was a whole one for this archive. Pages tell what has sealed since."""
@@ -214,20 +221,21 @@ class Collector:
         has_waited = any(flight < self._flight - 1 for flight in flights)  # so no page of the last one told
         return has_waited and client.freshness.pending - new < len(flights)
 
-    def _own_in_archive(self, mote: int) -> dict[bytes, bool]:
-        """By short id of those that it may have listed: whether it is known to have sealed.
+    def _own_in_archive(self, mote: int) -> dict[bytes, tuple[bool, bytes]]:
+        """By short id of those that it may have listed: whether it is known to have sealed, and its bytes.
 
         What it gave an earlier flight lies before the notice, so one with that id after it is another.
         """
         found = self._archive.recent_readings_of(mote, since_s := self._listed_since_s[mote])
-        return {
-            page_log.short_id_in(page_log.cut_reading(raw_of(one.reading, one.payload))): one.state
-            == "sealed"
+        readings = [
+            (one.state == "sealed", page_log.cut_reading(raw_of(one.reading, one.payload)))
             for one, flight in zip(found.rows(), found.flight, strict=True)
             if since_s == -inf or one.batch or flight == self._flight
-        }
+        ]
+        return {page_log.short_id_in(cut): (is_sealed, cut) for is_sealed, cut in readings}
 
-    def _take_own(self, mote: int, items: list[Item]) -> None:
+    def _take_own(self, mote: int, given: list[bytes], items: list[Item]) -> None:
+        given += [cut for cut, _ in items]
         readings = ((page_log.whole_reading(cut), marks & FLAGGED) for cut, marks in items)
         with self._archive.saving():
             self._archive.add_readings(
@@ -239,10 +247,11 @@ class Collector:
     def with_readings_left(self) -> list[int]:
         """The motes with sealed readings of their own that no page has given."""
         return [
-            mote
-            for mote, left in self._left.items()
-            if left and not all(map(self._own_in_archive(mote).get, left))
+            mote for mote, left in self._left.items() if left and not left <= self._sealed_in_archive(mote)
         ]
+
+    def _sealed_in_archive(self, mote: int) -> set[bytes]:
+        return {short_id for short_id, (is_sealed, _) in self._own_in_archive(mote).items() if is_sealed}
 
     def end_visit(self, mote: int, end: VisitEnd) -> None:
         self.heard[mote] = end

@@ -5,6 +5,7 @@ flight bears the instant at which it began, so a quorum of them must decode all 
 """
 
 import random
+import zlib
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
@@ -16,7 +17,7 @@ from frostline.drone.decode import decode
 from frostline.drone.page_cover import coverages
 from frostline.drone.runs import MoteLog
 from frostline.drone.state import SurveyState
-from frostline.drone.streams import pack_items, read_stream
+from frostline.drone.streams import joined, pack_items, read_listings, read_stream
 from frostline.drone.verdicts import window_start_s
 from frostline.drone.visit_client import (
     Dialogue,
@@ -25,9 +26,9 @@ from frostline.drone.visit_client import (
     visit_mote,
 )
 from frostline.formats.answer import NONCE_BYTES, Answer, FlightId, pack_answer, parse_answer
-from frostline.formats.page_log import COPIES, PAGES, READINGS, is_copy
+from frostline.formats.page_log import COPIES, FLAGGED, PAGES, READINGS, is_copy
 from frostline.formats.survey import Survey
-from frostline.formats.visit import HAS_COPIES, LogRequest
+from frostline.formats.visit import HAS_COPIES, ArchivedNotice, LogRequest
 
 _TRIES = 1  # a testbed's link loses nothing
 
@@ -57,6 +58,7 @@ class Drone:
         self._survey = survey
         self._rng = rng
         self._pace = pace
+        self._notices: dict[int, ArchivedNotice] = {}  # by mote that has given a pending reading
 
     def fly(
         self, motes: Sequence[int], link: MeshLink, roll_call: bool, briefs: Collection[int] | None = None
@@ -66,6 +68,7 @@ class Drone:
         for dump in self.pull(motes, link):
             answered.append(dump.mote)
             yield dump
+        self.tell_archived(link)
         if roll_call:
             self.call_roll(answered, link, briefs)
 
@@ -87,7 +90,18 @@ class Drone:
             for again in self._pull(flight, list(answers), link):
                 if again.current:
                     answers[again.mote] = again
+                self._notices.pop(again.mote, None)  # it may be of the answer that is not kept
         return list(answers.values())
+
+    def tell_archived(self, link: MeshLink) -> None:
+        """Call it once the answers are stored, since a full mote may then erase its pending readings."""
+        context, notices, self._notices = self._context(link.now_s(), link), self._notices, {}
+
+        def tell(client: VisitClient) -> Dialogue[object]:
+            return client.fetch(notices[client.mote])
+
+        for _ in visit_all(link, sorted(notices), lambda mote: visit_mote(context, mote, tell)):
+            pass
 
     def call_roll(
         self, answered: Collection[int], link: MeshLink, briefs: Collection[int] | None = None
@@ -112,20 +126,31 @@ class Drone:
     def _pull(self, flight: FlightId, motes: Sequence[int], link: MeshLink) -> Iterator[MoteDump]:
         context = self._context(flight.at_s, link)
         trusted = [mote for mote in motes if not self.rosters.is_shut_out(mote)]
-        take = partial(take_all, flight, context)
+        take = partial(take_all, flight, context, notices=self._notices)
         for one in judged(context, visit_all(link, trusted, lambda mote: visit_mote(context, mote, take))):
             yield MoteDump(one.mote, pack_answer(self._survey, one), one.current, one.horizon_s)
 
 
-def take_all(flight: FlightId, context: VisitContext, client: VisitClient) -> Dialogue[Answer]:
-    """A visit that takes all that the mote has to give. Its answer is yet to be `judged`."""
+def take_all(
+    flight: FlightId,
+    context: VisitContext,
+    client: VisitClient,
+    notices: dict[int, ArchivedNotice] | None = None,
+) -> Dialogue[Answer]:
+    """A visit that takes all that the mote has to give. Its answer is yet to be `judged`.
+
+    If it gives a pending reading, `notices` gets what the mote may be told once the answer is stored.
+    """
     yield from client.synchronise()
     flash_bytes = context.survey.flash_bytes
     pages = yield from read_stream(client, LogRequest(PAGES, 0), flash_bytes)
     if client.freshness.marks & HAS_COPIES:  # a file has them before the pages, where they break no run
         copies = yield from read_stream(client, LogRequest(COPIES, 0), flash_bytes)
         pages = [(record, 0) for record, _ in copies if is_copy(record)] + pages
-    readings = yield from read_stream(client, LogRequest(READINGS, 0), flash_bytes)
+    listings, end = yield from read_listings(client, LogRequest(READINGS, 0), flash_bytes)
+    readings = joined(listings)
+    if notices is not None and any(cut and not marks & FLAGGED for cut, marks in readings):
+        notices[client.mote] = ArchivedNotice(end, 0, zlib.crc32(b"".join(cut for cut, _ in readings)))
     told = client.mote, min(client.freshness.roster_version, 0xFFFF), date_of(context.now_s())
     horizon_s = client.horizon_s
     return Answer(flight, False, horizon_s, *told, pack_items(pages), pack_items(readings), horizon_s)

@@ -77,7 +77,12 @@ def read_listings(
 def read_stream(client: VisitClient, request: LogRequest, flash_bytes: int) -> Dialogue[list[Item]]:
     """All its items, the end among them."""
     listings, _ = yield from read_listings(client, request, flash_bytes)
-    items = listings[0].heads
+    return joined(listings)
+
+
+def joined(listings: list[Listing]) -> list[Item]:
+    """The items of listings that follow each other, each once."""
+    request, items = listings[0]
     for _, ((first, marks), *others) in listings[1:]:
         last, last_marks = items[-1]
         if request.form == OUTLINE and _is_section(first) and _is_section(last):

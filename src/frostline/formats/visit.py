@@ -122,11 +122,16 @@ class LogRequest(NamedTuple):
     picked: bytes = b""  # if not empty, a bitmap of the entries that are wanted, lowest bit first
 
 
-@named("position")
+@named("position is_recent digest")
 class ArchivedNotice(NamedTuple):
-    """The archive has the mote's own readings from before that position. The reply is empty `Data`."""
+    """The archive has the mote's own readings from before that position. The reply is empty `Data`.
+
+    The mote may erase them on this word, so it believes it only if it finds the same `digest` on its flash.
+    """
 
     position: int
+    is_recent: int = 0  # the drone has listed only the readings since the last notice
+    digest: int = 0  # the CRC-32 of those that it has listed, one after another, as the archive has them
 
 
 @named("epoch is_in_use roster_version body", bytes)

@@ -164,14 +164,6 @@ class ReadingRefused(NamedTuple):
     reason: str
 
 
-@named("readings sent")
-class ReadingsExpired(NamedTuple):
-    """So many old readings gave way unsealed. Of those, `sent` were in a round since the boot."""
-
-    readings: int
-    sent: int
-
-
 @named("version members is_member")
 class RosterAdopted(NamedTuple):
     """A newer roster is durable on this mote."""
@@ -226,7 +218,6 @@ MoteEvent = Union[
     ClockSet,
     DamageFound,
     ReadingRefused,
-    ReadingsExpired,
     RosterAdopted,
     KeyChanged,
     RepairStarted,

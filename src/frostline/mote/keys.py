@@ -6,13 +6,16 @@ So the mesh is in two parts only for the minutes that this takes to spread, howe
 
 Whoever holds the old key can give a mote a false roster, which must not reach others under the new one. So a
 mote takes a key only together with the drone's own roster, and takes none from neighbours until it uses it.
+
+A mote whose newest key may be on flash that it cannot read uses none, and so stays out of the mesh, until the
+drone has met it or a boot can read all.
 """
 
 from collections.abc import Callable
 from contextlib import suppress
 
 from frostline.formats.config import MoteConfig
-from frostline.formats.limits import MESH_KEY_BYTES
+from frostline.formats.limits import MESH_KEY_BYTES, mac
 from frostline.formats.records import KeyRecord
 from frostline.formats.visit import KeyGrant, KeyReport
 from frostline.mote.events import KeyChanged, Telemetry
@@ -42,12 +45,36 @@ class MeshKeys:
         saved = store.keys
         self._epoch = saved.epoch
         self._next_epoch = saved.next_epoch  # the same as `_epoch` if there is no next key
-        layer.mesh_key = saved.keys[:MESH_KEY_BYTES] or config.mesh_key
+        self.key = saved.keys[:MESH_KEY_BYTES] or config.mesh_key
+        self._give_to_layer()
         layer.next_key = saved.keys[MESH_KEY_BYTES : 2 * MESH_KEY_BYTES]  # a damaged record may hold more
 
-    @property
-    def key(self) -> bytes:
-        return self._layer.mesh_key
+    def _give_to_layer(self) -> None:
+        is_in_doubt = self._store.store.are_keys_in_doubt
+        lone_key = mac(self._config.own_key, b"alone", b"", MESH_KEY_BYTES)  # which no other mote has
+        self._layer.mesh_key = lone_key if is_in_doubt else self.key
+
+    def review(self) -> None:
+        """After the boot or a failure of the flash. It may raise `OSError`."""
+        self._store.store.review_keys()
+        self._follow_doubt()
+        self._store.save_keys(KeyRecord(self._epoch, self._next_epoch, self._packed()))
+
+    def end_doubt(self) -> None:
+        """The drone knows its record to be the newest, and has handed over any key that this mote lacked."""
+        if self._store.store.are_keys_in_doubt:
+            self._store.store.end_doubt_of_keys()
+            self._follow_doubt()
+            self.save()
+
+    def _follow_doubt(self) -> None:
+        if self._layer.mesh_key != self.key and not self._store.store.are_keys_in_doubt:
+            self._give_to_layer()
+            self._on_change(True)
+
+    def _packed(self) -> bytes:
+        """The first key is in the mote's settings."""
+        return self.key + self.next_key if self._next_epoch else b""
 
     @property
     def next_key(self) -> bytes:
@@ -78,7 +105,8 @@ class MeshKeys:
 
     def use_next(self, is_late: bool = False) -> None:
         self._epoch = self._next_epoch
-        self._layer.mesh_key = self.next_key
+        self.key = self.next_key
+        self._give_to_layer()
         self._layer.next_key = b""
         self.save()
         self._telemetry.report(KeyChanged(self._epoch, is_late))
@@ -86,8 +114,5 @@ class MeshKeys:
 
     def save(self) -> None:
         """If the flash fails the keys stay in RAM until it works, and a boot is then like a rollback."""
-        store = self._store
-        record = KeyRecord(self._epoch, self._next_epoch, self.key + self.next_key)
-        if (self._next_epoch or store.keys.next_epoch) and record != store.keys:
-            with suppress(OSError):
-                store.write(record)
+        with suppress(OSError):
+            self._store.save_keys(KeyRecord(self._epoch, self._next_epoch, self._packed()))

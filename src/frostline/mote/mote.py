@@ -94,7 +94,6 @@ class Mote:
 
         self.source = source = Source(config, state, rng, telemetry)
         self.notices = source.notices
-        self._readings = state.store.readings
         announce = partial(self._discovery.say_hello, 2, frames.HELLO_REPAIRED)
         self._refill = refill = Refill(config, state, timers, radio, telemetry, announce)
         on_missed = partial(refill.start, _REFILL_AFTER_ROUND_S)
@@ -238,13 +237,17 @@ class Mote:
         """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
         self._view.attachment = attachment
 
+    def attach_uptime(self, uptime_s: Callable[[], int]) -> None:
+        """The host's own count of the survey's seconds since the boot. It is only reported to the drone."""
+        self._view.uptime_s = uptime_s
+
     def attach_board(self, answer: Callable[[bytes], bytes]) -> None:
         """The host knows its radio, and so makes the reply to a `BoardRequest`."""
         self._visit_server.answer_for_board = answer
 
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
         """Begin a call. Return False if the clock had a gap."""
-        if self._readings.expired or self.source.has_untold:
+        if self.source.late.has_untold:
             self.source.begin_call()
         self._layer.read_clock(clock_s)
         gap_s = self.clock.gap_s
@@ -277,8 +280,6 @@ class Mote:
         self._layer.poll()
         if not self.radio.budget.reserve():
             self._layer.hold_back()
-        if self._readings.expired:
-            self.source.tell_expired()
         self.wake_at_s = self._timers.next_s + self.clock.slipped_s + self.clock.gap_s
 
     # Messages
@@ -321,7 +322,7 @@ class Mote:
     def _make_good(self) -> None:
         """Write what a failure of the flash may have left in RAM alone."""
         if (failures := self.state.store.chip.failures) > self._failures_made_good:
-            self.keys.save()
+            self.keys.review()
             self.state.save_setting()
             self._failures_made_good = failures
 
@@ -335,4 +336,5 @@ class Mote:
             self._layer.air_bytes *= _LOAD_KEPT
             self._discovery.tell_news()
             self._refill.scrub()
-            self.state.store.try_bad_blocks()
+            with suppress(OSError):
+                self.state.store.try_bad_blocks(self.state.now_s)

@@ -36,10 +36,10 @@ class Refused(Exception):
 
 @named("reading state")
 class ReadingEvent(NamedTuple):
-    """A reading's final state, for its sensor. It may be given again after a reboot."""
+    """News of a reading, for its sensor. It may be given again. A fetched reading is still pending."""
 
     reading: str
-    state: Literal["sealed", "expired"]
+    state: Literal["sealed", "fetched"]
 
 
 class MoteProtocol(Protocol):

@@ -1,4 +1,4 @@
-"""A mote's own readings, from their submission to their seal or expiry (promises 1 and 3).
+"""A mote's own readings, from their submission to their seal (promises 1 and 3).
 
 They stay on flash. RAM has positions in their stream, and never a table of them.
 """
@@ -16,18 +16,19 @@ from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.reading import describe_reading, reading_id, sign_reading
-from frostline.mote.events import ReadingsExpired, Telemetry
+from frostline.mote.events import Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
+from frostline.mote.notices import LateNotices, id_in
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.refusals import Refusals
 from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
-from frostline.mote.store.readings import READING_FOOTPRINT, age_s, reading_in
+from frostline.mote.store.readings import READING_FOOTPRINT, age_s
 from frostline.mote.store.room import READING_SEGMENTS_MIN
 from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import NoRoom
-from frostline.mote.store.stream import Entry, Segment
+from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.time.stamps import Stamper
 
@@ -35,7 +36,6 @@ CHOSEN_MAX = 960  # readings for one round. Half of them fill any page
 _UNSPENT_MAX = 128
 _HEAVY_TURNS = 8
 _YOUNG, _WAITING, _STORED = range(3)  # the kinds of pending reading, in the order of their claims to a round
-_RETOLD_AT_ONCE = 256
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the boot
 _UNANSWERED_MIN = 3  # rounds in a row, over `_URGENT_S_MAX`, after which the fault is taken to be this mote's
@@ -48,7 +48,6 @@ class Source:
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
         self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
-        self.has_untold = False  # seals, of those that the boot found
         self.stamps = Stamper(state.clock, config.window_s)
         self._config = config
         self._state = state
@@ -64,21 +63,19 @@ class Source:
         self._spreading = Spreading(store, config.quorum, config.stripes)
         self._sent_until = self._spreading.until  # the pending before this have been in a round
         self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
-        self._retold_until = self._readings.settled  # the power may have gone between a seal and its notice
+        self.late = LateNotices(self._readings, self.notices)
         self._boot_end = self._readings.stream.end
         self._owed: list[int] = []  # the positions of seals that the flash would not take
         self._asked_at = -1  # the position of the last that was found pending, since sensors ask in order
         self._is_settled = False
-        self._has_told_expired = False
         self._unanswered = 0  # rounds in a row, since `_unanswered_s`
         self._unanswered_s = self._clock.monotonic_s
         self._decided_s = -inf  # of the last round that had its readings
         self._heavy_turns, self._heavy_s = 0, 0.0  # with no whole window between two, and the last of them
         self._is_long_overloaded = False  # as no upload leaves it
         self._recall_sent()
-        self._readings.before_drop = self._retell_segment
-        self.retell()
-        self.tell_expired()
+        store.erasure.before_drop = self.late.tell_of
+        self.late.tell_more()
 
     def _age_s(self, one: Entry) -> int:
         return age_s(one.record, self._state.now_s)
@@ -86,6 +83,11 @@ class Source:
     @property
     def pending_count(self) -> int:
         return self._readings.pending_count
+
+    @property
+    def fetched_count(self) -> int:
+        """Of the pending readings."""
+        return self._readings.fetched_count
 
     @property
     def refusals(self) -> list[tuple[int, int, int]]:
@@ -121,7 +123,7 @@ class Source:
             is_upload = self._usual.tokens(self._state.now_s) < 1
             self._store.add_reading(raw, self._state.now_s, is_upload)
         except NoRoom:
-            raise Refused("the flash has no room until pending readings seal") from None
+            raise Refused("the flash has no room until pending readings seal or are fetched") from None
         except OSError as error:
             if succeeds(self._readings.stream.settle, tries=1):
                 raise Refused(f"the flash failed: {error}") from error
@@ -141,7 +143,8 @@ class Source:
         So as much again as the pages are ahead is kept for them.
         """
         store, room = self._store, self._store.room
-        has_many = self.pending_count * READING_FOOTPRINT > READING_SEGMENTS_MIN * room.segment_bytes
+        unfetched = self.pending_count - self.fetched_count
+        has_many = unfetched * READING_FOOTPRINT > READING_SEGMENTS_MIN * room.segment_bytes
         if not (self._is_long_overloaded and has_many):
             return False
         return store.page_room_bytes(self._state.now_s) < room.spare_bytes - store.spare_bytes()
@@ -158,7 +161,7 @@ class Source:
         """Raises `OSError` if it may be one that the flash will not give."""
         for start, skips_unread in (self._asked_at, True), (0, True), (0, False):
             for one in self._readings.pending(start, skips_unread) if start >= 0 else ():
-                if _id_in(one.record) == reading:
+                if id_in(one.record) == reading:
                     self._asked_at = one.position
                     return True
         return False
@@ -166,55 +169,21 @@ class Source:
     def is_sealed(self, reading: str) -> bool:
         """As far as the flash still has it. It may raise `OSError`."""
         entries = self._readings.stream.entries()
-        return any(one.is_flagged and one.is_sure and _id_in(one.record) == reading for one in entries)
-
-    def tell_expired(self) -> None:
-        """At the end of any call, which may have needed their room."""
-        if self._store.has_expired and not self._has_told_expired:
-            with suppress(OSError):
-                expired = [_id_in(one.record) for one in self._store.expired_readings()]
-                self.notices += [ReadingEvent(name, "expired") for name in expired]
-                self._telemetry.report(ReadingsExpired(len(expired), len(expired)))
-                self._has_told_expired = True
+        return any(one.is_flagged and one.is_sure and id_in(one.record) == reading for one in entries)
 
     def begin_call(self) -> None:
-        """Expired readings are dropped once the host has taken all notices, and so theirs."""
-        if self._has_told_expired and not self.notices:
-            self._has_told_expired = False
-            succeeds(self._store.drop_expired, tries=1)
-        if self.has_untold and not self.notices:  # so as to keep ahead of their erasure
+        """Once the host has taken the last notices, it gets more, so as to keep ahead of their erasure."""
+        if not self.notices:
             with suppress(OSError):
-                self.retell()
-
-    def retell(self) -> bool:
-        """Tell some more of the seals that a boot found, and return whether any are left."""
-        untold = list(islice(self._sealed_before_boot(self._retold_until, -1), _RETOLD_AT_ONCE + 1))
-        self._retold_until = untold.pop().position if len(untold) > _RETOLD_AT_ONCE else self._boot_end
-        self.notices += [ReadingEvent(_id_in(one.record), "sealed") for one in untold]
-        self.has_untold = self._retold_until < self._boot_end
-        return self.has_untold
-
-    def _retell_segment(self, segment: Segment) -> None:
-        """It is about to be erased, and cannot wait for its turn."""
-        stream = self._readings.stream
-        start = stream.start_of(segment)
-        untold = self._sealed_before_boot(max(start, self._retold_until), start + stream.segment_bytes)
-        self.notices += [ReadingEvent(_id_in(one.record), "sealed") for one in untold]
-
-    def _sealed_before_boot(self, start: int, stop: int) -> Iterator[Entry]:
-        if start < self._boot_end:
-            for one in self._readings.stream.entries(start, stop):
-                if one.is_flagged and one.position < self._boot_end:
-                    yield one
+                self.late.tell_more()
 
     def tidy(self) -> None:
         """Now and then, while the flash works. It may raise `OSError`."""
         self._readings.stream.settle()
         self._refusals.save()
-        self.retell()
+        self.late.tell_more()
         self.seal()
-        has_told_all = not self.notices and self._retold_until >= self._boot_end
-        if has_told_all and not (self._is_settled or self._store.has_expired):
+        if not self.notices and self.late.has_told_seals and not self._is_settled:
             self._readings.advance_settled()
             self._store.save_marks()
             self._is_settled = True
@@ -375,10 +344,6 @@ class Source:
         with suppress(OSError):
             while self._owed:
                 if record := self._readings.seal(self._owed[0]):
-                    self.notices.append(ReadingEvent(_id_in(record), "sealed"))
+                    self.notices.append(ReadingEvent(id_in(record), "sealed"))
                 self._owed.pop(0)
                 self._is_settled = False
-
-
-def _id_in(record: bytes) -> str:
-    return reading_id(reading_in(record))

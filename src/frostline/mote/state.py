@@ -34,6 +34,7 @@ _LOST_S_MAX = 22 * 24 * HOUR_S  # likewise, where the state is lost: half of the
 _UNSAVED_SHARE = 8  # of a boot's time so far, which a power cut may take from every age
 _IDS_BYTES = 7  # as many as a request can give
 _STATE_FIELDS = 8  # before the budget's
+_FIRST_KEYS = KeyRecord(0, 0, b"")  # the key of the mote's settings
 _NO_STATE = (0,) * _STATE_FIELDS
 
 _Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
@@ -59,7 +60,7 @@ class State:
         is_untouched = not (fields or store.has_data or saved.is_damaged)
         self.is_first_boot = is_untouched and bool(saved.get(registers.DEPLOYED)) and not config.is_added
         self.has_stale_state = saved.may_be_stale(registers.STATE)  # a newer one may have been lost
-        monotonic_s, then_s, setting, version, is_disowned, visited_s, stamp_s, aged_s = (
+        monotonic_s, then_s, setting, version, is_disowned, visited_s, _, _ = (
             fields[:_STATE_FIELDS] or _NO_STATE
         )
         self.frames = fields[_STATE_FIELDS:]  # the transmit budget's
@@ -68,9 +69,7 @@ class State:
         self.down_s = hardware_s - to_signed(then_s)
         self.clock = self._resume_clock(monotonic_s, self.down_s, hardware_s, setting)
         self.uncounted_s = int(monotonic_s + self.down_s) - self.now_s  # if the hardware's clock is right
-        if store.chip.unread:  # which may be the segment with that stamp
-            stamp_s = min(stamp_s, store.readings.stream.newest_stamp_s)
-        store.ages.resume(stamp_s, aged_s or self.now_s, self.now_s)
+        store.ages.advance(self.now_s)
         self.saved_setting = setting if fields else None
         self.clock.visited_s = visited_s
         self.visit_name = saved.get(registers.VISIT_NAME)
@@ -84,7 +83,7 @@ class State:
         self.is_failing = False  # when it was last put to the test
         self._failures_tested = 0
         self.hint = self._saved(registers.HINT, HintRecord)
-        self.keys = self._saved(registers.KEYS, KeyRecord) or KeyRecord(0, 0, b"")
+        self.keys = self._newest_keys()
         self.owner = self._saved(registers.OWNER, OwnerRecord)  # only a real device has one
         self.ids = int.from_bytes(saved.get(registers.IDS))
         self._copied = self._lasting() if fields else (self.clock.setting,) + self._lasting()[1:]
@@ -109,6 +108,29 @@ class State:
                 return record
         return None
 
+    def _newest_keys(self) -> KeyRecord:
+        """Of every history of the registers. A later key has a higher epoch."""
+        newest = _FIRST_KEYS
+        for packed in self._registers.of_every_history(registers.KEYS):
+            with suppress(Malformed):
+                found = RECORDS.unpack(packed)
+                if isinstance(found, KeyRecord) and found[:2] > newest[:2]:
+                    newest = found
+        return newest
+
+    def save_keys(self, keys: KeyRecord) -> None:
+        """With any doubt of them. No other value of them stays on flash, so no misread can bring one back."""
+        saved, packed = self._registers, RECORDS.pack(keys)
+        if self.store.are_keys_in_doubt:
+            saved.update(registers.KEYS_IN_DOUBT, b"\x01")
+        is_change = keys != self.keys or saved.get(registers.KEYS) not in (b"", packed)
+        saved.update(registers.KEYS, packed)
+        if is_change:
+            saved.renew()
+            self.keys = keys
+        saved.drop_rivals()
+        saved.update(registers.KEYS_IN_DOUBT, b"\x01" * self.store.are_keys_in_doubt)
+
     def _resume_clock(self, saved_s: int, elapsed_s: float, hardware_s: float, setting: int) -> Clock:
         """Only a short outage counts as time, since a long one may be a jump of the clock."""
         resumed_s = saved_s + (max(elapsed_s - 1, 0) if saved_s and elapsed_s < SHORT_OUTAGE_S else 0)
@@ -128,6 +150,7 @@ class State:
         """A device's first image is a file, of which a copy can be put back. A testbed's is used once."""
         with suppress(OSError, NoRoom):
             self.save_state()  # first, or a rollback to now would pass for the deployment
+            self.save_keys(self.keys)  # so that a boot which finds none knows that it has missed them
             if not self.owner:
                 self.pages.note_visit(0, self.now_s)
 
@@ -138,8 +161,7 @@ class State:
     def save_state(self) -> None:
         clock = self.clock
         fields = self.now_s, to_unsigned(int(clock.hardware_s)), clock.setting, self.roster_version
-        self.store.ages.advance(self.now_s)
-        ages = self.store.readings.stream.newest_stamp_s, self.store.ages.stream_s
+        ages = 0, 0  # where format 9 had two fields
         packed = pack_integers(fields + (self._is_disowned, clock.visited_s) + ages + self.frames)
         if self.visit_name != self._registers.get(registers.VISIT_NAME):  # first, so that it is never older
             self._registers.put(registers.VISIT_NAME, self.visit_name)
@@ -164,7 +186,7 @@ class State:
         self._copy_lasting()
 
     def _lasting(self) -> tuple[object, ...]:
-        return self.saved_setting, self._is_disowned, self.keys, self.owner
+        return self.saved_setting, self._is_disowned, self.owner
 
     def _copy_lasting(self) -> None:
         if (lasting := self._lasting()) != self._copied or self._registers.has_lost_a_copy():
@@ -182,10 +204,11 @@ class State:
 
     def _tell_of_damage(self, is_at_boot: bool) -> None:
         self._telemetry.report(DamageFound(is_at_boot))
-        self.store.is_damage_untold = True
+        self.store.marks.is_damage_untold = True
 
     def room_bytes(self) -> int:
-        return self.store.page_room_bytes(self.now_s)
+        """For pages. It is 0 while the mote is too full to take a reading."""
+        return 0 if self.store.is_full(self.now_s) else self.store.page_room_bytes(self.now_s)
 
     def works(self) -> bool:
         """Whether the flash can be written and read. It is put to the test only after a failure."""
@@ -205,9 +228,7 @@ class State:
             self._registers.put(registers.HINT, RECORDS.pack(record))
             self.hint = record
         elif isinstance(record, KeyRecord):
-            self._registers.put(registers.KEYS, RECORDS.pack(record))
-            self.keys = record
-            self._copy_lasting()
+            self.save_keys(record)
         else:
             self._registers.put(registers.OWNER, RECORDS.pack(record))
             self.owner = record

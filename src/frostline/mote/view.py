@@ -51,6 +51,7 @@ class MoteView:
         telemetry: Telemetry,
     ) -> None:
         self.attachment = b""  # the host's, which goes into the health report unread
+        self.uptime_s: Callable[[], int] = lambda: 0  # since the boot, if the host has a second clock
         self._telemetry = telemetry
         self._clock = state.clock
         self._roster = roster
@@ -66,6 +67,7 @@ class MoteView:
         self._source = source
         self._failures_before = 0  # this visit
         self._has_passed_damage = False  # among its own readings, in this visit
+        self._was_told_time = False  # in this visit
         self._doubts_notice = True  # blocks may have come back at the boot, and the last notice be unsaved
 
     def note_opening(self, one: Visit) -> None:
@@ -76,7 +78,7 @@ class MoteView:
         self._visited_s, self._visit_name = self._clock.visited_s, self._state.visit_name
         self._roster.is_as_visit_found_it = one.roster_digest == self._roster.digest
         self._failures_before = self._state.store.chip.failures
-        self._has_passed_damage = False
+        self._has_passed_damage = self._was_told_time = False
 
     def open_for_s(self, one: Visit) -> float:
         return self._since_s(one.opened)
@@ -109,13 +111,13 @@ class MoteView:
 
     def health(self) -> bytes:
         self._state.tell_of_damage()
-        if self._state.store.is_damage_untold:
-            self._state.store.is_damage_untold = False
+        if self._state.store.marks.is_damage_untold:
+            self._state.store.marks.is_damage_untold = False
             with suppress(OSError):
                 self._state.store.save_marks()
         count = self._telemetry.count
         up_s = int(self._clock.monotonic_s - self._state.booted_s)
-        held_s = self._state.store.ages.held_for_s()  # only a second clock can tell a stall from a step
+        held_s = self.uptime_s()  # only a second clock can tell a stall from a step
         if held_s and (held_s < up_s or count(events.ClockGap)):
             up_s = held_s
         vitals = Vitals(
@@ -160,7 +162,7 @@ class MoteView:
             run_readings=run_readings,
             run_stamp_s=run_stamp_s,
             marks=IS_TWIN * state.is_disowned
-            + visit.DOUBTS_NOTICE * self._doubts_notice
+            + visit.DOUBTS_NOTICE * (self._doubts_notice or state.store.readings.lacks_a_proof())
             + visit.IS_FIRST_BOOT * state.is_first_boot
             + visit.HAS_COPIES * bool(state.store.copies.segments)
             + visit.HAS_UNSAVED_VISIT * self._has_unsaved_visit
@@ -178,7 +180,7 @@ class MoteView:
             clock.synchronise(self._opened, sync.earliest_s, sync.latest_s)
             if step_s := clock.correction_s - correction_s:
                 self._telemetry.report(ClockSet(step_s))
-            state.visit_name, self._has_unsaved_visit = sync.name, True
+            state.visit_name, self._has_unsaved_visit, self._was_told_time = sync.name, True, True
             with suppress(OSError, NoRoom):
                 state.save_setting()
                 self._has_unsaved_visit = False
@@ -189,6 +191,7 @@ class MoteView:
                 state.pages.note_visit(latest_s, state.now_s)
         if sync.newest:
             self._roster.end_doubt(sync.newest - 1)
+            self._keys.end_doubt()
 
     def take_ids(self, ids: int) -> None:
         with suppress(OSError):  # the next visit tells it again
@@ -201,17 +204,16 @@ class MoteView:
         chip = self._state.store.chip
         return chip.failures != self._failures_before or bool(chip.unread)
 
-    def take_archived(self, position: int) -> None:
-        """Not after a failure, which may have kept some of them from the drone.
-
-        What looked like damage may have been misread, so the next visit is then to list them all again.
-        """
-        store = self._state.store
-        self._doubts_notice = self.may_have_withheld()
-        if not self.has_failed():
-            store.readings.fetched = min(position, store.readings.stream.end)
-            with suppress(OSError):
-                store.save_marks()
+    def take_archived(self, notice: visit.ArchivedNotice) -> None:
+        """The next visit lists all readings again if this one may have missed any, or has no date."""
+        readings = self._state.store.readings
+        start = readings.fetched.until if notice.is_recent else 0
+        self._doubts_notice = True
+        with suppress(OSError):
+            is_repeated = start == notice.position
+            if is_repeated or readings.note_fetched(start, notice.position, notice.digest):
+                self._source.late.note_fetched(start)
+                self._doubts_notice = self.may_have_withheld() or not self._was_told_time
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
         if stream == page_log.PAGES:
@@ -243,7 +245,7 @@ class MoteView:
     def start_since(self, stream: int, tick: int) -> int:
         store = self._state.store
         if stream == page_log.READINGS:
-            return store.readings.fetched
+            return store.readings.fetched.until
         if stream == page_log.COPIES:
             return first_copy_since(self.entries(stream, 0), tick)
         first = store.pages.start_of(store.pages.segments[0]) if store.pages.segments else store.pages.end

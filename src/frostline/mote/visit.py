@@ -101,7 +101,7 @@ class StoreView(Protocol):
     def has_failed(self) -> bool:
         """Likewise, by an error and not by damage."""
 
-    def take_archived(self, position: int) -> None: ...
+    def take_archived(self, notice: visit.ArchivedNotice) -> None: ...
     def freshness(self) -> FreshnessReport: ...
 
     def health(self) -> bytes:
@@ -211,7 +211,7 @@ class VisitServer:
         elif isinstance(request, visit.IdsNotice):
             view.take_ids(request.ids)
         elif isinstance(request, visit.ArchivedNotice):
-            view.take_archived(request.position)
+            view.take_archived(request)
         else:
             raise Malformed("there is no such stream, or it has no such form")
         return ()

@@ -91,11 +91,14 @@ class OfferAnswered(Event):
 
 
 class Finalised(Event):
-    """A mote told its sensor that a reading is sealed or expired."""
+    """A mote told its sensor that a reading is sealed or fetched. Only earlier releases said expired.
+
+    A fetched reading is still pending, and may seal later.
+    """
 
     mote: int
     reading: str
-    state: Literal["sealed", "expired"]
+    state: Literal["sealed", "fetched", "expired"]
 
 
 class FaultBegan(Event):

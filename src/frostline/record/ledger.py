@@ -25,7 +25,8 @@ class LedgerEntry(NamedTuple):
     outcome: OfferOutcome = "unknown"
     reading: str = ""
     sealed_at_s: float | None = None
-    expired_at_s: float | None = None
+    expired_at_s: float | None = None  # only in a run of an earlier release
+    fetched_at_s: float | None = None  # when its source said that a drone had it, while it was pending
 
     @property
     def state(self) -> str:
@@ -46,6 +47,7 @@ class Ledger:
         self._entries: dict[int, LedgerEntry] = {}  # by the offer's number, without their final states
         self._numbers: dict[str, int] = {}  # by reading
         self._finals: dict[tuple[int, str], Finalised] = {}  # which may overtake the answers
+        self._fetched_s: dict[tuple[int, str], float] = {}
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -65,6 +67,8 @@ class Ledger:
             self._entries[event.number] = LedgerEntry(offer, event.outcome, event.reading)
             if event.outcome == "accepted":
                 self._numbers[event.reading] = event.number
+        elif event.state == "fetched":
+            self._fetched_s.setdefault((event.mote, event.reading), event.at_s)
         elif self._finals.setdefault((event.mote, event.reading), event) is event and event.state == "sealed":
             self.last_seal_s = event.at_s
             if entry := self.find(event.reading):
@@ -72,6 +76,8 @@ class Ledger:
 
     def _with_state(self, entry: LedgerEntry) -> LedgerEntry:
         final = self._finals.get((entry.offer.mote, entry.reading))
+        if (fetched_s := self._fetched_s.get((entry.offer.mote, entry.reading))) is not None:
+            entry = entry._replace(fetched_at_s=fetched_s)
         if final is None:
             return entry
         if final.state == "sealed":

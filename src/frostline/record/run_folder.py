@@ -45,7 +45,7 @@ from frostline.record.state import RunState
 ROSTERS = "rosters.json"  # in a flight's folder
 COVERED = "covered.csv"  # there too on a radio that sleeps, unless it was a roll call
 NEW_KEY = "new_key"  # an empty file there, if the flight set out with a new mesh key
-_LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at"
+_LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at,fetched_at"
 _FAULTS_HEADER = "at,until,kind,mote,fault"
 _ANSWERS_HEADER = "mote,bytes,state,horizon"
 _GROWING_VIEWS = {
@@ -271,8 +271,8 @@ def _fault_rows(state: RunState, keys: list[str]) -> Iterator[Cells]:
 
 
 def _ledger_rows(ledger: Ledger) -> Iterator[Cells]:
-    for (at_s, mote, payload), outcome, reading, sealed_s, expired_s in ledger:
-        yield _hours(at_s), mote, payload.hex(), outcome, reading, _hours(sealed_s), _hours(expired_s)
+    for (at_s, mote, payload), outcome, reading, *times_s in ledger:
+        yield _hours(at_s), mote, payload.hex(), outcome, reading, *map(_hours, times_s)
 
 
 def _ids(motes: Iterable[int]) -> str:

@@ -170,7 +170,7 @@ class MemoryFlash:
     def lose_blocks(self, blocks: int, place: float | None, rng: random.Random) -> None:
         """That many written blocks read as erased, or all if there are fewer. They are drawn at random, or
         follow each other at a `place` among the pages, from 0 for the oldest to 1 for the newest."""
-        written = [block for block, held in enumerate(self._blocks) if held]
+        written = [block for block, held in enumerate(self._blocks) if len(held) > 1]  # more than a probe
         blocks = min(blocks, len(written))
         if place is None:
             lost = rng.sample(written, blocks)
@@ -187,7 +187,7 @@ class MemoryFlash:
 
     def revert_blocks(self, blocks: int, earlier: Snapshot, rng: random.Random) -> None:
         """That many of the blocks that have changed go back to what they held, or all if there are fewer."""
-        changed = [block for block, held in enumerate(self._blocks) if held != earlier[block]]
+        changed = [block for block, held in enumerate(self._blocks) if held[1:] != earlier[block][1:]]
         self._put_back(rng.sample(changed, min(blocks, len(changed))), earlier)
 
     def _put_back(self, blocks: list[int], snapshot: Snapshot) -> None:

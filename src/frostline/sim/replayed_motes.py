@@ -25,7 +25,15 @@ from frostline.formats.health import Link
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from frostline.formats.version import FORMAT
-from frostline.formats.visit import HAS_COPIES, FreshnessReport, KeyGrant, KeyReport, OpenReply, TimeSync
+from frostline.formats.visit import (
+    HAS_COPIES,
+    ArchivedNotice,
+    FreshnessReport,
+    KeyGrant,
+    KeyReport,
+    OpenReply,
+    TimeSync,
+)
 from frostline.inputs.layouts import layout_of_run
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
@@ -144,7 +152,7 @@ class AnswerView:
     def has_failed(self) -> bool:
         return False
 
-    def take_archived(self, position: int) -> None:
+    def take_archived(self, notice: ArchivedNotice) -> None:
         pass
 
     def refusals(self) -> list[tuple[int, int, int]]:

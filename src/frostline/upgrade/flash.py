@@ -69,7 +69,8 @@ def write_store(
     store.readings.settled = store.readings.stream.end
     _append(store.readings.stream, others, least)
     store.save_marks()
-    state.save_state()  # again, since it names the readings whose ages it has
+    for place in [*store.chip.free, *bad_blocks]:  # of the boot's probes
+        blank.erase(store.chip.address_of(place, 0) // BLOCK_BYTES)
 
 
 def _write_state(former: FormerMote, state: State, is_in_doubt: bool) -> None:
@@ -86,8 +87,7 @@ def _write_state(former: FormerMote, state: State, is_in_doubt: bool) -> None:
         state.disown()
     if former.owner:
         state.write(OwnerRecord(*former.owner))
-    if former.keys:
-        state.write(KeyRecord(*former.keys))
+    state.write(KeyRecord(*former.keys) if former.keys else state.keys)
     # An empty part ends a roster. The log may still have older ones, which would only take room.
     newest = max((version for (version, _), members in former.roster_parts.items() if not members), default=0)
     for (version, part), members in sorted(former.roster_parts.items()):

@@ -4,8 +4,12 @@ entry.py       one record's bytes, and their repair
 chip.py        the flash, cut into 64 segments
 stream.py      a log that only grows, in some of those
 registers.py   small values of which only the newest counts
-readings.py    the mote's own readings
+marks.py       the register in which the store keeps its place
+readings.py    the mote's own readings, and which are pending
+seals.py       recording that one is sealed
+fetched.py     the proof that one is in the drone's archive
+erasure.py     the proof that a segment of them may go
 room.py        what a window takes, and what that leaves
-ages.py        how old a segment is shown to be
+ages.py        how old a segment of pages is shown to be
 store.py       the five streams together, and the order of erasure
 """

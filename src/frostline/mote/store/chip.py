@@ -3,6 +3,9 @@
 A block begins with the format's stamp, and has its header at both ends of its entries. Each call to the chip
 is tried several times, since most work takes many calls and a flaky chip would be taken for a dead one.
 A block that fails while others work is *bad*. It is passed over, and costs only what it holds.
+
+A read can also be wrong with no error. So nothing is taken for blank without a *probe*, which clears some
+bits of a byte that no format uses and sees them cleared in the same read.
 """
 
 from collections.abc import Callable
@@ -30,6 +33,8 @@ _PROBES = 4  # of other blocks, which must all work at once. A flaky chip seldom
 _PROBE_STRIDE = 29  # segments. Neighbours wear together, and this has no factor in common with 63
 _BAD_BLOCKS_MAX = 8  # that one piece of work passes over
 _USED = 2  # by this boot, which therefore knows that nothing in it is wanted once it is free
+_PROBED = 0xF8  # a block's first byte, once it has been probed
+_PASSED_OVER = 0xC0  # that byte, once a boot has gone on without whatever registers the segment may have
 _PIECE_BYTES = 64  # in which a bad block is read
 _BLOCKS_MAX = 1 << 27  # half of what a position's five bytes can tell
 _STAMP_S_MAX = (1 << 30) - 1  # 34 years
@@ -122,10 +127,8 @@ class Chip:
         self.free: list[int] = []  # the places of segments, longest free first, which spreads the wear
         self.worn: list[int] = []  # those that would be free, but take no writes
         self.unread: list[int] = []  # those that may be any stream's, and are left as they are
-        self.is_frozen = False  # it must not be written
         self.failures = 0  # calls that were given up
         self.is_damaged = False  # a reader has missed a block, or an entry that had been flagged
-        self.is_wanted: Callable[[int], bool] | None = None  # asked of a place that seemed free at the boot
         self._flash = flash
         self._on_failure = on_failure
         self._is_blank = bytearray(SEGMENTS)  # by place: 1 if this boot has erased it, or `_USED`
@@ -148,9 +151,6 @@ class Chip:
         self._change("program", address, lambda: self._flash.program(address, data))
 
     def _change(self, operation: str, address: int, change: Callable[[], None]) -> None:
-        if self.is_frozen:
-            self.failures += 1
-            raise OSError("the registers cannot be read")
         tries = 1
         while True:
             try:
@@ -213,6 +213,56 @@ class Chip:
                 return end + written
         return start
 
+    # Probes
+
+    def _probe(self, address: int, mask: int = _PROBED) -> bytes:
+        """The start of that block, up to its first entry's length. It is empty if the probe does not show."""
+        before = self.read(address, 1)[0]
+        if before not in (mask, _PASSED_OVER):
+            self.write(address, bytes((mask,)))
+        data = self.read(address, ROOM_START + 2)
+        return data if data[0] in (mask, _PASSED_OVER) or before != data[0] == before & mask else b""
+
+    def is_empty(self, address: int) -> bool:
+        """Whether a probe proves that the block has no entry."""
+        start = address + ROOM_START
+        has_none = self.written_end(start, address + ROOM_END) == start
+        return has_none and self._probe(address).endswith(b"\xff\xff")
+
+    def is_free(self, place: int, may_have_readings: bool) -> bool:
+        """Whether a probe proves that the segment is empty, or has only what a torn erase leaves.
+
+        Readings that are misread can look like the second, so where there may be any it must be empty.
+        """
+        address, header = self.address_of(place, 0), self.header_in(place, may_have_readings)
+        if header and header.block % self.blocks_each:
+            return False
+        return self.is_empty(address) if header or may_have_readings else bool(self._probe(address))
+
+    def pass_over(self, place: int) -> bool:
+        """Mark any registers there as out of date. Return whether the segment reads truly."""
+        address = self.address_of(place, 0)
+        try:
+            is_unused = not self.header_in(place) and self.is_empty(address)
+            return is_unused or bool(self._probe(address, _PASSED_OVER))
+        except BadBlock:  # a block that cannot be read may still take a write
+            self.write(address, bytes((_PASSED_OVER,)))
+            return False
+
+    def is_passed_over(self, place: int) -> bool:
+        with suppress(BadBlock):
+            return self.read(self.address_of(place, 0), 1)[0] == _PASSED_OVER
+        return False
+
+    def misread_failure(self, address: int) -> OSError:
+        """The error for a block that does not show what was written. It is bad only if another does."""
+        for step in range(_PROBES):
+            with suppress(BadBlock):
+                if self._probe(self._elsewhere(address - address % BLOCK_BYTES, step)):
+                    return BadBlock("a block does not keep what is written")
+        self.failures += 1
+        return OSError("the flash does not keep what is written")
+
     # Blocks
 
     def format_at(self, address: int) -> int:
@@ -235,12 +285,6 @@ class Chip:
         if is_unread and not is_blank:
             raise BadBlock("a block's header cannot be read")
         return None
-
-    def read_through(self, place: int) -> None:
-        """It raises unless the whole segment can be read."""
-        start = self.address_of(place, 0)
-        for address in range(start, start + self.blocks_each * BLOCK_BYTES, entry.ENTRY_BYTES_MAX):
-            self.read(address, entry.ENTRY_BYTES_MAX)
 
     def has_entries(self, place: int) -> bool:
         """In its first block, as far as can be told."""
@@ -271,7 +315,11 @@ class Chip:
         return None
 
     def open_block(self, address: int, header: Header) -> None:
-        if self.written_end(address, address + BLOCK_BYTES) > address:
+        """Raises `BadBlock` unless the block is proven to be empty."""
+        if not self.is_empty(address):
+            raise self.misread_failure(address)
+        is_torn = self.written_end(address + 1, address + BLOCK_BYTES) > address + 1
+        if is_torn or self.read(address, 1)[0] == _PASSED_OVER:
             self._erase(address)
         # Every release looks here for the format, and refuses a flash of a later one than its own.
         stamp = entry.pack(bytes((FORMAT - 1, 0, 0, 0)), _seed_at(address))
@@ -292,32 +340,35 @@ class Chip:
         if not self.free:
             raise OSError("the flash is full")
         place = self.free[0]
-        if self.withdraw(place):
-            raise BadBlock("the boot misread this segment")
-        was_blank, self._is_blank[place] = self._is_blank[place] == 1, _USED
         try:
+            if not (self._is_blank[place] or self.is_free(place, False)):
+                raise self._set_aside(place)
+            was_blank, self._is_blank[place] = self._is_blank[place] == 1, _USED
             if not was_blank:
                 self._blank(place)
             self.open_block(self.address_of(place, 0), header)
         except BadBlock:
-            self.worn.append(self.free.pop(0))
+            if place in self.free:
+                self.worn.append(self.free.pop(0))
             raise
         return self.free.pop(0)
 
-    def withdraw(self, place: int) -> bool:
-        """From the free ones, if it turns out to be wanted."""
-        if self._is_blank[place] or self.is_wanted is None or not self.is_wanted(place):
-            return False
-        self.free.remove(place)
-        return True
+    def _set_aside(self, place: int) -> OSError:
+        """The boot took the segment for free, but may have misread it."""
+        error = self.misread_failure(self.address_of(place, 0))
+        if isinstance(error, BadBlock):
+            self.unread.append(self.free.pop(0))
+            self.is_damaged = True
+        return error
 
-    def has_used_all_free(self) -> bool:
-        return all(self._is_blank[place] for place in self.free)
+    def give_up(self, place: int) -> None:
+        """Make the segment free, whatever it holds. It is erased when it is next used."""
+        self.free.append(place)
+        self._is_blank[place] = _USED
 
     def release(self, place: int) -> None:
         """It is free even if this raises, unless it is worn."""
-        self.free.append(place)
-        self._is_blank[place] = _USED
+        self.give_up(place)
         try:
             self._blank(place)
             self._is_blank[place] = 1
@@ -328,10 +379,13 @@ class Chip:
         """Now and then, since a failure that has passed may have looked like wear."""
         for place in list(self.worn):
             with suppress(BadBlock):
-                self.write(self.address_of(place, 0), b"\0")
+                self.write(self.address_of(place, 0), bytes((_PROBED,)))
                 self.read(self.address_of(place, 0), 1)
                 self.worn.remove(place)
-                self.release(place)
+                if self._is_blank[place]:
+                    self.release(place)
+                else:
+                    self.free.append(place)
 
     def _blank(self, place: int) -> None:
         """The first block goes last, so that what a power cut leaves is still the start of its segment."""
@@ -339,6 +393,6 @@ class Chip:
             address = self.address_of(place, block)
             is_blank = False
             with suppress(BadBlock):  # an erase may mend it
-                is_blank = self.written_end(address, address + BLOCK_BYTES) == address
+                is_blank = self.written_end(address + 1, address + BLOCK_BYTES) == address + 1
             if not is_blank:
                 self._erase(address)

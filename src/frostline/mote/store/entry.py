@@ -16,6 +16,8 @@ OVERHEAD_BYTES = 6
 ENTRY_BYTES_MAX = RECORD_BYTES_MAX + OVERHEAD_BYTES
 CHECK_BYTES = 4
 FLAG_SET = b"\x10"
+FLAG_ACCEPTED = b"\xf8"  # of a reading that has been read back, so that damage to it is no torn write
+FLAG_PROBED = b"\x7f"  # it still counts as blank, and can still be set
 _KEPT_BIT = FLAG_SET[0]
 NOTHING_COMMON = -1
 _COMMON_BITS = 0x7FFFF0  # of the three bytes from here on, in an entry
@@ -35,6 +37,11 @@ def pack(record: bytes, seed: int) -> bytes:
 def is_cleared(flag: int) -> bool:
     """All its bits but one at most. So a flag was set until format 8."""
     return flag & (flag - 1) == 0
+
+
+def is_blank(flag: int) -> bool:
+    """But for one bit at most."""
+    return is_cleared(flag ^ 0xFF)
 
 
 def is_set(flag: int) -> bool:
@@ -66,7 +73,7 @@ def marked(record: bytes, seed: int) -> bytes:
 
 
 def has_mark(data: bytes, record: bytes, seed: int) -> bool:
-    return data[0] != 0xFF and is_cleared(
+    return is_cleared(data[0] ^ _KEPT_BIT) and is_cleared(
         (data[0] ^ _KEPT_BIT) << 19 | (_bits_in(data) ^ _mark_of(record, seed)) >> 4
     )
 

@@ -1,30 +1,29 @@
 """The mote's own readings. An entry's flag says that its reading is sealed.
 
 A record is the minute of its acceptance, and the reading without its payload's trailing zeros.
-RAM has only a count of the pending for each segment. Every reading before `settled` is final, and its sensor
-has been told, so a boot reads only those from there on. It never passes damage, which may be a misreading.
+RAM has only a `Tally` of each segment. Readings before the position `settled` are sealed, and their sensor
+has been told, so a boot reads only those from there on.
 
-A segment's pending readings are *moved* to the stream's end before it is dropped. One is left behind only if
-the same record has been read further on. So a move may be cut short and repeated at any point.
-What looks like damage may hide pending readings, so its segment stays until they would expire.
+A *hole* is a place that may hide a reading, because it is damaged or misread. `settled` passes a segment with
+a hole, but does not speak for it. That segment is *doubted*: each boot reads all of it.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 
 from frostline.coding.primitives import crc32
-from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
-from frostline.mote.ports import BadBlock
-from frostline.mote.store.chip import ROOM_END, Chip
+from frostline.mote.store.chip import ROOM_START, Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
-from frostline.mote.store.registers import SEALS, Registers
-from frostline.mote.store.stream import Entry, Segment, Stream, spans_in
+from frostline.mote.store.fetched import DIGESTS_MAX, Fetched, with_entry
+from frostline.mote.store.marks import Marks, bitmap_of
+from frostline.mote.store.registers import Registers
+from frostline.mote.store.seals import Seals
+from frostline.mote.store.stream import Entry, Segment, Stream
 
 MINUTE_BYTES = 2
 _MINUTES = 1 << 8 * MINUTE_BYTES
 READING_FOOTPRINT = MINUTE_BYTES + CUT_READING_BYTES_MAX + OVERHEAD_BYTES  # at most
-_SPANS_MAX = 8  # of seals in their register. More wait until those have joined up or settled
 
 
 def record_of(raw: bytes, now_s: int) -> bytes:
@@ -45,315 +44,275 @@ def lead_s(record: bytes, now_s: int) -> int:
     return max(-age_s(record, now_s) % (60 * _MINUTES) - now_s % 60, 0)
 
 
-def next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
-    for one in entries:
-        if one.record == record:
-            return one
-    return None
+class Tally:
+    """What one read found in a segment. The counts are of its readings that have not settled."""
 
-
-def _spans_on(stream: Stream, packed: bytes) -> bytes:
-    """Those that it still has."""
-    kept = b""
-    for first, last, span in spans_in(packed):
-        if (one := stream.entry_at(last)) and stream.span_of(first, one) == span:
-            kept += span
-    return kept
+    def __init__(self) -> None:
+        self.pending = 0
+        self.fetched = 0  # of the pending
+        self.has_sealed = False
+        self.has_hole = False
+        self.proof = -1  # the index of its digest, if its readings from before the drone's notice are fetched
+        self.is_all_fetched = True  # of all that were read, settled or not, and have no seal
 
 
 class Readings:
-    """Three positions divide the stream. The store keeps them in a register."""
+    """The stream of readings, and which of them are pending, fetched and settled."""
 
-    def __init__(
-        self, chip: Chip, stream: Stream, saved: Registers, settled: int, expired: int, fetched: int
-    ) -> None:
+    def __init__(self, chip: Chip, stream: Stream, saved: Registers, marks: Marks) -> None:
         self.stream = stream
-        stream.flagged_elsewhere = _spans_on(stream, saved.get(SEALS))
-        self.before_drop: Callable[[Segment], None] | None = None
+        self.settled = min(marks.settled, stream.end)
+        self.fetched = Fetched(saved)
+        self.unsealed_digest = 0  # of all readings with no seal that the last count has read
         self.newest = b""  # the last record that the boot found pending
+        self.moves: dict[int, int] = {}  # by the number of a segment: where its copies begin (erasure.py)
         self._chip = chip
-        self._saved = saved
-        # A lost block may have taken the stream back to before any of them.
-        self.settled = min(settled, stream.end)
-        self.expired = min(expired, stream.start_of(stream.segments[-1]) if stream.segments else 0)
-        self.fetched = min(fetched, stream.end)  # the drone has archived all before this
-        self._reached = self.settled  # where that would be, but for damage
-        self._pending: dict[int, int] = {}  # by the number of a segment
+        self._marks = marks
+        self._tallies: dict[int, Tally] = {}  # by number, of the segments that have not settled
+        self._doubted = {one.number for one in stream.segments if not marks.vouched >> one.place & 1}
+        self._doubted &= {one.number for one in stream.segments if stream.start_of(one) < self.settled}
         self._flagging = -1  # a position whose flag a try that failed may have set, unsynced
-        self._all_pending: set[int] = set()  # segments that were found to have nothing sealed
-        self._moves: dict[int, int] = {}  # by the number of a segment: where its copies begin
+        self._seals = Seals(stream, saved, self.is_settled)
+        stream.believes_flag = self.is_settled  # noise can forge a lone flag, so that reading seals again
+        for segment in stream.segments if saved.is_damaged else []:  # the marks may be of another history
+            before = (one for one in self.entries_of(segment) if self.is_settled(one.position))
+            if not all(one.is_flagged for one in before):
+                self._doubted.add(segment.number)
         self._find_pending()
-        for number in [number for number in self._pending if number * stream.segment_bytes < self.expired]:
-            del self._pending[number]
 
     def _find_pending(self) -> None:
         """A move was cut short if a segment's first pending reading comes again in a later one."""
         firsts: dict[int, int] = {}  # by the checksum of such a record: its segment's number
-        for segment in self.stream.segments:
-            for one in self.entries_of(segment, self.settled):
+        for segment in self._unsettled():
+            has_pending, was_damaged = False, self._chip.is_damaged
+            for one in self.counting(segment):
                 number = firsts.get(crc32(one.record), segment.number)
-                if number != segment.number and number not in self._moves:
-                    self._moves[number] = one.position
+                if number != segment.number and number not in self.moves:
+                    self.moves[number] = one.position
                 if not one.is_flagged:
-                    if not self.pending_in(segment):
+                    if not has_pending:
                         firsts[crc32(one.record)] = segment.number
-                    self._count(one.position, 1)
-                    self.newest = one.record
-            if (
-                self._chip.failures
-                and not self.pending_in(segment)
-                and self._may_have_pending(segment.number)
-            ):
-                self._count(self.stream.start_of(segment), 1)
-            if self._chip.is_damaged and not self.pending_in(segment) and self.has_damage(segment):
-                self._pending[segment.number] = 0  # so that `pending` still reads it
+                    has_pending, self.newest = True, one.record
+            if self.stream.end_of(segment) == self._marks.erasing:  # a torn erase is no damage
+                self._chip.is_damaged = was_damaged
 
-    def _count(self, position: int, more: int) -> None:
-        number = position // self.stream.segment_bytes
-        self._pending[number] = self._pending.get(number, 0) + more
-        if self._pending[number] <= 0:
-            del self._pending[number]
+    def save_marks(self) -> None:
+        """With the places of its segments. One that is about to be erased has none."""
+        stream, marks = self.stream, self._marks
+        kept = [one for one in stream.segments if stream.end_of(one) != marks.erasing]
+        hidden = marks.occupied & bitmap_of(self._chip.unread)
+        marks.occupied = hidden | bitmap_of([one.place for one in kept] + list(stream.displaced))
+        marks.vouched = bitmap_of([one.place for one in stream.segments if one.number not in self._doubted])
+        marks.settled, marks.worn = self.settled, bytes(self._chip.worn)
+        marks.save()
+
+    # What has settled
+
+    def is_settled(self, position: int) -> bool:
+        return position < self.settled and position // self.stream.segment_bytes not in self._doubted
+
+    def unsettled_from(self, segment: Segment) -> int:
+        start = self.stream.start_of(segment)
+        return start if segment.number in self._doubted else max(start, self.settled)
+
+    def _unsettled(self) -> list[Segment]:
+        return [one for one in self.stream.segments if self.unsettled_from(one) < self.stream.end_of(one)]
+
+    def advance_settled(self) -> None:
+        """Up to the first pending reading. The sensor has been told of every seal so far."""
+        stream = self.stream
+        for segment in [one for one in stream.segments if stream.end_of(one) > self.settled]:
+            for one in stream.audit(segment, self.settled):
+                if not one.record:
+                    self._doubted.add(segment.number)
+                    self._tallies.setdefault(segment.number, Tally()).has_hole = True
+                elif one.is_flagged:
+                    self.settled = one.position + len(one.record) + OVERHEAD_BYTES
+                else:
+                    self.settled = one.position
+                    return
+            if segment is not stream.segments[-1]:
+                self.settled = stream.end_of(segment)
+                if segment.number not in self._doubted:
+                    self._tallies.pop(segment.number, None)
+
+    # Counting
+
+    def counting(self, segment: Segment, is_whole: bool = False) -> Iterator[Entry]:
+        """Its readings that have not settled. Once all have been taken, its tally is of this very read."""
+        since, until = self.unsettled_from(segment), self.fetched.until
+        tally, digest, unsealed, listed, needs_proof = Tally(), 0, 0, 0, False
+        tally.has_sealed = since > self.stream.start_of(segment) + ROOM_START
+        for one in self.stream.audit(segment, 0 if is_whole or since < until else since):
+            if not one.record:
+                tally.has_hole |= one.position > since
+                continue
+            if one.position < until:
+                digest = with_entry(digest, one)
+            if not one.is_flagged:
+                unsealed = with_entry(unsealed, one)
+                tally.is_all_fetched &= one.is_fetched or one.position < until
+                needs_proof |= not one.is_fetched
+            if one.position >= since:
+                tally.has_sealed |= one.is_flagged
+                tally.pending += not one.is_flagged
+                tally.fetched += not one.is_flagged and one.is_fetched
+                listed += not (one.is_flagged or one.is_fetched) and one.position < until
+                yield one
+        tally.proof = self.fetched.index_of(digest) if digest else -1
+        if tally.proof >= 0:
+            tally.fetched += listed
+        elif needs_proof:
+            tally.is_all_fetched = False
+        self._tallies[segment.number], self.unsealed_digest = tally, unsealed
+        self._chip.is_damaged |= tally.has_hole
+
+    def recount(self, segment: Segment, is_whole: bool = False) -> Tally:
+        for _ in self.counting(segment, is_whole):
+            pass
+        return self._tallies[segment.number]
+
+    def look_again(self) -> None:
+        """Now and then. Readings that seemed damaged are pending again if they can be read."""
+        for segment in self._unsettled():
+            if self._chip.is_damaged or self.tally_of(segment).has_hole:
+                self.recount(segment)
+
+    def take_back(self, segment: Segment) -> None:
+        """The boot could not read this segment."""
+        self._doubted.add(segment.number)
+        self.recount(segment)
+
+    def forget(self, segment: Segment) -> None:
+        self._tallies.pop(segment.number, None)
+        self._doubted.discard(segment.number)
+        self.moves.pop(segment.number, None)
+
+    def tally_of(self, segment: Segment) -> Tally:
+        if tally := self._tallies.get(segment.number):
+            return tally
+        tally = Tally()
+        tally.has_sealed = True
+        return tally
 
     @property
     def pending_count(self) -> int:
-        return sum(self._pending.values())
+        return sum([one.pending for one in self._tallies.values()])
+
+    @property
+    def fetched_count(self) -> int:
+        return sum([one.fetched for one in self._tallies.values()])
 
     def pending_in(self, segment: Segment) -> int:
-        return self._pending.get(segment.number, 0)
+        return self.tally_of(segment).pending
 
-    def add(self, record: bytes, now_s: int) -> int:
-        position = self.stream.append(record, now_s)
-        self._count(position, 1)
+    def with_holes(self) -> list[Segment]:
+        return [one for one in self.stream.segments if self.tally_of(one).has_hole]
+
+    # Changes
+
+    def add(self, record: bytes, now_s: int, is_fetched: bool = False) -> int:
+        self.stream.prepare(record, now_s)
+        self.save_marks()  # a boot must know of a new segment, even if it cannot read it
+        position = self.stream.append(record, now_s, is_fetched)
+        tally = self._tallies.setdefault(position // self.stream.segment_bytes, Tally())
+        tally.pending, tally.fetched = tally.pending + 1, tally.fetched + is_fetched
+        tally.is_all_fetched &= is_fetched
         return position
 
     def seal(self, position: int) -> bytes | None:
         """Return its record, if it is sealed only now. If this raises, call it again."""
-        one = self.stream.entry_at(position) if position >= self.expired else None
+        one = self.stream.entry_at(position)
         if not one or (one.is_flagged and position != self._flagging):
             return None
         self._flagging = position
-        if not (self._set_flag(position) or self._flag_elsewhere(one)):
+        if not (self._seals.mark(position) or self._seals.add_span(one, self._is_oldest)):
             return None
-        number = position // self.stream.segment_bytes
-        if self._pending.get(number, 0) > 1 or not self._may_have_pending(number):
-            self._count(position, -1)
-        self._all_pending.discard(number)
+        for segment in self._segments_at(position):
+            if (tally := self.tally_of(segment)).pending > 1:
+                tally.pending, tally.has_sealed = tally.pending - 1, True
+                tally.fetched = min(max(tally.fetched - self.is_fetched(one, tally), 0), tally.pending)
+            else:  # a segment with no pending reading is skipped, so only the flash may say so
+                self.recount(segment)
         self._flagging = -1
         return one.record
 
-    def _set_flag(self, position: int) -> bool:
-        """Return whether it reads as set, which damage or wear can prevent."""
-        with suppress(BadBlock):
-            one = self.stream.entry_at(position) if self.stream.set_flag(position) else None
-            return one is not None and one.is_flagged
-        return False
+    def _segments_at(self, position: int) -> list[Segment]:
+        return [one for one in self.stream.segments if one.number == position // self.stream.segment_bytes]
 
-    def _flag_elsewhere(self, one: Entry) -> bool:
-        """With all the sealed readings next to it, so that a whole block takes one span."""
-        stream = self.stream
-        first, last = self._sealed_around(one)
-        spans = spans_in(_spans_on(stream, stream.flagged_elsewhere))
-        kept = [(end, span) for _, end, span in spans if not first <= end <= last.position]
-        if len(kept) >= _SPANS_MAX:
-            kept = [(end, span) for end, span in kept if end >= self.settled]
-        if len(kept) >= _SPANS_MAX:
+    def _is_oldest(self, one: Entry) -> bool:
+        return next(self.pending(), one).position >= one.position
+
+    # The drone's notice
+
+    def is_fetched(self, one: Entry, tally: Tally) -> bool:
+        """It is a proof only if the tally is of the read that gave the entry."""
+        return one.is_fetched or (tally.proof >= 0 and one.position < self.fetched.until)
+
+    def lacks_a_proof(self) -> bool:
+        """Whether a pending reading from before the drone's last notice is not fetched."""
+        until, stream = self.fetched.until, self.stream
+        for segment in [one for one in stream.segments if stream.start_of(one) < until]:
+            tally = self.tally_of(segment)
+            if tally.proof < 0 and tally.pending > tally.fetched:
+                with suppress(OSError):
+                    if any(one.position < until for one in self._unflagged_in(segment, 0, True)):
+                        return True
+        return until > stream.end
+
+    def note_fetched(self, start: int, until: int, digest: int) -> bool:
+        """The archive has the readings between those positions. Return whether they have that digest here."""
+        stream, proofs, listed, known = self.stream, [], 0, self.fetched.digests()
+        for segment in [one for one in stream.segments if stream.start_of(one) < until]:
+            if stream.end_of(segment) <= start:
+                if (index := self.tally_of(segment).proof) >= 0:
+                    proofs.append((segment, known[index]))
+                continue
+            proof, earlier, needs_earlier, is_needed = 0, 0, False, False
+            for one in stream.entries(stream.start_of(segment), stream.end_of(segment), True):
+                if one.record and one.position < until:
+                    proof, is_needed = with_entry(proof, one), is_needed or not one.is_flagged
+                    if one.position >= start:
+                        listed = crc32(one.record[MINUTE_BYTES:], listed)
+                    else:
+                        earlier, needs_earlier = proof, needs_earlier or not one.is_flagged
+            if is_needed and (earlier in known or not needs_earlier):
+                proofs.append((segment, proof))
+        if listed != digest or not start <= until <= stream.end:
             return False
-        self._saved.put(SEALS, b"".join([span for _, span in kept]) + stream.span_of(first, last))
-        stream.flagged_elsewhere = self._saved.get(SEALS)
+        proofs = [(one, proof) for one, proof in proofs if self.pending_in(one)][:DIGESTS_MAX]
+        self.fetched.replace(until, [proof for _, proof in proofs])
+        indexes = {one.number: index for index, (one, _) in enumerate(proofs)}
+        for number, tally in self._tallies.items():
+            tally.proof = indexes.get(number, -1)
+        for segment in self._unsettled():
+            if stream.end_of(segment) > start:
+                self.recount(segment)
         return True
 
-    def _sealed_around(self, one: Entry) -> tuple[int, Entry]:
-        """The first position and the last entry of its row, in which no byte is unread."""
-        start = one.position - one.position % BLOCK_BYTES
-        first, last, end = one.position, one, -1
-        for other in self.stream.entries(start, start + BLOCK_BYTES):
-            if other.record and (other.is_flagged or other.position == one.position):
-                if other.position != end:
-                    if other.position > one.position:
-                        break
-                    first = other.position
-                last, end = other, other.position + len(other.record) + OVERHEAD_BYTES
-        return (first, last) if first <= one.position <= last.position else (one.position, one)
-
-    def _may_have_pending(self, number: int) -> bool:
-        """A segment with none is skipped and erased, so only the flash may say so, and no count."""
-        try:
-            return any(True for _ in self._unflagged_in(number, 0, False))
-        except OSError:
-            return True
+    # Reading
 
     def pending(self, start: int = 0, skips_unread: bool = True) -> Iterator[Entry]:
         """From that position on, oldest first."""
-        for number in sorted(self._pending):
-            yield from self._unflagged_in(number, start, skips_unread)
+        for segment in list(self.stream.segments):
+            tally = self._tallies.get(segment.number)
+            if tally and (tally.pending or tally.has_hole):
+                yield from self._unflagged_in(segment, start, skips_unread)
 
-    def _unflagged_in(self, number: int, start: int, skips_unread: bool) -> Iterator[Entry]:
-        size = self.stream.segment_bytes
-        for one in self.stream.entries(
-            max(number * size, start, self.settled), (number + 1) * size, skips_unread, not skips_unread
-        ):
+    def _unflagged_in(self, segment: Segment, start: int, skips_unread: bool) -> Iterator[Entry]:
+        first, end = max(self.unsettled_from(segment), start), self.stream.end_of(segment)
+        for one in self.stream.entries(first, end, skips_unread, not skips_unread):
             if one.record and not one.is_flagged:
                 yield one
 
     def start_of_newest(self, count: int) -> int:
         """A position after which at least so many are pending, or 0."""
-        for number in sorted(self._pending, reverse=True):
-            count -= self._pending[number]
+        for segment in reversed(self.stream.segments):
+            count -= self.pending_in(segment)
             if count <= 0:
-                return number * self.stream.segment_bytes
+                return self.stream.start_of(segment)
         return 0
 
-    def advance_settled(self) -> None:
-        """The sensor has been told of every seal and expiry so far. What cannot be read may be pending."""
-        if self._chip.unread:
-            return
-        first = self.stream.end
-        try:
-            for one in self.pending(skips_unread=False):
-                first = one.position
-                break
-        except BadBlock:
-            return
-        if self.settled >= self._reached:
-            self.settled = self._sound_until(first)
-        self._reached = max(self._reached, first)
-        for number in [number for number in self._pending if first >= self.stream.end]:
-            del self._pending[number]  # they were damaged
-
-    def _sound_until(self, stop: int) -> int:
-        """That position, or the last before it up to which nothing is missing but whole segments."""
-        for segment in self._unsettled_before(stop):
-            sound, pending = self._read_through(segment, stop)
-            if pending or sound >= 0:
-                return self.settled if pending else sound
-        return stop
-
-    def _read_through(self, segment: Segment, stop: int) -> tuple[int, int]:
-        """From `settled` on: the last position before any damage, or -1, and how many were pending so far."""
-        stream, chip = self.stream, self._chip
-        sound, pending, last_end = max(stream.start_of(segment), self.settled), 0, 0
-        end = stream.start_of(segment) + stream.segment_bytes
-        if sound >= end:
-            return -1, 0
-        was_damaged, chip.is_damaged = chip.is_damaged, False
-        try:  # only the next block's header vouches for the last entry, and only to one who has read that
-            for one in stream.entries(sound - sound % BLOCK_BYTES, end + BLOCK_BYTES):
-                if one.record and one.position <= sound:
-                    chip.is_damaged = False
-                if chip.is_damaged:
-                    return sound, pending
-                if one.position >= min(stop, end):
-                    break
-                pending += bool(one.record) and one.position >= sound and not one.is_flagged
-                sound = max(sound, one.position)
-                last_end = one.position + len(one.record) + OVERHEAD_BYTES
-            is_full = last_end + READING_FOOTPRINT > end - BLOCK_BYTES + ROOM_END
-            return -1 if stop < end or is_full or stream.has_block(end // BLOCK_BYTES) else sound, pending
-        finally:
-            chip.is_damaged |= was_damaged
-
-    def has_damage(self, segment: Segment) -> bool:
-        return self._read_through(segment, self.stream.end)[0] >= 0
-
-    def is_all_sealed(self, segment: Segment) -> bool:
-        return not self.pending_in(segment) and self._read_through(segment, self.stream.end) == (-1, 0)
-
-    def _unsettled_before(self, stop: int) -> list[Segment]:
-        stream = self.stream
-        after = self.settled - stream.segment_bytes
-        return [one for one in stream.segments if self.settled < stop and after < stream.start_of(one) < stop]
-
-    def look_again(self) -> None:
-        """Now and then. Readings that seemed damaged are pending again if they can be read."""
-        for segment in self._unsettled_before(self.stream.end if self._chip.is_damaged else self._reached):
-            start = self.stream.start_of(segment)
-            if start >= self.expired:
-                found = sum(1 for _ in self._unflagged_in(segment.number, 0, True))
-                if found > self.pending_in(segment):
-                    self._pending[segment.number] = found
-        if all(
-            self._read_through(one, self._reached)[0] < 0 for one in self._unsettled_before(self._reached)
-        ):
-            self._reached = self.settled
-
-    def entries_of(self, segment: Segment, start: int = 0) -> Iterator[Entry]:
-        first = self.stream.start_of(segment)
-        entries = self.stream.entries(max(first, start), first + self.stream.segment_bytes)
+    def entries_of(self, segment: Segment) -> Iterator[Entry]:
+        entries = self.stream.entries(self.stream.start_of(segment), self.stream.end_of(segment))
         return (one for one in entries if one.record)
-
-    def has_sealed(self, segment: Segment) -> bool:
-        """Whether to drop it would give room, once its pending readings have been written again."""
-        if segment.number in self._all_pending:
-            return False
-        if not self.pending_in(segment) or any(one.is_flagged for one in self.entries_of(segment)):
-            return True
-        self._all_pending.add(segment.number)
-        return False
-
-    def half_moved(self) -> list[Segment]:
-        stream = self.stream
-        segments = stream.segments[:-1] if self._moves else []
-        return [one for one in segments if one.number in self._moves and stream.start_of(one) >= self.expired]
-
-    def drop_sealed(self, segment: Segment, now_s: int, gives_up_damage: bool = False) -> bool:
-        """Move its pending readings, and drop it. Return False unless all can be read, and have room."""
-        damaged_at, left = self._read_through(segment, self.stream.end)
-        if not gives_up_damage and (damaged_at >= 0 or left < self.pending_in(segment)):
-            return False
-        try:
-            unmoved = (one for one, copy in self._pending_with_copies(segment) if not copy)
-            if not (self.stream.fits(unmoved) or self._chip.free or self._undo_move(segment)):
-                return False
-        except BadBlock:
-            return False
-        for one, copy in self._pending_with_copies(segment):
-            left -= 1
-            if not copy:
-                self._moves[segment.number] = self._moves.get(segment.number, self.stream.end)
-                self.add(one.record, now_s)
-        if left > 0 and not gives_up_damage:
-            self._moves.pop(segment.number, None)  # or it would be finished without them
-            return False
-        self.drop(segment)
-        return True
-
-    def _pending_with_copies(self, segment: Segment) -> "Iterator[tuple[Entry, Entry | None]]":
-        return self._with_copies(segment, self._unflagged_in(segment.number, 0, False))
-
-    def _with_copies(
-        self, segment: Segment, pending: Iterator[Entry]
-    ) -> "Iterator[tuple[Entry, Entry | None]]":
-        """Copies lie in the order of their originals."""
-        start = self._moves.get(segment.number, -1)
-        copies = self.stream.entries(start) if start >= 0 else None
-        for one in pending:
-            yield one, next_with(copies, one.record) if copies else None
-
-    def _undo_move(self, segment: Segment) -> bool:
-        """Torn writes can use up a move's room. It gets back a segment that has only its copies."""
-        newest = self.stream.segments[-1]
-        start, copies = self.stream.start_of(newest), 0
-        for _, copy in self._pending_with_copies(segment):
-            copies += copy is not None and copy.position >= start and not copy.is_flagged
-        if copies != sum(1 for one in self.stream.entries(start, is_strict=True) if one.record):
-            return False
-        self.drop(newest)
-        return bool(self._chip.free)
-
-    def unsealed_of(self, segment: Segment) -> Iterator[Entry]:
-        """The readings that expire with it."""
-        pending = (one for one in self.entries_of(segment, self.settled) if not one.is_flagged)
-        return (one for one, copy in self._with_copies(segment, pending) if not copy)
-
-    def expire(self, segment: Segment) -> None:
-        """It is the oldest. Its readings stay on flash until it is dropped, but are no longer pending."""
-        self.expired = self.stream.start_of(segment) + self.stream.segment_bytes
-        self._pending.pop(segment.number, None)
-
-    def drop(self, segment: Segment) -> None:
-        if self.before_drop is not None:
-            self.before_drop(segment)
-        self._moves.pop(segment.number, None)
-        self._pending.pop(segment.number, None)
-        self._all_pending.discard(segment.number)
-        self.stream.drop(segment)

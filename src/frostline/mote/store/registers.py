@@ -2,12 +2,22 @@
 
 Each block of their stream begins with a copy of every one, so a boot reads only its last few. An entry's flag
 is set once it is durable, which tells damage from a torn write.
+
+A boot that finds no registers begins a new *history* of them, which the note in its headers names. The old
+one may only be hidden. So that boot marks every segment that could have it as *passed over*, and since such a
+segment may take no write, it also names its own history in a block of the roster, as a *witness*. A history
+that is passed over, or is not the one named, is *outdated*: all its values may be stale.
 """
 
+from collections.abc import Iterator
+from contextlib import suppress
+
+from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES
+from frostline.mote.ports import BadBlock
 from frostline.mote.store.chip import Chip, past_bad_blocks
 from frostline.mote.store.entry import RECORD_BYTES_MAX
-from frostline.mote.store.stream import LOSS, Stream
+from frostline.mote.store.stream import LOSS, REGISTERS, Stream
 
 # The kinds. A value's record is that byte and then the value.
 STATE = 0
@@ -26,24 +36,48 @@ LATE = 12  # the positions before which pages and copies were stored under a key
 VISITS = 13  # that date the pages and the readings
 DISMISSED = 14  # the radio that a daemon's board had to give way to, while its disk takes no writes
 SEALS = 15  # of readings whose own flags cannot be set
-MISSED = 16  # what had settled when a boot missed a segment of readings, while that may still come back
+MISSED = 16  # only in format 9: what had settled when a boot missed a segment of readings
+FETCHED = 17  # the proof of which pending readings are in the drone's archive
 VISIT_NAME = 20  # of the drone's last visit
 GROUPS = 24  # of motes, to which this one belongs (formats/census.py)
+KEYS_IN_DOUBT = 31  # set while a segment that cannot be read may have newer keys
 
 SEGMENTS_KEPT = 2  # so that each value outlasts the loss of any one
+_LATER_HISTORY = 1 << 31  # in its name. In format 9 the name was the number of the history's first block
 _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the one before may be lost
 
 
+def witness_of(history: Stream) -> int:
+    """The note of a block of the roster that names it. A note of 0 names none."""
+    return history.note | _LATER_HISTORY
+
+
+def is_outdated(chip: Chip, history: Stream, witness: int) -> bool:
+    if not history.segments:
+        return False
+    return witness not in (0, witness_of(history)) or chip.is_passed_over(history.segments[-1].place)
+
+
 class Registers:
-    def __init__(self, chip: Chip, stream: Stream) -> None:
+    """Those of `stream`. `rivals` are the other histories that the boot has found."""
+
+    def __init__(
+        self, chip: Chip, stream: Stream, rivals: list[Stream] | None = None, witness: int = 0
+    ) -> None:
         self._chip = chip
         self._stream = stream
+        self._rivals = bytes([one.place for rival in rivals or [] for one in rival.segments])
         self._values: dict[int, bytes] = {}
         self._blocks: dict[int, int] = {}  # by kind: in which its value was last written
         self._stale: list[int] = []
         self._has_discarded = False
         self.is_damaged = False  # as the boot found it, in the blocks that it read
         self._load()
+        self._is_outdated = is_outdated(chip, stream, witness)
+        if self._is_outdated or not all(is_outdated(chip, one, witness) for one in rivals or []):
+            self._stale, self.is_damaged, chip.is_damaged = list(self._values), True, True
+        if stream.is_of_an_earlier_format():  # its release must see a block that it refuses
+            stream.skip(0)
 
     def _load(self) -> None:
         stream = self._stream
@@ -61,6 +95,60 @@ class Registers:
             self._chip.is_damaged, self.is_damaged = was_damaged, bool(self._stale)
             for one in stream.entries(max(start, stream.start_of(stream.segments[-SEGMENTS_KEPT]))):
                 self.is_damaged |= one.before == LOSS
+
+    @property
+    def blocks_written(self) -> int:
+        note = self._stream.note
+        return -(-self._stream.end // BLOCK_BYTES) - (note if note < _LATER_HISTORY else 0)
+
+    # Other histories
+
+    def of_every_history(self, kind: int) -> Iterator[bytes]:
+        yield self.get(kind)
+        for place in self._rivals:
+            with suppress(BadBlock):
+                if header := self._chip.header_in(place, True):
+                    other = Stream(self._chip, REGISTERS)
+                    other.claim(place, header)
+                    other.find_head()
+                    yield Registers(self._chip, other).get(kind)
+
+    def drop_rivals(self) -> None:
+        while self._rivals:
+            place, self._rivals = self._rivals[0], self._rivals[1:]
+            with suppress(BadBlock):  # in case it cannot be erased
+                self._chip.pass_over(place)
+            self._chip.release(place)
+
+    def may_lack_keys(self) -> bool:
+        """Whether newer keys could be out of sight. A change leaves no older ones in its own history."""
+        may_have_had = not self._stream.segments or self.is_damaged or self._stream.note >= _LATER_HISTORY
+        is_lost = may_have_had and KEYS not in self._values
+        return is_lost or self._is_outdated or bool(self.get(KEYS_IN_DOUBT))
+
+    def pass_over_others(self, roster: Stream) -> bool:
+        """Mark every segment that may have registers which this boot lacks. Return whether any is hidden."""
+        chip, stream, hidden = self._chip, self._stream, b""
+        own = [one.place for one in stream.segments if self.is_damaged and KEYS not in self._values]
+        for place in chip.free + chip.worn + chip.unread + own:
+            is_hidden = True
+            with suppress(BadBlock):
+                reads_truly, header = chip.pass_over(place), chip.header_in(place)
+                has_come_back = header is not None and header.stream == REGISTERS and place not in own
+                is_hidden = has_come_back or not reads_truly
+            hidden += bytes((place,)) * is_hidden
+        if not stream.segments:  # an earlier history that is hidden now was not, when it got its name
+            stream.note = _LATER_HISTORY | crc32(hidden)
+        if (hidden or roster.note) and roster.note != witness_of(stream) and len(chip.free) > 1:
+            roster.note = witness_of(stream)
+            past_bad_blocks(lambda: roster.open_block(roster.newest_stamp_s))
+        if self._is_outdated or own:
+            self.put(KEYS_IN_DOUBT, b"\x01" * bool(hidden))
+            self.renew()
+        self._is_outdated = False
+        return bool(hidden)
+
+    # Values
 
     def get(self, kind: int) -> bytes:
         """It is empty if there is none."""
@@ -93,6 +181,13 @@ class Registers:
         self.tidy()
         past_bad_blocks(self._open_block)
         self.tidy()
+
+    def renew(self) -> None:
+        """Copy every value into new segments, and erase all earlier values."""
+        for _ in range(SEGMENTS_KEPT):
+            self.tidy()
+            self._stream.close_segment()
+            self.copy_again()
 
     def _open_block(self) -> None:
         if not self._chip.free:

@@ -14,7 +14,7 @@ from frostline.mote.store.registers import SEGMENTS_KEPT
 DATA_SEGMENTS = SEGMENTS - SEGMENTS_KEPT - 2  # one is the roster's, and one stays free for whatever must move
 READING_SEGMENTS_MIN = 4  # that pages of the window never take
 RECORD_HEAD_BYTES = 21  # of a share's entry: its framing, kind and name, and the usual head of a share
-PAGE_BYTES_MIN = 48  # that any page with a fresh reading earns, or a light load would run up an excess
+PAGE_BYTES_MIN = 48  # that any page with a fresh reading may take, or a light load would run up an excess
 _MARGIN_HOURS = 2  # beyond the window: the hour in which it begins, and a flight's length
 _COPIED_HOURS = 48  # of a longer window, which a mote refills
 _BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spans two blocks
@@ -73,8 +73,11 @@ class Room:
         return (DATA_SEGMENTS - 1) * self.segment_bytes
 
     def earned_bytes(self, fresh_readings: int) -> int:
-        by_rate = fresh_readings * self.hour_bytes // self.readings_per_hour
-        return max(by_rate, PAGE_BYTES_MIN) if fresh_readings else 0
+        return fresh_readings * self.hour_bytes // self.readings_per_hour
+
+    def excused_bytes(self, fresh_readings: int) -> int:
+        """What a small page takes beyond its earnings. That is no excess, but nor does it show any time."""
+        return max(PAGE_BYTES_MIN - self.earned_bytes(fresh_readings), 0) if fresh_readings else 0
 
     def longest_window_hours(self) -> int:
         return self._hours_at(self.least_hour_bytes)

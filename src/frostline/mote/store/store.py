@@ -1,22 +1,20 @@
 """A mote's five streams, and the one order in which room is made (promise 3).
 
-From before the window go the sealed readings that the drone has fetched, then pages, then the other sealed
-readings, and then the pending, which expire. Within the window only sealed readings go. Nothing goes until
-its room is wanted. Copies of other motes' shares make way for anything. ages.py says what is old.
+Nothing goes until its room is wanted. Then the oldest of the first of these kinds goes: readings that are
+sealed and fetched; pages from before the window, and copies of other motes' shares; other sealed readings;
+and readings that are only fetched. ages.py says which pages are old, and erasure.py has the proofs.
+
+Not finding data never makes room. The marks list the places that have readings, and such a place stays as it
+is until it can be read, or a probe proves it empty.
 
 What is to spare follows from the pages on flash and their ages. No sum is kept that could run dry.
-
-What a boot misses may come back. Readings are then pending again, however many boots have passed, and
-registers rank below those that were begun in their stead.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
-from struct import calcsize, pack, unpack
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
-from frostline.formats.ordering import stably_sorted
 from frostline.formats.page_log import NAMED_BYTES, name_in
 from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
@@ -24,13 +22,14 @@ from frostline.mote.store import registers
 from frostline.mote.store.ages import Ages
 from frostline.mote.store.chip import ROOM_END, ROOM_START, SEGMENTS, Chip, past_bad_blocks
 from frostline.mote.store.entry import OVERHEAD_BYTES
-from frostline.mote.store.readings import READING_FOOTPRINT, Readings, next_with, record_of
-from frostline.mote.store.registers import Registers
+from frostline.mote.store.erasure import Erasure, next_with
+from frostline.mote.store.marks import EVERY_PLACE, Marks
+from frostline.mote.store.readings import READING_FOOTPRINT, Readings, record_of
+from frostline.mote.store.registers import Registers, is_outdated
 from frostline.mote.store.room import DATA_SEGMENTS, READING_SEGMENTS_MIN, Room
 from frostline.mote.store.stream import (
     COPIES,
     PAGES,
-    POSITION_BYTES,
     READINGS,
     REGISTERS,
     ROSTER,
@@ -42,20 +41,13 @@ from frostline.mote.store.stream import (
 if TYPE_CHECKING:
     from frostline.mote.ports import Flash
 
-_MARKS = ">QQQIQBB"
-_MARKS_BYTES_MIN = 28  # as in format 8. The places that are worn follow them
 PAGES_STREAM = PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
-_VAIN_TRIES_MAX = 3  # an hour apart, after which what cannot be read counts as lost
-_HISTORY_BLOCKS = 1 << 21  # more than the registers ever write
-_HISTORY_BLOCK_S = 4  # far less than they take to fill one
-_HISTORY_LEAD_BLOCKS = 1_000  # that a mote may fill while it stores no page and no reading
-_HISTORY_START_MAX = 60 * _HISTORY_BLOCKS  # after 15 years. Its blocks' numbers are still plausible
 _FREE_MIN = 2  # before a stream of data may take one
 
 
 class NoRoom(Exception):
-    """All that could make way is of the window."""
+    """Nothing on the flash may be erased."""
 
 
 def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"", place: int = 0) -> None:
@@ -69,18 +61,21 @@ def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"", place: int = 0)
 
 
 def streams_on(chip: Chip) -> list[Stream]:
-    """The registers, pages, readings, roster and copies. Nothing is written."""
-    streams = [Stream(chip, kind) for kind in (REGISTERS, PAGES, READINGS, ROSTER, COPIES)]
-    _claim(chip, streams, False)
+    """The registers, pages, readings, roster and copies, and then any other histories of the registers.
+
+    Nothing is written.
+    """
+    streams = _claim(chip, False)
     lacks_any = any(stream.has_lost_newest for stream in streams) or chip.unread
     if chip.blocks_each > 1 and (lacks_any or not all(stream.segments for stream in streams[:ROSTER])):
         # A young segment may have lost its first blocks, and have any of the others.
-        streams = [Stream(chip, kind) for kind in range(len(streams))]
-        _claim(chip, streams, True)
+        streams = _claim(chip, True)
     return streams
 
 
-def _claim(chip: Chip, streams: list[Stream], is_thorough: bool) -> None:
+def _claim(chip: Chip, is_thorough: bool) -> list[Stream]:
+    streams = [Stream(chip, kind) for kind in (REGISTERS, PAGES, READINGS, ROSTER, COPIES)]
+    histories: dict[int, Stream] = {}  # by name
     chip.free, chip.unread = [], []
     for place in range(SEGMENTS):
         try:
@@ -89,12 +84,18 @@ def _claim(chip: Chip, streams: list[Stream], is_thorough: bool) -> None:
             chip.unread.append(place)
             chip.is_damaged = True
             continue
-        if header and header.stream < len(streams):
-            streams[header.stream].claim(place, header)
-        else:
+        if not header or header.stream >= len(streams):
             chip.free.append(place)
-    for stream in streams:
+        elif header.stream == REGISTERS:
+            histories.setdefault(header.note, Stream(chip, REGISTERS)).claim(place, header)
+        else:
+            streams[header.stream].claim(place, header)
+    for stream in streams + list(histories.values()):
         stream.find_head()
+    witness = streams[ROSTER].note
+    ranks = sorted([(not is_outdated(chip, one, witness), name) for name, one in histories.items()])
+    ranked = [histories[name] for _, name in reversed(ranks)] or streams[:1]
+    return ranked[:1] + streams[1:] + ranked[1:]
 
 
 def _newest_in(stream: Stream, segment: Segment) -> bytes:
@@ -106,14 +107,6 @@ def _newest_in(stream: Stream, segment: Segment) -> bytes:
     return newest
 
 
-def _first_pending(stream: Stream, start: int, stop: int) -> int:
-    """Its position, or 0 if there is none between those."""
-    for one in stream.entries(start, stop + BLOCK_BYTES):
-        if one.record and not one.is_flagged and one.position < stop:
-            return one.position
-    return 0
-
-
 class Store:
     """`now_s` is always the mote's monotonic time. Any call may raise `OSError`, and so may a boot."""
 
@@ -121,109 +114,95 @@ class Store:
         self.room = room
         self.chip = chip = Chip(flash, room.flash_bytes, on_failure)
         streams = streams_on(chip)
-        self.registers = Registers(chip, streams[REGISTERS])
-        self.pages = streams[PAGES]
-        self.roster = streams[ROSTER]
-        self.copies = streams[COPIES]
-        own = streams[READINGS]
-        chip.free = [place for place in chip.free if place not in list(own.displaced)]
-        settled, expired, fetched, note, self._last_reading, self._own_segments, untold = self._recall_marks()
-        reached = max(settled, fetched, self._last_reading, own.end)
-        if chip.unread and (own.has_lost_newest or not own.segments):  # they may be read again one day
-            own.skip(-(-(reached - own.end) // BLOCK_BYTES) + len(chip.unread) * chip.blocks_each)
-        for stream in streams if chip.unread else []:
-            if stream is not own and (
-                stream.has_lost_newest or (stream is self.pages and not stream.segments)
-            ):
-                stream.skip(len(chip.unread) * chip.blocks_each)
-        own.unread_segments = self.pages.unread_segments = len(chip.unread)  # a bad block shows no successor
-        if chip.unread:  # whose own numbers may follow a gap
-            own.unread_segments += max(reached // own.segment_bytes - own.end // own.segment_bytes, 0)
-        chip.is_frozen = bool(chip.unread) and not streams[REGISTERS].segments  # or two histories would meet
-        self.is_damage_untold = bool(untold)  # to the drone. Each boot tells it again until a visit
-        chip.is_damaged |= self.is_damage_untold
-        chip.is_damaged |= len(own.segments) < self._own_segments
-        chip.is_damaged |= not streams[REGISTERS].segments and any(map(chip.has_entries, chip.free))
-        if self._last_reading >= settled and own.has_lost(self._last_reading):
+        self._streams = streams[: COPIES + 1]
+        self.registers = saved = Registers(
+            chip, streams[REGISTERS], streams[COPIES + 1 :], streams[ROSTER].note
+        )
+        self.pages, own, self.roster, self.copies = streams[PAGES : COPIES + 1]
+        self.has_data = any(stream.segments for stream in self._streams[PAGES:])
+        self.marks = marks = Marks(saved)
+        if saved.get(registers.DEPLOYED) and not (self.has_data or saved.is_damaged or self._has_marks()):
+            marks.occupied = 0
+        chip.worn = [place for place in chip.free if place in list(marks.worn)]
+        self.are_keys_in_doubt = saved.may_lack_keys()
+        chip.free = [place for place in chip.free if place not in chip.worn]
+        self._keep_unexplained()  # before anything takes a free segment
+        self._leave_numbers_out(own)
+        self._is_review_due = True
+        succeeds(self.review_keys, tries=1)
+        chip.is_damaged |= marks.is_damage_untold
+        if marks.newest >= marks.settled and own.has_lost(marks.newest):
             chip.is_damaged = True
-            own.doubt_end(self._last_reading)
-        self._missed = self.registers.get(registers.MISSED)
-        if self._missed and (back := _first_pending(own, int.from_bytes(self._missed, "big"), settled)):
-            settled, fetched = back, min(fetched, back - back % own.segment_bytes)
-        self.readings = Readings(chip, own, self.registers, settled, expired, fetched)
-        if self._missed or self._misses_a_segment():  # which may only be misread
-            since = self.readings.settled.to_bytes(POSITION_BYTES, "big")
-            self._missed = min(self._missed or since, since)
-            chip.free = stably_sorted(reversed(chip.free), key=chip.has_entries)  # the likeliest go last
-            chip.is_wanted = self._has_come_back
-        visits = b"" if self.registers.is_damaged else self.registers.get(registers.VISITS)
-        self.ages = Ages(room, self.pages, own, self.copies, note, visits)
+            own.doubt_end(marks.newest + 1)
+        self.readings = Readings(chip, own, saved, marks)
+        self.erasure = Erasure(chip, self.readings, marks)
+        note = marks.pages_note
+        if note < 0 or saved.is_damaged:
+            note = self.pages.segments[-1].note if self.pages.segments else 0
+        self.ages = Ages(room, self.pages, note, b"" if saved.is_damaged else saved.get(registers.VISITS))
+        marks.pages_note = self.pages.note
         self.newest_stamp_s = max([stream.newest_stamp_s for stream in streams])
-        self._streams = streams
-        self._vain_tries = 0  # to read the registers
-        self._damaged_expiries = 0  # in a row
-        self._is_expiry_put_off = False  # until the next hourly try
-        self._newest_reading = self._last_reading  # its position, which the next `tidy` saves
-        self._missed_reading = self._last_reading  # the last whose loss is no news
-        self._has_named_expired = True  # all of them, when it last tried
-        self._was_expiry_damaged = False  # though no read failed
+        if marks.erasing:  # before any reader takes what is left of that segment for damage
+            was_damaged = chip.is_damaged
+            succeeds(lambda: self.erasure.finish(self.newest_stamp_s), tries=1)
+            chip.is_damaged = was_damaged
+        self._newest_reading = marks.newest  # its position, which the next `tidy` saves
+        self._missed_reading = marks.newest  # the last whose loss is no news
+        self._has_added = False  # a reading, in this boot
         self._copied_bytes = 0  # in a refill that has yet to end
         self._peers_excess = 0, 0, 0, 0  # and the pages' end, their note and the time, when it was told
-        self.has_data = any(stream.segments for stream in streams[PAGES:])
-        if kept := streams[REGISTERS].segments:  # whose note is the first block of their history
-            streams[REGISTERS].note = kept[-1].note
-        elif self.has_data or chip.is_damaged:
-            streams[REGISTERS].note = self._next_history()
-            streams[REGISTERS].skip(streams[REGISTERS].note)
 
-    def _misses_a_segment(self) -> bool:
-        own, chip = self.readings.stream, self.chip
-        if len(own.segments) < self._own_segments or own.has_lost_newest:
-            return True
-        marks = self.registers.get(registers.MARKS)
-        has_lost_count = self.registers.is_damaged or (not marks and chip.is_damaged)
-        return (has_lost_count or len(marks) == _MARKS_BYTES_MIN) and any(map(chip.has_entries, chip.free))
+    def _has_marks(self) -> bool:
+        return bool(self.registers.get(registers.MARKS))
 
-    def _next_history(self) -> int:
-        """The block at which new registers would begin. It grows with the time, so they outrank the old."""
-        stamp_s = max(self.pages.block_stamp_s, self.readings.stream.block_stamp_s)
-        block = min(_HISTORY_BLOCKS + stamp_s // _HISTORY_BLOCK_S, _HISTORY_START_MAX)
-        return block - block % self.chip.blocks_each
+    def review_keys(self) -> None:
+        """At the boot, or as soon after as the flash works. Keys stay in doubt while a segment is hidden."""
+        if self._is_review_due and self.are_keys_in_doubt:
+            self.are_keys_in_doubt = self.registers.pass_over_others(self.roster)
+        self._is_review_due = False
 
-    def _recall_marks(self) -> tuple[int, ...]:
-        """Marks that may be of another history than the readings would hide pending ones."""
-        marks, size, chip = self.registers.get(registers.MARKS), calcsize(_MARKS), self.chip
-        if len(marks) < _MARKS_BYTES_MIN or self.registers.is_damaged:
-            return 0, 0, 0, self.pages.segments[-1].note if self.pages.segments else 0, 0, 0, 0
-        chip.worn = [place for place in chip.free if place in list(marks[size:])]
-        chip.free = [place for place in chip.free if place not in chip.worn]
-        return unpack(_MARKS, (marks + bytes(size))[:size])
+    def end_doubt_of_keys(self) -> None:
+        self.are_keys_in_doubt = self._is_review_due = False
+
+    def _keep_unexplained(self) -> None:
+        """A place that had readings, and shows none, is free only once that is proven."""
+        chip, marks = self.chip, self.marks
+        for place in [one for one in chip.free if marks.occupied >> one & 1]:
+            is_free = False
+            with suppress(OSError):
+                is_free = chip.is_free(place, True)
+            if not is_free:
+                chip.free.remove(place)
+                chip.unread.append(place)
+            chip.is_damaged |= not is_free or marks.occupied != EVERY_PLACE
+
+    def _leave_numbers_out(self, own: Stream) -> None:
+        """Those that the segments which cannot be read may have, and those that the marks have named."""
+        chip, marks = self.chip, self.marks
+        if max(marks.settled, marks.newest) > own.end:
+            own.doubt_end(max(marks.settled, marks.newest))
+        for stream in self._streams if chip.unread else []:
+            if stream.has_lost_newest or (stream in (self.pages, own) and not stream.segments):
+                stream.skip(len(chip.unread) * chip.blocks_each)
+        own.unread_segments = self.pages.unread_segments = len(chip.unread)  # a bad block shows no successor
 
     @property
     def blocks_written(self) -> int:
         """Since the flash was blank. Each costs one erase, sooner or later."""
-        blocks = [-(-stream.end // BLOCK_BYTES) for stream in self._streams]
-        return max(sum(blocks) - self._streams[REGISTERS].note, 0)
+        blocks = [-(-stream.end // BLOCK_BYTES) for stream in self._streams[PAGES:]]
+        return max(sum(blocks) + self.registers.blocks_written, 0)
 
     def save_marks(self) -> None:
-        readings = self.readings
-        marks = readings.settled, readings.expired, readings.fetched, self.pages.note
-        packed = pack(_MARKS, *(marks + (self._last_reading, self._own_segments, self.is_damage_untold)))
-        self.registers.update(registers.MISSED, self._missed)
-        self.registers.update(registers.MARKS, packed + bytes(self.chip.worn))
+        self.marks.pages_note = self.pages.note
+        self.readings.save_marks()
         self.registers.update(registers.VISITS, self.ages.pack())
 
     def tidy(self, now_s: int) -> None:
-        """Now and then. A boot can then tell the loss of readings from a torn write, and from an erasure."""
+        """Now and then."""
         self.ages.advance(now_s)
-        self._finish_moves(now_s)
-        with suppress(NoRoom, BadBlock):
-            self._take_in_displaced(now_s)
-        if self._missed and self.chip.has_used_all_free() and not self.readings.stream.displaced:
-            self._missed = b""
-        self._last_reading = self._newest_reading
-        if not (self.has_expired or self.readings.half_moved()):
-            self._own_segments = len(self.readings.stream.segments)
+        self.readings.stream.prove_end()
+        self.erasure.finish(now_s)
+        self.marks.newest = self._newest_reading
         self.save_marks()
 
     def has_just_lost_newest(self) -> bool:
@@ -239,8 +218,6 @@ class Store:
         self.ages.advance(now_s)
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
         self.save_marks()
-        if self._streams[REGISTERS].end // BLOCK_BYTES + _HISTORY_LEAD_BLOCKS > self._next_history():
-            self.pages.skip(0)  # so the visit's record opens a block, with a later stamp
 
     def hear_of_visit(self, true_s: int, hardware_s: int, now_s: int) -> None:
         """The round says that the drone has just met another mote."""
@@ -253,22 +230,29 @@ class Store:
     def add_reading(self, raw: bytes, now_s: int, is_upload: bool = False) -> int:
         """An upload leaves room for an hour of the usual readings, or a quarter of it if that is less."""
         kept = min(self.room.readings_per_hour, self.room.pending_max // 4) if is_upload else 0
-        stream = self.readings.stream
-        next_number = stream.segments[-1].number + 1 if stream.segments else 0
         self._newest_reading = past_bad_blocks(lambda: self._add_reading(record_of(raw, now_s), now_s, kept))
-        if self._newest_reading // stream.segment_bytes > next_number:  # only the marks can tell of this gap
-            self._last_reading = self._newest_reading
-            succeeds(self.save_marks, tries=1)
+        if not self._has_added:  # it may follow a torn write, and would pass for more of that if misread
+            self.marks.newest = self._newest_reading
+            self._has_added = succeeds(self.save_marks, tries=1)
         return self._newest_reading
 
     def _add_reading(self, record: bytes, now_s: int, kept: int) -> int:
         self.ages.advance(now_s)
-        self._finish_moves(now_s)
-        if self._pending_of_window() >= self.room.pending_max - kept:
+        self.erasure.finish(now_s)
+        if self._unfetched() >= self.room.pending_max - kept:
             raise NoRoom
         self._make_room(self.readings.stream, len(record), now_s)
-        self.save_marks()  # those on flash may lie beyond this reading, if the boot found blocks lost
         return self.readings.add(record, now_s)
+
+    def is_full(self, now_s: int) -> bool:
+        """Whether a new reading would be refused for want of room."""
+        self.ages.advance(now_s)
+        if self._unfetched() >= self.room.pending_max:
+            return True
+        has_codewords_to_drop = bool(self.copies.segments or self.ages.old())
+        if len(self.chip.free) >= _FREE_MIN or has_codewords_to_drop or self.erasure.has_any():
+            return False
+        return not self.readings.stream.fits([Entry(0, bytes(READING_FOOTPRINT - OVERHEAD_BYTES), False, 0)])
 
     def add_to_pages(self, record: bytes, now_s: int) -> int:
         self.ages.advance(now_s)
@@ -278,7 +262,7 @@ class Store:
         if self.pages.needs_segment(len(record)):
             if self._page_segments_left() <= 0:
                 raise NoRoom
-            self.registers.update(registers.VISITS, self.ages.pack())  # likewise
+            self.registers.update(registers.VISITS, self.ages.pack())  # it may name lost segments
         self._make_room(self.pages, len(record), now_s)
         return self.pages.append(record, now_s)
 
@@ -290,7 +274,7 @@ class Store:
 
     def _add_to_copies(self, record: bytes, now_s: int) -> None:
         while self.copies.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
-            if not (self._drop_fetched(now_s) or self._drop_codewords(now_s, self.room.copied_s)):
+            if not (self.erasure.drop_sealed(now_s, True) or self._drop_codewords(now_s, self.room.copied_s)):
                 raise NoRoom
         self.copies.append(record, now_s)
 
@@ -311,14 +295,27 @@ class Store:
         """The last round was offered so many that no earlier one was."""
         self.ages.advance(now_s)
         self.ages.note_fresh(readings)
+        excused = self.marks.excused_bytes + self.room.excused_bytes(readings)
+        self.marks.excused_bytes = min(excused, self._page_bytes())
+
+    def _page_bytes(self) -> int:
+        pages = self.pages
+        return self._bytes_between(
+            0, len(pages.segments) * pages.segment_bytes - -pages.end % pages.segment_bytes
+        )
+
+    def _unexcused(self, size: int) -> int:
+        """Of so many bytes of pages. Only the sum of what is excused is kept, so each byte has its part."""
+        total = self._page_bytes()
+        return size - size * min(self.marks.excused_bytes, total) // max(total, 1)
 
     def note_refilled(self, peer_spare_bytes: int) -> None:
         """An owner's flash stands for all. So the pages that it lacks count as they do for that peer."""
         copies = self.copies
-        recent = [one for one in copies.segments if self.ages.opened_s(copies, one) <= self.room.kept_s]
+        recent = [one for one in copies.segments if self.ages.now_s - one.stamp_s <= self.room.kept_s]
         held = self._bytes_between(copies.start_of(recent[0]), copies.end) if recent else self._copied_bytes
         excess = min(self._own_excess() + held, self.room.spare_bytes - peer_spare_bytes) if held else 0
-        self._peers_excess = excess, self.pages.end, self.pages.note, self.ages.stream_s
+        self._peers_excess = excess, self.pages.end, self.pages.note, self.ages.now_s
 
     def end_refill(self) -> None:
         self._copied_bytes = 0
@@ -330,13 +327,13 @@ class Store:
             min(pending, room.pending_max) * READING_FOOTPRINT - READING_SEGMENTS_MIN * room.segment_bytes
         )
         excess = max(self._own_excess() + self._copied_bytes, self._excess_of_peers())
-        return max(room.spare_bytes - excess - max(beyond, 0) - self._bad_segments() * room.segment_bytes, 0)
+        return max(room.spare_bytes - excess - max(beyond, 0) - self.bad_segments() * room.segment_bytes, 0)
 
     def can_take_backlog(self, now_s: int) -> bool:
         """Whether its own should go again. Its pending readings count against that, unless pages are few."""
         self.ages.advance(now_s)
         has_slack = self._page_segments_left() > _SLACK_SEGMENTS
-        return self.spare_bytes(0 if has_slack else self.readings.pending_count) > self.room.batch_bytes
+        return self.spare_bytes(0 if has_slack else self._unfetched()) > self.room.batch_bytes
 
     def _own_excess(self) -> int:
         """The most since any segment of the window. What older ones have saved is no credit."""
@@ -344,17 +341,19 @@ class Store:
         for at, one in enumerate(pages.segments):
             start = pages.start_of(pages.segments[-1]) - (len(pages.segments) - 1 - at) * pages.segment_bytes
             most = max(
-                most, self._excess(self._bytes_between(start, pages.end), self.ages.opened_s(pages, one))
+                most,
+                self._excess(self._unexcused(self._bytes_between(start, pages.end)), self.ages.opened_s(one)),
             )
         return most
 
     def _excess_of_peers(self) -> int:
         excess, start, note, told_s = self._peers_excess
-        age_s = self.ages.stream_s - told_s
+        age_s = self.ages.now_s - told_s
         if excess <= 0 or age_s > self.room.kept_s:
             return 0
         return self._excess(
-            excess + self._bytes_between(start, self.pages.end), self.ages.of_a_page(age_s, note)
+            excess + self._unexcused(self._bytes_between(start, self.pages.end)),
+            self.ages.of_a_page(age_s, note),
         )
 
     def _excess(self, size: int, age_s: int) -> int:
@@ -371,143 +370,105 @@ class Store:
         return max(self._page_segments_left(), 0) * self.room.segment_bytes + in_newest
 
     def _page_segments_left(self) -> int:
-        pending = 1 + self._pending_of_window() * READING_FOOTPRINT // self.room.segment_bytes
-        kept = len(self.pages.segments) - len(self.ages.old(self.pages))
-        return DATA_SEGMENTS - self._bad_segments() - max(pending, READING_SEGMENTS_MIN) - kept
+        pending = 1 + self._unfetched() * READING_FOOTPRINT // self.room.segment_bytes
+        kept = len(self.pages.segments) - len(self.ages.old())
+        return DATA_SEGMENTS - self.bad_segments() - max(pending, READING_SEGMENTS_MIN) - kept
 
-    def _bad_segments(self) -> int:
-        return len(self.chip.worn) + len(self.chip.unread)
+    def bad_segments(self) -> int:
+        """Those that are worn, and those that are kept because they may hide a reading."""
+        with_holes = len(self.readings.with_holes()) + len(self.readings.stream.displaced)
+        return len(self.chip.worn) + len(self.chip.unread) + with_holes
 
-    def _pending_of_window(self) -> int:
-        """In readings of the full size. However many short ones a segment has, it takes no more room."""
-        readings, most = self.readings, self.chip.blocks_each * ((ROOM_END - ROOM_START) // READING_FOOTPRINT)
-        recent = readings.stream.segments[len(self.ages.old(readings.stream)) :]
-        return sum([min(readings.pending_in(one), most) for one in recent])
+    def _unfetched(self) -> int:
+        """The pending readings of the segments that cannot be erased as fetched, in readings of full size.
+
+        However many short ones a segment has, it takes no more room.
+        """
+        most = self.chip.blocks_each * ((ROOM_END - ROOM_START) // READING_FOOTPRINT)
+        tallies = [self.readings.tally_of(one) for one in self.readings.stream.segments]
+        return sum([min(one.pending, most) for one in tallies if one.pending > one.fetched])
+
+    # Segments that could not be read or written
+
+    def try_bad_blocks(self, now_s: int) -> None:
+        """Now and then, since the fault may have passed."""
+        self.chip.try_worn()
+        self._try_unread()
+        self.readings.look_again()
+        for place in list(self.readings.stream.displaced):
+            with suppress(NoRoom, BadBlock):
+                self._take_in(place, now_s)
+
+    def _try_unread(self) -> None:
+        """A segment of any other stream than the readings comes back at the next boot."""
+        chip, stream = self.chip, self.readings.stream
+        for place in list(chip.unread):
+            with suppress(BadBlock):
+                header = chip.header_in(place, True)
+                if chip.is_free(place, bool(self.marks.occupied >> place & 1)):
+                    chip.unread.remove(place)
+                    chip.give_up(place)
+                elif header and header.stream == READINGS:
+                    stream.take_back(place, header)
+                    chip.unread.remove(place)
+                    for segment in [one for one in stream.segments if one.place == place]:
+                        self.readings.take_back(segment)
+
+    def _take_in(self, place: int, now_s: int) -> None:
+        """Copy the readings of a segment whose number another has. It is erased only if it has no hole."""
+        stream, other = self.readings.stream, Stream(self.chip, READINGS)
+        if not (header := self.chip.header_in(place, True)):
+            return
+        other.claim(place, header)
+        other.find_head()
+        other.close_segment()
+        other.believes_flag = lambda _: False
+        copies, has_hole = stream.entries(), False  # those of an earlier try lie in the same order
+        for one in other.audit(other.segments[0]):
+            has_hole |= not one.record
+            if one.record and not next_with(copies, one.record):
+                self._make_room(stream, len(one.record), now_s)
+                position = self.readings.add(one.record, now_s)
+                if one.is_flagged:
+                    self.readings.seal(position)
+        if not has_hole:
+            stream.displaced = stream.displaced.replace(bytes((place,)), b"")
+            self.save_marks()
+            self.chip.release(place)
+
+    def rescue_registers(self, now_s: int) -> None:
+        """Bad blocks can leave them no segment to go to. Then room is made before any write to them."""
+        if not self.chip.free:
+            self._try_unread()
+        if not self.chip.free and self.bad_segments() and self.registers.is_cornered():
+            self.ages.advance(now_s)
+            if not self._drop_codewords(now_s, 0):
+                self.erasure.drop_fetched(saves_marks=False)
 
     # Erasure
 
-    def _has_come_back(self, place: int) -> bool:
-        with suppress(BadBlock):
-            if (header := self.chip.header_in(place)) and header.stream == READINGS:
-                self.readings.stream.displaced += bytes((place,))
-                return True
-        return False
-
-    def _take_in_displaced(self, now_s: int) -> None:
-        """Such a segment is erased only once the stream has each of its pending readings."""
-        stream = self.readings.stream
-        while stream.displaced:
-            place, other = stream.displaced[0], Stream(self.chip, READINGS)
-            if header := self.chip.header_in(place, True):
-                other.claim(place, header)
-                other.find_head()
-            copies = stream.entries()  # of an earlier try, which lie in the same order
-            for one in other.entries(is_strict=True):
-                if one.record and not one.is_flagged and not next_with(copies, one.record):
-                    self._make_room(stream, len(one.record), now_s)
-                    self.readings.add(one.record, now_s)
-            stream.displaced = stream.displaced[1:]
-            self.chip.release(place)
-
-    def _finish_moves(self, now_s: int) -> None:
-        """Before any new reading takes the room that they need."""
-        for segment in self.readings.half_moved():
-            self.readings.drop_sealed(segment, now_s, gives_up_damage=True)
-
     def _make_room(self, stream: Stream, record_bytes: int, now_s: int) -> None:
-        """A segment that has expired counts as free, since it goes as soon as the sensor has been told."""
         if not self.chip.free:  # a power cut may have come while the last free one was in use
             self.registers.tidy()
-            self._finish_moves(now_s)
-        if not (self.chip.free or self.has_expired):
-            self._reclaim(now_s, may_expire=stream is self.readings.stream)
-        while stream.needs_segment(record_bytes):
-            if self.chip.free and len(self.chip.free) + len(self._expired()) >= _FREE_MIN:
-                return
+            self.erasure.finish(now_s)
+        if not self.chip.free:
+            self._reclaim(now_s)
+        while stream.needs_segment(record_bytes) and len(self.chip.free) < _FREE_MIN:
             if not self._reclaim(now_s):
                 raise NoRoom
 
-    def _reclaim(self, now_s: int, may_expire: bool = True) -> bool:
-        """Give up the first thing in the order that can go. Return False if there is none."""
-        if self._take_back_expired() or self._drop_fetched(now_s) or self._drop_codewords(now_s, 0):
-            return True
-        old = self._live(self.ages.old(self.readings.stream))
-        if self._drop_sealed(old, now_s) or self._drop_sealed(old[:1], now_s, gives_up_damage=True):
-            return True
-        if old and may_expire and not self.has_expired:
-            self._expire(old[0])
-            return True
-        return not old and self._drop_sealed(self._live(self.readings.stream.segments[:-1]), now_s)
-
-    def try_bad_blocks(self) -> None:
-        """Now and then."""
-        self._try_frozen()
-        self.chip.try_worn()
-        self._is_expiry_put_off = False
-        self._take_back_expired()
-        self.readings.look_again()
-        for place in list(self.chip.free):
-            self.chip.withdraw(place)
-
-    def _try_frozen(self) -> None:
-        self._vain_tries += self.chip.is_frozen
-        self.chip.is_frozen &= self._vain_tries < _VAIN_TRIES_MAX
-
-    def _take_back_expired(self) -> bool:
-        """A segment that was set aside, and can be read again. Its sensor is then told, and it is erased."""
-        chip = self.chip
-        for place in [] if self.has_expired or self._is_expiry_put_off else list(chip.unread):
-            try:
-                chip.read_through(place)
-                header = chip.header_in(place)
-            except BadBlock:
-                continue
-            if header and header.stream == READINGS and header.block * BLOCK_BYTES < self.readings.expired:
-                chip.unread.remove(place)
-                self.readings.stream.claim(place, header)
-                return True
-        return False
-
-    def rescue_registers(self, now_s: int) -> None:
-        """Bad blocks can leave them no segment to go to. Then room is made with no write to them."""
-        if self.chip.free or self.has_expired or not (self._bad_segments() and self.registers.is_cornered()):
-            return
-        self.ages.advance(now_s)
-        if self._drop_codewords(now_s, 0):
-            return
-        readings, self._own_segments = self.readings, 0
-        if sealed := [one for one in readings.stream.segments[:-1] if readings.is_all_sealed(one)]:
-            readings.drop(sealed[0])
-        elif old := self.ages.old(readings.stream):
-            readings.expire(old[0])
-
-    def _allow_erasure(self) -> None:
-        if self._own_segments:
-            self._own_segments = 0
-            self.save_marks()
-
-    def _expire(self, segment: Segment) -> None:
-        """Its readings stay pending unless the flash takes this."""
-        readings, before, self._own_segments = self.readings, self.readings.expired, 0
-        readings.expired = readings.stream.start_of(segment) + readings.stream.segment_bytes
-        try:
-            self.save_marks()
-        finally:
-            readings.expired = before
-        readings.expire(segment)
-
-    def _live(self, segments: list[Segment]) -> list[Segment]:
-        return [one for one in segments if self.readings.stream.start_of(one) >= self.readings.expired]
-
-    def _drop_fetched(self, now_s: int) -> bool:
-        stream = self.readings.stream
-        last = self.readings.fetched - stream.segment_bytes
-        fetched = [one for one in self._live(self.ages.old(stream)) if stream.start_of(one) <= last]
-        return self._drop_sealed(fetched, now_s)
+    def _reclaim(self, now_s: int) -> bool:
+        """Erase the first thing in the order that can go. Return False if there is none."""
+        return (
+            self.erasure.drop_sealed(now_s, must_be_fetched=True)
+            or self._drop_codewords(now_s, 0)
+            or self.erasure.drop_sealed(now_s)
+            or self.erasure.drop_fetched()  # promise 3 puts held readings just before these
+        )
 
     def _drop_codewords(self, now_s: int, copy_age_s: int) -> bool:
         """Pages from before the window, or copies of at least that age, whichever are older."""
-        pages, copies = self.ages.old(self.pages), self.copies.segments
+        pages, copies = self.ages.old(), self.copies.segments
         has_copies = bool(copies) and max(self.copies.age_s(copies[0], now_s), 0) >= copy_age_s
         if has_copies:
             first = copies[0] if copy_age_s else min(copies, key=lambda one: _newest_in(self.copies, one))
@@ -515,43 +476,7 @@ class Store:
                 self.copies.drop(first)
                 return True
         if pages:
+            size = self.room.segment_bytes
+            self.marks.excused_bytes = max(self.marks.excused_bytes - size + self._unexcused(size), 0)
             self.pages.drop(pages[0])
         return bool(pages)
-
-    def _drop_sealed(self, segments: list[Segment], now_s: int, gives_up_damage: bool = False) -> bool:
-        readings = self.readings
-        for segment in segments:
-            if readings.has_sealed(segment):
-                self._allow_erasure()
-                if readings.drop_sealed(segment, now_s, gives_up_damage):
-                    return True
-        return False
-
-    def _expired(self) -> list[Segment]:
-        stream = self.readings.stream
-        return [one for one in stream.segments if stream.start_of(one) < self.readings.expired]
-
-    def expired_readings(self) -> Iterator[Entry]:
-        """Those of which the sensor must be told before `drop_expired`."""
-        failures, expired = self.chip.failures, self._expired()
-        for segment in expired:
-            yield from self.readings.unsealed_of(segment)
-        self._has_named_expired = self.chip.failures == failures
-        self._was_expiry_damaged = self._has_named_expired and any(map(self.readings.has_damage, expired))
-
-    @property
-    def has_expired(self) -> bool:
-        segments = self.readings.stream.segments
-        return bool(segments) and self.readings.stream.start_of(segments[0]) < self.readings.expired
-
-    def drop_expired(self) -> None:
-        """No sensor has been told of what could not be read, so that stays. Damage does for some hours."""
-        for segment in self._expired():
-            self._damaged_expiries += self._was_expiry_damaged
-            may_wait = self._damaged_expiries <= _VAIN_TRIES_MAX and not self.chip.unread
-            self._is_expiry_put_off |= (waits := self._was_expiry_damaged and may_wait)
-            if self._has_named_expired and not waits:
-                self._damaged_expiries *= bool(self.chip.unread)
-                self.readings.drop(segment)
-            else:
-                self.readings.stream.set_aside(segment)

@@ -10,14 +10,16 @@ before the boot. The link across them is *inverted* to say so.
 
 No checksum covers a flag. So one that follows damage, which may have reached it, counts as not set.
 A mark needs no such care. A segment has marks if its note says so, and that has their common bits.
+
+A reading's flag also says that it was accepted. So `audit` can prove that a segment hides no reading.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from struct import pack, unpack
 
 from frostline.coding.primitives import crc32
-from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.limits import BLOCK_BYTES, FORMAT
 from frostline.formats.page_log import FLAGGED, UNSURE
 from frostline.mote.ports import BadBlock
 from frostline.mote.store import entry
@@ -40,7 +42,9 @@ _GAP = b"\xff" * _GAP_BYTES
 _STRUCK = bytes(_GAP_BYTES)  # the end of a write that failed
 _READ_BYTES_MAX = 512
 _LAST_FORMAT_OF_ZEROS = 8  # in which those were a flag
+_FIRST_FORMAT_OF_ACCEPTANCE = 10
 _HAS_MARKS = 1 << 24  # in a note of the readings
+_FETCHED_SEED = 0xFFFFFFFF  # by which the seed of a fetched reading's copy differs, at no cost in flash
 _WRITES_MAX = 3  # of one record, each at a new place, while it does not read back
 
 
@@ -79,6 +83,7 @@ class Entry:
         self.is_flagged = is_flagged
         self.before = before
         self.is_sure = True  # or else a bit was put right, and it is only probably true
+        self.is_fetched = False  # it is the copy of a reading that was, as its checksum says
 
     @property
     def marks(self) -> int:
@@ -99,15 +104,14 @@ class Stream:
 
     def __init__(self, chip: Chip, kind: int) -> None:
         self.segments: list[Segment] = []  # oldest first
-        self.lag_s = 0  # of its stamps behind monotonic time
         self.segment_bytes = chip.blocks_each * BLOCK_BYTES
         self.note = 0  # for the headers of new blocks
         self.flagged_elsewhere = b""  # the `span_of` each row of entries whose own flags cannot be set
+        self.believes_flag: Callable[[int], bool] = lambda _: True  # by position, of an entry with no mark
         self.unread_segments = 0  # that may follow its newest, so the next one leaves out their numbers
         self.displaced = b""  # the places of segments that have entries, but lost their number to another
         self.later_drops = 0  # of segments other than its oldest, in this boot
         self.has_lost_newest = False  # blocks, as the boot found
-        self.block_stamp_s = 0  # of its newest
         self._chip = chip
         self._kind = kind
         self._block = -1  # the newest
@@ -115,6 +119,7 @@ class Stream:
         self._last_end = ROOM_START  # of its last entry
         self._link = bytes(CHECK_BYTES)
         self._has_appended = False  # in this boot
+        self._is_end_proven = False  # the boot may have misread the newest entries
         self._unsure_bytes = 0  # at the head, of a write that failed and may have landed
 
     # At a boot
@@ -131,8 +136,12 @@ class Stream:
             has_entries = self._chip.has_entries
             if (has_entries(new.place), new.stamp_s) <= (has_entries(old.place), old.stamp_s):
                 new, old = old, new
-            self._chip.free.append(old.place)
-            self.displaced += bytes((old.place,)) * has_entries(old.place)
+            if self._kind != READINGS:
+                self._chip.give_up(old.place)
+            elif has_entries(old.place):
+                self.displaced += bytes((old.place,))
+            else:
+                self._chip.free.append(old.place)
         self.segments.append(new)
         self.segments.sort(key=lambda one: one.number)
 
@@ -147,7 +156,7 @@ class Stream:
             self._block, header = block, self._header_of(block)
             if header:
                 self._link, self.has_lost_newest = header.checksum(), header.has_successor
-                self.block_stamp_s = header.stamp_s
+                self.note = header.note
                 break
             if self._chip.failures > failures:
                 unread = max(unread, block)
@@ -163,11 +172,47 @@ class Stream:
         """Close the newest block, and leave out so many after it."""
         self._block, self._head, self._unsure_bytes = self._block + blocks, ROOM_END, 0
 
-    def doubt_end(self, lost: int) -> None:
-        """An entry was once there. Nothing is to be written over it, and no link is to deny it."""
-        if lost // BLOCK_BYTES == self._block and lost % BLOCK_BYTES >= self._last_end:
+    def doubt_end(self, reached: int) -> None:
+        """The stream once came so far. No earlier position is given again, and no link denies the loss."""
+        if reached > max(self._block * BLOCK_BYTES + self._last_end, 0):
             self._link = bytes(CHECK_BYTES)
-            self.skip(0)
+            self.skip(max(reached // BLOCK_BYTES - self._block, 0))
+
+    def close_segment(self) -> None:
+        """The next block is the first of a new segment."""
+        self.prove_end()
+        self.settle()
+        self.skip(-(self._block + 1) % self._chip.blocks_each)
+
+    def is_of_an_earlier_format(self) -> bool:
+        """Of its newest block."""
+        with suppress(BadBlock):
+            address = self._address_of(self._block)
+            return address >= 0 and 0 < self._chip.format_at(address) < FORMAT
+        return False
+
+    def prove_end(self) -> None:
+        """Once in a boot, before anything is added. If the head may hide entries, its block is closed."""
+        if not self._is_end_proven and self._head < ROOM_END - OVERHEAD_BYTES:
+            try:
+                is_unused = self._probe(self._address_of(self._block) + self._head) == b"\xff"
+            except BadBlock:  # then nothing is written over them
+                is_unused = self._kind != READINGS
+            if not is_unused:
+                self._chip.is_damaged = True
+                self.doubt_end(self.end + 1)
+        self._is_end_proven = True
+
+    def take_back(self, place: int, header: Header) -> None:
+        """A segment that the boot could not read can be read now."""
+        each = self._chip.blocks_each
+        if self._segment(header.block // each):
+            self.displaced += bytes((place,))
+            return
+        self.settle()
+        self.claim(place, header)
+        if self.segments[-1].place == place:
+            self.doubt_end((header.block // each + 1) * self.segment_bytes - 1)
 
     def _find_end(self, chip: Chip) -> None:
         address = self._address_of(self._block)
@@ -176,6 +221,10 @@ class Stream:
             if one.record:
                 self._last_end = one.position % BLOCK_BYTES + len(one.record) + OVERHEAD_BYTES
                 self._link = self._checksum_of(one)
+            elif one.before == LOSS and self._kind == READINGS:  # no link is to deny it, if it is the last
+                self._link = bytes(CHECK_BYTES)
+        if written == self._last_end + 1 and chip.read(address + self._last_end, 1) == entry.FLAG_PROBED:
+            written -= 1
         self._head = min(written + _GAP_BYTES, ROOM_END) if written > self._last_end else self._last_end
 
     # Positions
@@ -188,6 +237,9 @@ class Stream:
     def start_of(self, segment: Segment) -> int:
         return segment.number * self.segment_bytes
 
+    def end_of(self, segment: Segment) -> int:
+        return (segment.number + 1) * self.segment_bytes
+
     @property
     def newest_stamp_s(self) -> int:
         return self.segments[-1].stamp_s if self.segments else 0
@@ -195,11 +247,10 @@ class Stream:
     def age_s(self, segment: Segment, now_s: int) -> int:
         """Its last entry is at least so old. The newest segment has no age."""
         later = self.segments.index(segment) + 1
-        return now_s - self.lag_s - self.segments[later].stamp_s if later < len(self.segments) else 0
+        return now_s - self.segments[later].stamp_s if later < len(self.segments) else 0
 
     def start_by(self, at_s: int) -> int:
         """Of the last block that was opened by then, or else of the first."""
-        at_s -= self.lag_s
         first = self.start_of(self.segments[0]) // BLOCK_BYTES if self.segments else 0
         later = [one.number for one in self.segments if one.stamp_s > at_s]
         last = min(later[0] * self._chip.blocks_each, self._block) if later else self._block
@@ -243,11 +294,12 @@ class Stream:
             return None
         return header if header and header.stream == self._kind and header.block == block else None
 
-    def _seed_of(self, position: int) -> int:
-        return crc32(pack(">BIH", self._kind, position // BLOCK_BYTES, position % BLOCK_BYTES))
+    def _seed_of(self, position: int, is_fetched: bool = False) -> int:
+        seed = crc32(pack(">BIH", self._kind, position // BLOCK_BYTES, position % BLOCK_BYTES))
+        return seed ^ _FETCHED_SEED if is_fetched else seed
 
     def _checksum_of(self, one: Entry) -> bytes:
-        return entry.pack(one.record, self._seed_of(one.position))[-CHECK_BYTES:]
+        return entry.pack(one.record, self._seed_of(one.position, one.is_fetched))[-CHECK_BYTES:]
 
     def span_of(self, first: int, last: Entry) -> bytes:
         """Of one block. No other history has the same, since it ends with a checksum."""
@@ -278,21 +330,32 @@ class Stream:
         record = entry.unpack(data, seed, common)
         if record:
             one = Entry(position, record, False, NOTHING)
+        elif found := self._unusual_entry(position, data, may_mend):
+            one, record = found, found.record
         else:
-            record = entry.mend(data, seed, common) if may_mend else None
-            if not record:
-                return None
-            one = Entry(position, record, False, UNFLAGGED)
-            one.is_sure = False
+            return None
         if NOTHING_COMMON != common == entry.common_in(record):
             one.is_flagged = entry.has_mark(data, record, seed)
-        elif data[0] != 0xFF:
+        elif data[0] != 0xFF and self.believes_flag(position):
             one.is_flagged = self._is_flag(chip, address, position, data[0], follows_entry)
         if self.flagged_elsewhere:
             one.is_flagged |= any(
                 first <= position <= last for first, last, _ in spans_in(self.flagged_elsewhere)
             )
         return one
+
+    def _unusual_entry(self, position: int, data: bytes, may_mend: bool) -> Entry | None:
+        """The copy of a fetched reading, or an entry with one flipped bit."""
+        common, kinds = self._common_at(position), [False, True] if self._kind == READINGS else [False]
+        for is_sure in [True, False] if may_mend else [True]:
+            for is_fetched in kinds[is_sure:]:
+                seed = self._seed_of(position, is_fetched)
+                record = entry.unpack(data, seed, common) if is_sure else entry.mend(data, seed, common)
+                if record:
+                    one = Entry(position, record, False, NOTHING if is_sure else UNFLAGGED)
+                    one.is_sure, one.is_fetched = is_sure, is_fetched
+                    return one
+        return None
 
     def _common_at(self, position: int) -> int:
         segment = self._segment(position // self.segment_bytes) if self._kind == READINGS else None
@@ -402,8 +465,7 @@ class Stream:
             one = self._read(chip, address, base + offset, True, follows_entry)
             if not one:
                 head = chip.read(address + offset, 2)
-                is_blank = entry.is_cleared(head[0] ^ 0xFF)
-                yield Entry(base + offset, b"", False, UNFLAGGED if is_blank else LOSS)
+                yield Entry(base + offset, b"", False, UNFLAGGED if entry.is_blank(head[0]) else LOSS)
                 one = self._search(chip, block, offset, offset + head[1] + OVERHEAD_BYTES, written)
                 if not one:
                     return
@@ -420,6 +482,76 @@ class Stream:
                 return one
         return None
 
+    # Proving that nothing is hidden
+
+    def audit(self, segment: Segment, start: int = 0) -> Iterator[Entry]:
+        """Its entries from that position on. One with no record ends a *hole*, which may hide a reading.
+
+        This may write probes.
+        """
+        first = self.start_of(segment)
+        last = min((first + self.segment_bytes) // BLOCK_BYTES - 1, self._block)
+        for block in range(max(first, start) // BLOCK_BYTES, last + 1):
+            base, latest = block * BLOCK_BYTES, None
+            end = max(start - base, ROOM_START)
+            self._chip.is_damaged |= not self.has_block(block)
+            for one in self._entries_from(block, end, False):
+                if one.record:
+                    if one.position > base + end and not self._is_torn(block, end, one.position - base):
+                        yield Entry(one.position, b"", False, LOSS)
+                    end, latest = one.position - base + len(one.record) + OVERHEAD_BYTES, one
+                    yield one
+            if not self._ends_at(block, end, latest):
+                yield Entry(base + ROOM_END, b"", False, LOSS)
+
+    def _probe(self, address: int) -> bytes:
+        """The length of the entry there. It is empty unless a probe shows that none was accepted there."""
+        data = self._chip.read(address, 2)
+        if data[0] == 0xFF:
+            self._chip.write(address, entry.FLAG_PROBED)
+            data = self._chip.read(address, 2)
+        return data[1:] if data[:1] == entry.FLAG_PROBED else b""
+
+    def _is_unused(self, address: int, end: int) -> bool:
+        return self._chip.written_end(address + 1, end) == address + 1 and self._probe(address) == b"\xff"
+
+    def _is_torn(self, block: int, start: int, stop: int) -> bool:
+        """Whether those offsets have between them only writes that failed, or nothing."""
+        address = self._address_of(block)
+        with suppress(OSError):
+            if _ends_as_a_failed_write(_before(self._chip, address, stop)):
+                return bool(self._probe(address + start))
+            return self._is_unused(address + start, address + stop)
+        return False
+
+    def _ends_at(self, block: int, end: int, latest: Entry | None) -> bool:
+        """Whether no entry follows that offset. The next block's link proves it, or else a probe."""
+        if end >= ROOM_END - OVERHEAD_BYTES:
+            return True
+        if block == self._block and self._head < ROOM_END:
+            return end >= self._last_end
+        chip, address = self._chip, self._address_of(block)
+        with suppress(OSError):
+            following = self._header_of(block + 1)
+            link = following.link if following else self._link if block == self._block else None
+            if link == self._link_at(block, end, latest) and entry.is_blank(chip.read(address + end, 1)[0]):
+                return True
+            chip.is_damaged |= link is not None
+            # A torn write may have taken the last room. Before format 10 no flag told that from damage.
+            if end + ENTRY_BYTES_MAX > ROOM_END and chip.format_at(address) >= _FIRST_FORMAT_OF_ACCEPTANCE:
+                return bool(self._probe(address + end))
+            return self._is_unused(address + end, address + ROOM_END)
+        return False
+
+    def _link_at(self, block: int, end: int, latest: Entry | None) -> bytes:
+        """What the next block links to, if this one ends at that offset."""
+        if latest:
+            return self._checksum_of(latest)
+        if end > ROOM_START:
+            return self._chip.read(self._address_of(block) + end - CHECK_BYTES, CHECK_BYTES)
+        header = self._header_of(block)
+        return header.checksum() if header else b""
+
     # Writing
 
     def fits(self, entries: Iterable[Entry]) -> bool:
@@ -434,6 +566,7 @@ class Stream:
 
     def needs_segment(self, record_bytes: int) -> bool:
         """Whether such a record will take a free segment."""
+        self.prove_end()
         return not self._can_take(record_bytes) and self._address_of(self._block + 1) < 0
 
     def _can_take(self, record_bytes: int) -> bool:
@@ -447,66 +580,83 @@ class Stream:
         try:
             if self._last_end > ROOM_START and chip.read(link_at, CHECK_BYTES) != self._link:
                 return False
-            return chip.written_end(address + start, address + end) == address + start
+            is_blank = chip.written_end(address + start + 1, address + end) == address + start + 1
+            return is_blank and entry.is_blank(chip.read(address + start, 1)[0])
         except BadBlock:
             return False
 
-    def append(self, record: bytes, now_s: int) -> int:
-        """Return its position. After a failure a boot may find it even so, until `settle` has returned.
-
-        After a `BadBlock` the next try goes elsewhere, and may need a segment for that.
-        """
+    def prepare(self, record: bytes, now_s: int) -> None:
+        """Open a block for that record, unless the newest can take it."""
         if not 0 < len(record) <= entry.RECORD_BYTES_MAX:
             raise ValueError("a record of this size does not fit an entry")
         if self._kind == READINGS:
             self.note = _HAS_MARKS + entry.common_in(record)
+        self.prove_end()
+        self.settle()
+        if not self._can_take(len(record)):
+            self.open_block(now_s)
+
+    def append(self, record: bytes, now_s: int, is_fetched: bool = False) -> int:
+        """Return its position. After a failure a boot may find it even so, until `settle` has returned.
+
+        After a `BadBlock` the next try goes elsewhere, and may need a segment for that.
+        """
+        chip, address = self._chip, 0
         for _ in range(_WRITES_MAX):
-            self.settle()
-            if not self._can_take(len(record)):
-                self.open_block(now_s)
+            self.prepare(record, now_s)
             position, address = self.end, self._address_of(self._block) + self._head
-            packed = entry.pack(record, self._seed_of(position))
+            packed = entry.pack(record, self._seed_of(position, is_fetched))
             if self._takes_mark(position, record):
                 packed = entry.with_common(b"\xff" + packed)[1:]
             self._unsure_bytes = 1 + len(packed)
             try:
-                self._chip.write(address + 1, packed)
-                is_kept = self._chip.read(address, 1 + len(packed)) == b"\xff" + packed
+                chip.write(address + 1, packed)
+                found = chip.read(address, 1 + len(packed))
+                if found[1:] == packed and entry.is_blank(found[0]):
+                    self._note_appended(address, packed)
+                    return position
+                self._strike(address)  # even if it reads as blank
             except BadBlock:
                 self.settle()
                 self.skip(0)
                 raise
-            if is_kept:
-                self._head = self._last_end = self._head + 1 + len(packed)
-                self._link, self._unsure_bytes = packed[-CHECK_BYTES:], 0
-                self._has_appended = True
-                return position
-        self._chip.failures += 1
-        raise OSError("the flash does not keep what is written")
+        error = chip.misread_failure(address)
+        if isinstance(error, BadBlock):
+            self.skip(0)
+        raise error
+
+    def _note_appended(self, address: int, packed: bytes) -> None:
+        self._head = self._last_end = self._head + 1 + len(packed)
+        self._link, self._unsure_bytes, self._has_appended = packed[-CHECK_BYTES:], 0, True
+        if self._kind == READINGS:
+            with suppress(OSError):  # the reading is durable all the same
+                self._chip.write(address, entry.FLAG_ACCEPTED)
+
+    def _strike(self, address: int) -> None:
+        self._chip.write(address + 1, bytes(self._unsure_bytes - 1))
+        self._head, self._unsure_bytes = self._head + self._unsure_bytes, 0
 
     def settle(self) -> None:
         """Strike out whatever has landed of a write that failed."""
         if self._unsure_bytes:
             address = self._address_of(self._block) + self._head
             try:
-                if self._chip.written_end(address, address + self._unsure_bytes) > address:
-                    self._chip.write(address + 1, bytes(self._unsure_bytes - 1))
-                    self._head += self._unsure_bytes
+                if self._chip.written_end(address + 1, address + self._unsure_bytes) > address + 1:
+                    self._strike(address)
             except BadBlock:
                 self.skip(0)
             self._unsure_bytes = 0
 
     def open_block(self, now_s: int) -> None:
+        self.prove_end()
         self.settle()
         chip, block, previous = self._chip, self._block + 1, self.start_of_last(1) // BLOCK_BYTES
-        header = Header(self._kind, block, self._link, now_s - self.lag_s, self.note)
+        header = Header(self._kind, block, self._link, now_s, self.note)
         address = self._address_of(block)
         if address >= 0:
             if self._kind == READINGS:  # any of a segment's headers may have to stand for all
                 header.note = self.segments[-1].note
             try:
-                if self.has_block(block) and self._written_in(chip, block) > ROOM_START:
-                    raise BadBlock("the boot could not read this block, and it has entries")
                 chip.open_block(address, header)
             except BadBlock:
                 self.skip(1)
@@ -518,7 +668,6 @@ class Stream:
             self.segments.append(Segment(block // chip.blocks_each, chip.open_segment(header), header))
             self.unread_segments = 0
         self._block, self._head, self._last_end, self._link = block, ROOM_START, ROOM_START, header.checksum()
-        self.block_stamp_s = header.stamp_s
         if previous < block and self._header_of(previous):
             with suppress(BadBlock):
                 chip.note_successor(self._address_of(previous))
@@ -543,8 +692,3 @@ class Stream:
         self.later_drops += segment is not self.segments[0]
         self.segments.remove(segment)
         self._chip.release(segment.place)
-
-    def set_aside(self, segment: Segment) -> None:
-        """It is not erased, so a boot finds it again."""
-        self.segments.remove(segment)
-        self._chip.unread.append(segment.place)

@@ -150,6 +150,7 @@ class FlightOperator:
         assert transport.took_off_s is not None
         rosters = deepcopy(drone.rosters)
         self._record(AnswersStored(transport.took_off_s, flight.number, sorted(files), at_take_off, rosters))
+        drone.tell_archived(transport)
         _logger.info("flight %d: %d motes answered", flight.number, len(files))
 
     def _record(self, event: AnswersStored | Landed) -> None:

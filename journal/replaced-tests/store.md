@@ -1,0 +1,28 @@
+# Tests that were replaced when expiry went, and erasure began to take proof
+
+Promise 3 no longer lets a reading expire, and the uptime is no witness for shares. Unless a row says otherwise, the faults, sizes and seeds are the same.
+
+| test | change | why |
+| --- | --- | --- |
+| `store/chips.py`: `Logger`, which most tests of the store use | When it is refused, a drone fetches what can be read, and the reading must then be taken. `check` owes every pending reading that was not fetched | It used to let readings expire, and owed all that were not told so |
+| `support/mote_host.py`: `expired_for_room` | It is `erased_for_room`, and gives the pending readings that have gone, told or not | No notice of expiry exists |
+| `mote/test_clock`, `mote/test_set_back`, `drone/test_paused_drone` | They assert that nothing is erased, also after the window, and that a flight then frees room | They asserted an expiry after the window |
+| `mote/test_ages`, `device/test_ages_across_restarts`, `known/test_motes`, `mote/test_evidence`: `test_readings_that_two_visits_show…`, `mote/test_bad_blocks`: `test_an_unread_newest_segment_does_not_set_the_stores_time_back` | Removed | They timed an expiry, or the readings' own clock. Both are gone |
+| `device/test_aging` | Rewritten: rates from 0 to 30, steps and restarts erase nothing, and a notice is of no reading after a rollback | It timed an expiry by the uptime |
+| `mote/test_evidence`: `test_with_any_restarts_and_clock…` | The mote has no uptime, but the count and a flight every five hours. It also runs at 20 times the rate, and checks every unfetched reading each hour | The uptime and expiry are gone |
+| the cases with `trust_clock` in `mote/test_evidence`, `test_hearsay`, `test_aged_store`, `test_keeping`, `test_losing_blocks`, `store/test_refill` and `test_erasure` | The count or the visits show the age. Cases that differed only by the uptime are gone | Likewise |
+| `mote/test_source`, `test_told_fates`, `test_keeping`, `test_aged_store`, `test_bad_blocks`, `store/test_thin_mote`, `test_short_records`, `test_moves`, `test_erasure`, `device/test_fates`, `upgrade/test_full_flashes`: the tests of expiry | A flight takes the place of the wait. The order is that of the new promise | The promise changed |
+| `store/test_thin_mote`: the power cuts on a full mote | It logs 2,400 readings before the flight, for 2,700, and then fills up. The cuts are twice as far apart | Old pending readings now count against the limit, and a reading takes two writes |
+| `store/test_misreads`: `test_an_expiry_waits_some_hours…`, `test_a_lost_block_is_sought_only_until…` | The misread segment must stay for good while the mote logs on. A block that is really blank must be free at the next boot | They asserted the rules that gave a segment up |
+| `store/test_rot`: `test_any_image_boots_and_can_be_written` | The image must boot, refuse readings, and stay as it is | It may be a misread of a full flash |
+| `store/test_damage`: `test_a_read_error_at_a_boot…`, `mote/test_bad_blocks`: `test_with_no_register_readable…` | The mote must log on, with its key in doubt, and lose nothing | They asserted that it refuses readings |
+| `store/test_damage`: `test_readings_whose_segment_has_lost_its_number…` | The marks are lost too, and the hourly look takes the segment in | With its marks, the mote no longer gives a number twice |
+| `store/test_lost_registers`: `test_they_count_again…`, which was expected to fail | The key must count again, and the clock must be in doubt | The mote cannot know whether the clock was stepped meanwhile |
+| `mote/test_bad_blocks`: `test_each_boot_tells_of_damage…`, `test_the_drone_has_not_fetched…` | A lost block is told until a visit, and a hole while it lasts. The second goes through a real visit | Damage that is kept is reported |
+| `upgrade/test_full_flashes`: `test_a_zero_that_follows_damage…`, and M31's test | The three seals of 0.4.0 that had not settled are pending, and seal again. All 256 values of a flag are tried | Such a seal has the same bytes as noise |
+| `device/test_failing_flash`: `test_a_reading_that_was_refused…` | It counts back from the reading's own sync, which three now follow, and goes one further | A reading's flag and the marks are written after it |
+| `known/test_what_a_mote_cannot_undo`: `test_an_expiry_outlasts_the_file_of_fates` | In `device/test_fates`, the answer must be `unknown` | It is a limit of the design |
+| `known/test_store` | The tests of M33 and of S20's order are gone with the uptime and expiry. Those of M35 have no mark, in `store/test_damage`. That of S20 with no drone asserts the limit, in `mote/test_hearsay` | Promise 7 asks for flights within the window |
+| `mote/test_hearsay`: `test_so_it_is_if_flights_are_a_whole_month_apart` | It uses the real sizes of shares, and is still expected to fail at 830 hours. At 48 and 720 hours it must pass at seven loads | Rounds do not store the last batch at full width |
+| `support/ram_tables` | It counts the tallies and all 21 registers, each by a bound of its own, in place of 16 at 100 bytes or more. The limit is the same | It follows the code |
+| `sim/flash.py`: lost and reverted blocks | A block that differs only by a probe is not drawn | It would make the fault weaker |

@@ -1,0 +1,91 @@
+"""What a source tells its sensor later than it happens: the seals that a boot finds, and fetched readings.
+
+A flash can have more of either than RAM could list, so they are told a few at each call. Those of a segment
+that is about to be erased cannot wait for their turn.
+"""
+
+from collections.abc import Iterator
+from itertools import islice
+
+from frostline.formats.reading import reading_id
+from frostline.mote.ports import ReadingEvent
+from frostline.mote.store.readings import Readings, reading_in
+from frostline.mote.store.stream import Entry, Segment
+
+_TOLD_AT_ONCE = 256
+
+
+def id_in(record: bytes) -> str:
+    return reading_id(reading_in(record))
+
+
+class LateNotices:
+    """It appends to `notices`. Any call may raise `OSError`."""
+
+    def __init__(self, readings: Readings, notices: list[ReadingEvent]) -> None:
+        self.has_untold = True
+        self._readings = readings
+        self._stream = readings.stream
+        self._notices = notices
+        self._boot_end = readings.stream.end
+        self._seals_from = 0  # the power may have gone between a seal and its notice
+        self._fetched_from = 0  # or -1, once all have been told
+
+    @property
+    def has_told_seals(self) -> bool:
+        return self._seals_from >= self._boot_end
+
+    def note_fetched(self, start: int) -> None:
+        """Readings from that position on may have been fetched."""
+        self._fetched_from = min(self._fetched_from, start) if self._fetched_from >= 0 else start
+        self.has_untold = True
+
+    def tell_more(self) -> bool:
+        """Return whether any are left."""
+        if not self.has_told_seals:
+            untold = list(islice(self._untold_seals(), _TOLD_AT_ONCE + 1))
+            self._seals_from = untold.pop().position if len(untold) > _TOLD_AT_ONCE else self._boot_end
+            self._notices.extend([ReadingEvent(id_in(one.record), "sealed") for one in untold])
+        for segment in list(self._stream.segments) if self._fetched_from >= 0 else []:
+            while self._fetched_from < self._stream.end_of(segment):
+                if len(self._notices) >= _TOLD_AT_ONCE:
+                    return True
+                self._fetched_from = self._tell_fetched(segment, self._fetched_from)
+        self._fetched_from, self.has_untold = -1, not self.has_told_seals
+        return self.has_untold
+
+    def tell_of(self, segment: Segment) -> None:
+        """All that may be untold. A segment that `settled` has passed over may have been hidden until now."""
+        readings, first = self._readings, self._stream.start_of(segment)
+        is_passed_over = readings.unsettled_from(segment) == first < readings.settled
+        seals = self._seals_in(segment, 0 if is_passed_over else self._seals_from)
+        self._notices.extend([ReadingEvent(id_in(one.record), "sealed") for one in seals])
+        start = 0 if is_passed_over else self._fetched_from
+        while 0 <= start < self._stream.end_of(segment):
+            start = self._tell_fetched(segment, start)
+
+    def _untold_seals(self) -> Iterator[Entry]:
+        for segment in self._stream.segments:
+            yield from self._seals_in(segment, self._seals_from)
+
+    def _seals_in(self, segment: Segment, start: int) -> Iterator[Entry]:
+        start, end = max(start, self._readings.unsettled_from(segment)), self._stream.end_of(segment)
+        if start < min(end, self._boot_end):
+            for one in self._stream.entries(start, end):
+                if one.is_flagged and one.position < self._boot_end:
+                    yield one
+
+    def _tell_fetched(self, segment: Segment, start: int) -> int:
+        """Some of that segment's. Return the position from which the others are untold."""
+        readings, rest = self._readings, self._stream.end_of(segment)
+        found: list[Entry] = []
+        if readings.tally_of(segment).fetched:
+            for one in readings.counting(segment):
+                if len(found) >= _TOLD_AT_ONCE:
+                    rest = min(rest, one.position)
+                elif one.position >= start and not one.is_flagged:
+                    found.append(one)
+        tally = readings.tally_of(segment)
+        fetched = [one for one in found if readings.is_fetched(one, tally)]
+        self._notices.extend([ReadingEvent(id_in(one.record), "fetched") for one in fetched])
+        return rest

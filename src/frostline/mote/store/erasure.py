@@ -1,0 +1,134 @@
+"""Erasing a segment of the mote's own readings, which takes proof (promise 3).
+
+A fresh read must find no hole in the segment, and each of its readings sealed, fetched or *moved*. A move
+writes a reading again at the stream's end, unless the same record has been read there. So it may be cut short
+and repeated at any point. A tally from an earlier read only chooses the segment.
+"""
+
+from collections.abc import Callable, Iterator
+
+from frostline.mote.ports import BadBlock
+from frostline.mote.store.chip import Chip
+from frostline.mote.store.fetched import with_entry
+from frostline.mote.store.marks import Marks
+from frostline.mote.store.readings import Readings, Tally
+from frostline.mote.store.stream import Entry, Segment
+
+
+def next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
+    for one in entries:
+        if one.record == record:
+            return one
+    return None
+
+
+class Erasure:
+    """Each `drop` method returns whether it has erased a segment. The newest is never one."""
+
+    def __init__(self, chip: Chip, readings: Readings, marks: Marks) -> None:
+        self.before_drop: Callable[[Segment], None] | None = None
+        self._chip = chip
+        self._readings = readings
+        self._stream = readings.stream
+        self._marks = marks
+        if not any(self._is_half_erased(one) for one in readings.with_holes()):
+            marks.erasing = 0
+
+    def _is_half_erased(self, segment: Segment) -> bool:
+        return self._stream.end_of(segment) == self._marks.erasing
+
+    def _whole(self) -> list[Segment]:
+        return [one for one in self._stream.segments[:-1] if not self._readings.tally_of(one).has_hole]
+
+    def _with_sealed(self) -> list[Segment]:
+        return [one for one in self._whole() if self._readings.tally_of(one).has_sealed]
+
+    def _all_fetched(self) -> list[Segment]:
+        return [one for one in self._whole() if self._readings.tally_of(one).is_all_fetched]
+
+    def has_any(self) -> bool:
+        return bool(self._with_sealed() or self._all_fetched())
+
+    def drop_sealed(self, now_s: int, must_be_fetched: bool = False) -> bool:
+        """The oldest with a sealed reading."""
+        for segment in self._with_sealed():
+            if must_be_fetched and self._stream.end_of(segment) > self._readings.fetched.until:
+                break
+            tally = self._readings.recount(segment, is_whole=True)
+            is_worth_it = tally.has_sealed or not tally.pending
+            if is_worth_it and not tally.has_hole and self._move_and_drop(segment, tally, now_s):
+                return True
+        return False
+
+    def drop_fetched(self, saves_marks: bool = True) -> bool:
+        """The oldest whose pending readings, if it has any, are all fetched."""
+        for segment in self._all_fetched():
+            tally = self._readings.recount(segment, is_whole=True)
+            if tally.is_all_fetched and not tally.has_hole:
+                self._drop(segment, saves_marks)
+                return True
+        return False
+
+    def finish(self, now_s: int) -> None:
+        """End a move or an erase that was cut short, before any new reading takes the room that it needs."""
+        readings = self._readings
+        for segment in self._stream.segments[:-1] if readings.moves or self._marks.erasing else []:
+            is_half_erased = self._is_half_erased(segment)  # so its holes hide nothing that must stay
+            if is_half_erased or (segment.number in readings.moves and segment in self._whole()):
+                tally = readings.recount(segment, is_whole=True)
+                if is_half_erased or not tally.has_hole:
+                    self._move_and_drop(segment, tally, now_s)
+
+    def _move_and_drop(self, segment: Segment, tally: Tally, now_s: int) -> bool:
+        """Unless its unsealed readings lack room, or no longer read as they did for that tally, the last."""
+        readings, digest, counted = self._readings, 0, self._readings.unsealed_digest
+        if counted:
+            try:
+                unmoved = (one for one, copy in self._unsealed_with_copies(segment) if not copy)
+                if not (self._stream.fits(unmoved) or self._chip.free or self._undo_move(segment)):
+                    return False
+            except BadBlock:
+                return False
+            for one, copy in self._unsealed_with_copies(segment):
+                digest = with_entry(digest, one)
+                if not copy:
+                    readings.moves.setdefault(segment.number, self._stream.end)
+                    readings.add(one.record, now_s, not tally.has_hole and readings.is_fetched(one, tally))
+        if digest == counted:
+            self._drop(segment)
+        return digest == counted
+
+    def _unsealed_with_copies(self, segment: Segment) -> "Iterator[tuple[Entry, Entry | None]]":
+        """Copies lie in the order of their originals."""
+        start = self._readings.moves.get(segment.number, -1)
+        copies = self._stream.entries(start) if start >= 0 else None
+        for one in self._readings.entries_of(segment):
+            if not one.is_flagged:
+                yield one, next_with(copies, one.record) if copies else None
+
+    def _undo_move(self, segment: Segment) -> bool:
+        """Torn writes can use up a move's room. It gets back a segment that has only its copies."""
+        newest = self._stream.segments[-1]
+        start, copies = self._stream.start_of(newest), 0
+        for _, copy in self._unsealed_with_copies(segment):
+            copies += copy is not None and copy.position >= start and not copy.is_flagged
+        tally = self._readings.recount(newest, is_whole=True)
+        if tally.has_hole or tally.has_sealed or tally.pending != copies:
+            return False
+        self._drop(newest)
+        return bool(self._chip.free)
+
+    def _drop(self, segment: Segment, saves_marks: bool = True) -> None:
+        """The marks say first that it goes, or what a torn erase leaves would have to be kept."""
+        if self.before_drop is not None:
+            self.before_drop(segment)
+        earlier, self._marks.erasing = self._marks.erasing, self._stream.end_of(segment)
+        try:
+            if saves_marks:
+                self._readings.save_marks()
+        finally:
+            self._marks.erasing = earlier
+        self._readings.forget(segment)
+        self._stream.drop(segment)
+        if self._is_half_erased(segment):
+            self._marks.erasing = 0
