@@ -1,4 +1,4 @@
-"""Flashes of 0.4.0 that M30 left half moved or stuck, and its seals beside damage (M31)."""
+"""Full flashes that 0.4.0 and 0.5.0 left in the middle of making room, and the seals of 0.4.0 (M31)."""
 
 import json
 
@@ -13,17 +13,21 @@ from tests.support.stored import address_of, blocks_of, held, overwrite, seal_al
 from tests.upgrade.seasons import unpack
 
 
-def boot(name, folder):
-    folder = unpack("0.4.0-full-flashes", folder)
+def boot(name, folder, release="0.4.0"):
+    folder = unpack(f"{release}-full-flashes", folder)
     facts = json.loads((folder / f"{name}.json").read_text())
     flash = MemoryFlash(snapshot_of((folder / f"{name}.img").read_bytes()))
     return MoteHost(flash, facts["clock_s"] + 60), facts["fates"]
 
 
-@pytest.mark.parametrize("name", ["half-moved", "stuck"])
-def test_it_opens_whole_and_logs_again(name, tmp_path):
-    host, fates = boot(name, tmp_path)
-    pending = {one for one, fate in fates.items() if fate == "pending"}
+@pytest.mark.parametrize(
+    ("release", "name"),
+    [("0.4.0", "half-moved"), ("0.4.0", "stuck"), ("0.5.0", "half-moved"), ("0.5.0", "expiring")],
+)
+def test_it_opens_whole_and_logs_again(release, name, tmp_path):
+    """Readings that had expired, but were not yet erased, are pending again."""
+    host, fates = boot(name, tmp_path, release)
+    pending = {one for one, fate in fates.items() if fate != "sealed"}
     assert pending == {one for one, is_sealed in held(host).items() if not is_sealed}
     fetched = set(host.fetch())
     for _ in range(200):

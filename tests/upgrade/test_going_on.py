@@ -1,6 +1,8 @@
-"""A survey that release 0.4.0 made and ran goes on, from its own files."""
+"""A survey that release 0.4.0 or 0.5.0 made and ran goes on, from its own files."""
 
 import tomllib
+
+import pytest
 
 from frostline.device.settings_file import read_settings
 from frostline.formats.survey_file import read_survey
@@ -8,10 +10,11 @@ from tests.support.commands import frostline
 from tests.upgrade.seasons import UpgradedDesk, unpack
 
 RUNNING = range(14)
+pytestmark = pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
 
 
-def test_each_survey_keeps_its_window_and_provisions_the_same_settings(tmp_path):
-    homes = sorted(unpack("0.4.0-surveys", tmp_path).iterdir())
+def test_each_survey_keeps_its_window_and_provisions_the_same_settings(release, tmp_path):
+    homes = sorted(unpack(f"{release}-surveys", tmp_path).iterdir())
     assert {home.name for home in homes} >= {"6-28-3", "3000-800-0", "3000-1600-0"}
     for home in homes:
         path = home / "survey.toml"
@@ -20,16 +23,16 @@ def test_each_survey_keeps_its_window_and_provisions_the_same_settings(tmp_path)
         assert read_settings(home / "now/1/mote.toml") == read_settings(home / "1/mote.toml")
 
 
-def test_a_bare_quorum_gives_back_every_sealed_reading(tmp_path, monkeypatch):
-    desk = UpgradedDesk("0.4.0-coded", tmp_path, monkeypatch)
+def test_a_bare_quorum_gives_back_every_sealed_reading(release, tmp_path, monkeypatch):
+    desk = UpgradedDesk(f"{release}-coded", tmp_path, monkeypatch)
     assert set(desk.states()) == desk.fetched and desk.that_were("sealed") - desk.fetched
     desk.start(*range(3, 13))
     desk.fly("--trust-clock")
     assert {one for one, state in desk.states().items() if state == "sealed"} >= desk.that_were("sealed")
 
 
-def test_pending_readings_seal_verdicts_last_and_a_first_image_still_starts(tmp_path, monkeypatch):
-    desk = UpgradedDesk("0.4.0-coded", tmp_path, monkeypatch)
+def test_pending_readings_seal_verdicts_last_and_a_first_image_still_starts(release, tmp_path, monkeypatch):
+    desk = UpgradedDesk(f"{release}-coded", tmp_path, monkeypatch)
     complete = {hour for hour, verdict in desk.former_verdicts.items() if verdict == "complete"}
     desk.start(*RUNNING, 15)
     assert abs(desk.hosts[2].mote.clock.wall_s - desk.now_s) < 60
