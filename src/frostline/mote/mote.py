@@ -1,7 +1,8 @@
 """A mote: it boots from its flash, and hands each frame, deadline, reading and request to the right part.
 
 source.py      its own readings, until they are sealed
-pages/         the round that seals them, and gives every mote its share
+rounds.py      the interface of a round, which seals them and gives every mote its share
+pages/         the default round
 link/          frames, neighbours and the transmit budget
 link_layers/   when the radio is on
 store/         the streams on flash
@@ -33,12 +34,12 @@ from frostline.mote.link.orders import Order, Result
 from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.link_layers.table import LINK_LAYERS
-from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.ports import Flash
 from frostline.mote.refill.asking import Refill
 from frostline.mote.retry import succeeds
 from frostline.mote.roster import RosterStore
 from frostline.mote.roster_gossip import RosterGossip
+from frostline.mote.round_table import round_of
 from frostline.mote.rounds import RoundParts
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.source import Source
@@ -73,7 +74,7 @@ class Mote:
         self.shape = shape = shape_of(config)
         self.telemetry = telemetry = Telemetry()
         self.events = telemetry.events
-        self.state = state = State(config, flash, room_of(config), clock_s, telemetry)
+        self.state = state = State(config, flash, room_of(config, protocol), clock_s, telemetry)
         self.clock = state.clock
         self.wake_at_s = 0.0
         self._timers = timers = Timers(state.clock)
@@ -113,7 +114,7 @@ class Mote:
             self._discovery.say_hello,
             self._twins.give_up_id,
         )
-        self.rounds = PageRounds(parts)
+        self.rounds = round_of(protocol)(parts)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._on_hello,
             frames.RosterRequest: gossip.on_request,

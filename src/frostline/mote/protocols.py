@@ -4,16 +4,16 @@ from dataclasses import astuple, replace
 
 from frostline.errors import UserError
 from frostline.formats.survey import MoteConfig
+from frostline.mote.round_table import DEFAULT_PROTOCOL as DEFAULT_PROTOCOL
+from frostline.mote.round_table import ROUNDS
 from frostline.mote.sizes import shape_of
-
-DEFAULT_PROTOCOL = "guided"
 
 _FROZEN = "ring", "gossip", "whole", "unmixed", "unpriced", "beacons"
 _FROZEN_AT = "7a9c91f2"
 
 
 def protocol_names() -> list[str]:
-    return [DEFAULT_PROTOCOL]
+    return list(ROUNDS)
 
 
 def check_protocol(protocol: str) -> None:
@@ -22,8 +22,8 @@ def check_protocol(protocol: str) -> None:
             f"the protocol {protocol!r} stored whole codewords, which motes no longer do; use "
             f"{DEFAULT_PROTOCOL!r}, or run it from commit {_FROZEN_AT} of the repository (rivals/README.md)"
         )
-    if protocol != DEFAULT_PROTOCOL:
-        raise UserError(f"unknown --protocol {protocol!r}; use {DEFAULT_PROTOCOL}")
+    if protocol not in ROUNDS:
+        raise UserError(f"unknown --protocol {protocol!r}; use {' or '.join(ROUNDS)}")
 
 
 def with_shape(config: MoteConfig) -> MoteConfig:

@@ -1,9 +1,23 @@
-"""What a mote lends to the round (pages/) that seals its readings."""
+"""The interface between a mote and its round, which spreads and seals readings. See round_table.py too.
+
+A mote calls its round only through `Round`, and a round uses its mote only through `RoundParts`. The drone,
+the flash and the link layers work with any round that keeps to these rules:
+
+- It stores shares with `state.pages.add_share`, in the format of formats/share.py.
+- A mote votes for pages in the order in which they were closed. The drone's verdicts rest on that
+  (pages/order.py).
+- It calls `source.seal` only on the evidence that docs/seal.md describes.
+- Its frames begin with bytes that formats/frames.py does not use. Those of formats/hops.py will do, and a
+  link layer that sleeps hands a burst of their cars over whole, in `LinkLayer.train`.
+
+`frostline torture --aimed` knows only the default round's messages. All other commands play any round.
+"""
 
 from collections.abc import Callable
 
 from frostline.coding.primitives import Random
 from frostline.formats.config import MoteConfig
+from frostline.formats.limits import HOUR_S
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import Telemetry
 from frostline.mote.link.transceiver import Transceiver
@@ -14,7 +28,7 @@ from frostline.mote.time.timers import Timers
 
 
 class RoundParts:
-    """What a mote lends to its rounds."""
+    """What a mote lends to its round."""
 
     def __init__(
         self,
@@ -45,3 +59,50 @@ class RoundParts:
         self.on_missed = on_missed  # the mote may lack a page that its neighbours have
         self.say_hello = say_hello  # so many times
         self.give_up_id = give_up_id  # that page has shown another device to have it
+
+
+class Round:
+    """One mote's part in all the rounds of one boot. This base class does nothing, so nothing seals."""
+
+    def __init__(self, parts: RoundParts) -> None:
+        """It may read the flash, but must send nothing before `start`."""
+
+    @staticmethod
+    def period_s(config: MoteConfig, shape: BatchShape) -> int:
+        """The usual time from one page to the next, by which the flash reserves room for pages' heads."""
+        return HOUR_S
+
+    def resume(self) -> bool:
+        """Before the link layer starts. Return whether it has taken up its timing from before the boot."""
+        return False
+
+    def start(self, has_resumed: bool) -> None:
+        """The mote has booted. `has_resumed` is what `resume` returned."""
+
+    def take_frame(self, sender: int, frame: bytes) -> bool | None:
+        """Return None if the frame is not the round's, or else whether it held a whole message."""
+        return None
+
+    def note_hello(self, sender: int) -> None:
+        """That neighbour has said hello."""
+
+    def tend(self) -> None:
+        """Called at each heartbeat, while the flash works."""
+
+    def on_clock_gap(self) -> None:
+        """The mote's clock has jumped, or the mote was paused."""
+
+    def on_key_change(self) -> None:
+        """The mesh key has changed, so whatever was heard under the old one may be forged."""
+
+    def is_in_round(self) -> bool:
+        """Whether a round is under way here, for the daemon's status."""
+        return False
+
+    def last_vote(self) -> int:
+        """The number of the last page that it has voted for, for the laboratory's monitor."""
+        return 0
+
+    def held_bytes(self) -> int:
+        """The RAM that its messages and pages now take, packed. It counts towards the mote's 64 KB."""
+        return 0

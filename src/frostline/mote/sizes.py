@@ -6,7 +6,7 @@ from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.share import SUMS_MAX
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
-from frostline.mote.pages.context import period_s
+from frostline.mote.round_table import round_of
 from frostline.mote.shape_search import search_shape
 from frostline.mote.store.room import Room
 
@@ -23,9 +23,10 @@ def usual_bytes(config: MoteConfig, absent: int = 0) -> int:
     return thin_bound.batch_bytes(config.stripe_motes, absent, shape_of(config), config.quorum)
 
 
-def room_of(config: MoteConfig) -> Room:
+def room_of(config: MoteConfig, protocol: str = "") -> Room:
+    """How the flash is shared out under that protocol, or the default."""
     k, shape = config.stripe_readings_per_hour, shape_of(config)
-    pages = -(-10 * HOUR_S // (period_s(config, shape) * config.stripes))
+    pages = -(-10 * HOUR_S // (round_of(protocol).period_s(config, shape) * config.stripes))
     full_bytes = filled_bytes = usual_bytes(config)
     if config.record_bytes < PAYLOAD_BYTES:  # each sum is rounded up to a byte
         symbol_bytes = -(-trimmed_bytes(shape.readings, config.record_bytes) // shape.generation_size)

@@ -36,14 +36,14 @@ def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
     return min(free // CARGO_BYTES, BATCHES_MAX * shape.readings)
 
 
-def period_s(config: "MoteConfig", shape: "BatchShape") -> int:
+def usual_period_s(config: "MoteConfig", shape: "BatchShape") -> int:
     """From one turn to the next, unless that is hurried."""
     filled_s = _USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
     return min(max(filled_s, _PERIOD_MIN_S), PERIOD_MAX_S)
 
 
 class Context:
-    def __init__(self, parts: "RoundParts") -> None:
+    def __init__(self, parts: "RoundParts", period_s: int) -> None:
         self.config = config = parts.config
         self.shape = shape = parts.shape
         self.rng = parts.rng
@@ -56,7 +56,7 @@ class Context:
         self.give_up_id = parts.give_up_id
         self.standstill = Standstill(parts.state.clock, parts.radio.budget)
         self.page_readings = page_readings(config, shape)
-        self.period_s = period_s(config, shape)
+        self.period_s = period_s
         hurried_s = max(self.period_s * _HURRIED_PERCENT // _USUAL_PERCENT, _HURRIED_MIN_S)
         self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind
         self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin

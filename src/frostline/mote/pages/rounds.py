@@ -4,6 +4,7 @@ timetable.py  when a turn is due;  owner.py, closing.py, tally.py  a turn at its
 branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a branch;  marks.py  its sets
 stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
 courier.py    getting a message to a neighbour;  ways.py, search.py  round a link that fails
+groups.py     counting newcomers while nothing seals
 lifted.py     leaving out of a batch what the child has already
 """
 
@@ -11,6 +12,7 @@ from contextlib import suppress
 from typing import Final
 
 from frostline.formats import waves
+from frostline.formats.config import MoteConfig
 from frostline.formats.hops import is_hop
 from frostline.formats.limits import FRAME_BYTES
 from frostline.formats.malformed import Malformed
@@ -28,17 +30,18 @@ from frostline.formats.waves import (
     Seek,
     Wave,
 )
+from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.callers import Callers
 from frostline.mote.pages.child import RELAYED_MIN, SILENCE_S
-from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, Context
+from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, Context, usual_period_s
 from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
 from frostline.mote.pages.owner import Owner
 from frostline.mote.pages.stakes import Stakes, number_of
 from frostline.mote.pages.timetable import HINT_FIELDS, Timetable
-from frostline.mote.rounds import RoundParts
+from frostline.mote.rounds import Round, RoundParts
 from frostline.mote.state import SHORT_OUTAGE_S
 
 _WAVES_MAX: Final = 8  # at the shortest period so many overlap
@@ -57,12 +60,12 @@ _ASKED_MAX: Final = 5  # neighbours, whether a turn is due
 _ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would otherwise collide
 
 
-class PageRounds:
+class PageRounds(Round):
     """Every 27 minutes or sooner an owner floods, gathers a page of readings, and counts the votes for it."""
 
     def __init__(self, parts: RoundParts) -> None:
         self._parts = parts
-        self._mote = mote = Context(parts)
+        self._mote = mote = Context(parts, self.period_s(parts.config, parts.shape))
         self._courier = Courier(mote.radio, mote.timers, mote.rng, self._take_message)
         self._stakes = Stakes(mote, parts.on_missed)
         self._timetable = Timetable(mote, self._start_turn, self._ask_if_due)
@@ -78,6 +81,10 @@ class PageRounds:
         mote.radio.layer.ack_note = 1  # in no wave
         self._courier.wave_for, self._courier.is_served_by = self._wave_for, self._is_served_by
         mote.radio.layer.train_room = self._train_room
+
+    @staticmethod
+    def period_s(config: MoteConfig, shape: BatchShape) -> int:
+        return usual_period_s(config, shape)
 
     def is_in_round(self) -> bool:
         return bool(self._branches)
