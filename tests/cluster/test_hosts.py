@@ -162,8 +162,8 @@ def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp
         wait_until(lambda: len(cluster.logged(Landed)) == 2)
         cluster.wait_for_hours(0.1, 0, 1)
     first, second = cluster.logged(AnswersStored)
-    assert second.at_take_off.standing == Roster.of(1, first.answered, 60)
-    assert not second.at_take_off.open  # so most motes have said that they hold it
+    assert second.at_take_off.members.standing == Roster.of(1, first.answered, 60)
+    assert not second.at_take_off.members.open  # so most motes have said that they hold it
     cluster.merge()
     assert len(rows(tmp_path, "flights.csv")) == 2
     assert 0 < len(rows(tmp_path, "flights/1/answers.csv")) <= 40
