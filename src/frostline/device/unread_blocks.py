@@ -22,6 +22,7 @@ from frostline.device.files import sync_folder, write_private
 from frostline.device.flash import DeviceFlash
 from frostline.device.flash_contents import records_in
 from frostline.device.folder import MoteFolder
+from frostline.device.image_flash import ERASED
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, mac
 from frostline.formats.survey import MoteConfig
@@ -34,6 +35,7 @@ from frostline.upgrade.former_mote import SEALED, FormerMote, FormerReading
 from frostline.upgrade.ring import BLOCKS, ends_in
 
 _MAC_BYTES = 8
+_TAKEN = 0x80  # in the file, added to a block's number
 _TESTED, _SET = b"\xfe", b"\x00"  # of an entry's commit marker
 
 _log = logging.getLogger("frostline.mote")
@@ -44,11 +46,17 @@ class Unread(NamedTuple):
 
     image: bytes = b""  # the former flash, as far as it has been read
     blocks: frozenset[int] = frozenset()
+    taken: frozenset[int] = frozenset()  # of those: read whole and taken in, so only their erasure is left
 
     def hidden_in(self, image: bytes) -> bytes:
         """With those blocks as the upgrade saw them."""
         for block in self.blocks:
             image = _with_block(image, block, _block_of(self.image, block))
+        return image
+
+    def blanked_in(self, image: bytes) -> bytes:
+        for block in self.blocks:
+            image = _with_block(image, block, ERASED * BLOCK_BYTES)
         return image
 
 
@@ -62,8 +70,9 @@ def recall_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash) ->
             f"{folder.unread} is damaged, or is another mote's. Move it away to go on without the readings of"
             " any block that the upgrade could not read"
         )
-    flash.kept_blocks = frozenset(body[FLASH_BYTES:])
-    return Unread(body[:FLASH_BYTES], flash.kept_blocks)
+    flash.kept_blocks = frozenset(byte & ~_TAKEN for byte in body[FLASH_BYTES:])
+    taken = frozenset(byte & ~_TAKEN for byte in body[FLASH_BYTES:] if byte & _TAKEN)
+    return Unread(body[:FLASH_BYTES], flash.kept_blocks, taken)
 
 
 def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, former: bytes) -> bytes:
@@ -120,20 +129,24 @@ def take_in_unread(
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):
         with suppress(OSError, UserError, NoRoom):
             contents = flash.read(block * BLOCK_BYTES, BLOCK_BYTES)
-            if readings := _new_readings(unread.image, _with_block(unread.image, block, contents)):
-                _add_readings(readings, state or State(config, flash, room_of(config), 0, Telemetry()))
             is_reused = bool(records_in(contents, block))  # by today's store, so the flash has been replaced
-            contents, is_whole = (contents, True) if is_reused else _test(flash, block, contents)
-            if (image := _with_block(unread.image, block, contents)) == unread.image and not is_whole:
-                unchanged.add(block)
-                continue
-            if is_whole and not is_reused:
+            if not (is_reused or block in unread.taken):
+                if readings := _new_readings(unread.image, _with_block(unread.image, block, contents)):
+                    _add_readings(readings, state or State(config, flash, room_of(config), 0, Telemetry()))
+                contents, is_whole = _test(flash, block, contents)
+                taken = unread.taken.union([block] if is_whole else ())
+                later = Unread(_with_block(unread.image, block, contents), unread.blocks, taken)
+                if later == unread:
+                    unchanged.add(block)
+                else:
+                    unread = _keep(folder, config, flash, later)
+            if block in unread.taken and not is_reused:
                 with _unlocked(flash, block):
                     flash.erase(block)
                     flash.sync()
-            rest = Unread(image, unread.blocks - {block} if is_whole else unread.blocks)
-            _keep(folder, config, flash, rest)
-            unread = rest
+            if block in unread.taken or is_reused:
+                rest = Unread(unread.image, unread.blocks - {block}, unread.taken - {block})
+                unread = _keep(folder, config, flash, rest)
     if unread.blocks and not state:
         _log.warning("blocks %s of the flash wait to be upgraded, with their readings", sorted(unread.blocks))
     if state and unchanged and unchanged == unread.blocks:
@@ -157,14 +170,15 @@ def _add_readings(readings: list[FormerReading], state: State) -> None:
             own.seal(position)
 
 
-def _keep(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, unread: Unread) -> None:
+def _keep(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, unread: Unread) -> Unread:
     if unread.blocks:
-        body = unread.image + bytes(sorted(unread.blocks))
+        body = unread.image + bytes(one | _TAKEN * (one in unread.taken) for one in sorted(unread.blocks))
         write_private(folder.unread, body + _mac_of(body, config))
     elif folder.unread.exists():
         folder.unread.unlink()
         sync_folder(folder.path)
     flash.kept_blocks = unread.blocks
+    return unread
 
 
 def _block_of(image: bytes, block: int) -> bytes:

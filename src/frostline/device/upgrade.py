@@ -63,12 +63,13 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
     first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
     bits = int.from_bytes(first)
     is_unused = is_former(first) and int.from_bytes(held) & bits == bits
-    seen = recall_unread(folder, config, flash).hidden_in(held)
+    unread = recall_unread(folder, config, flash)
     if new:
-        is_due = is_former(held) and _is_outrun(old, held, seen)
-    else:  # a flash of which no block shows the ring may have been misread all over
+        is_due = is_former(held) and _is_outrun(old, held, unread.hidden_in(held))
+    else:  # a misreading may hide all of the ring, or all of today's store beside the blocks that were kept
         is_owed = bool(old) or format_of(folder.settings) in FORMER_FORMATS
-        is_due = is_former(held) or (is_owed and not (first or has_store(held)))
+        is_due = is_former(held if is_owed else unread.blanked_in(held))
+        is_due |= is_owed and not (first or has_store(held))
     if not (is_due or new or is_former(first)):
         if format_of(folder.settings) < FORMAT:  # 0.4.0 and 0.5.0 would misread what this release adds
             with suppress(OSError, UserError):  # a disk that takes no writes stops no mote
