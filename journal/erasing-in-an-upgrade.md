@@ -25,7 +25,10 @@ The rule looks at one block at a time, and `damaged_blocks` with its five cases 
 Of 306 histories with up to three misread starts and power cuts, 15 failed at first.
 
 - In six, so many blocks were kept that the new image no longer fitted, and sealed readings were dropped to make room. I had guarded only pending ones. The upgrade now stops, with nothing erased, if the kept blocks would cost any reading or any page of the window.
-- In the other nine, a later start misread today's store while it took a kept block's readings in.
+- In the other nine, a later start misread today's store while it took a kept block's readings in. Most went with the store's own new rules. One was the upgrade's: with all of today's blocks misread, the kept ones passed for a former flash, which was upgraded again.
+
+A power cut while a kept block was being erased also left it looking damaged for good, so the file now says that it has been taken in.
+Of 330 histories on the new store, 327 then gave back every reading. In one, 21 readings still waited in their blocks for room. In two, the store's own test for a blank end fell inside a hidden record, and spoilt it.
 
 A misreading that hid every block in use made the flash pass for a blank one. The format of the settings now says that an upgrade is due.
 
