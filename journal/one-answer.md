@@ -40,6 +40,9 @@ A mote's numbers say between which two *readings* some are lost, and a gap is in
 The first version gave every such gap its count. Two older tests showed that to be a guess: if an older file goes in between two rows and is lost, the numbers look just as they do when a short event between those rows is lost.
 Both places are now named, and the second has no count. A count is given only where the mote has one logger and no earlier gap has room for the rows.
 
+A trial on real daemons showed a neighbouring case that the numbers cannot prove. A mote that is buried in the middle of an event leaves no later reading, and its last hour may have a record in every slot.
+So where a logger was measuring faster than declared, any gap that its mote may have caused begins straight after the last record.
+
 Where two loggers share a mote, a lost reading may be of either. Charging each loss to both would cost a borehole its annual mean whenever its neighbour lost a row. So a loss is not charged to a logger that is keeping its interval, if the other's empty slots hold all of it.
 That is wrong if the first logger had a whole event within one of its steps, lost every row of it, and the other was idle just then. The gap then shows on the other logger, and the mote's `MISSING` is in every view.
 

@@ -145,3 +145,14 @@ def test_without_a_site_file_no_line_passes_over_a_lost_row(tmp_path, monkeypatc
         camp.take(0, PROBE.pack([-1] * 3, at(minute / 60)))
     camp.fly(9, lost=[minutes.index(minute) for minute in gone])
     assert not bridged(Watched(camp.folder).traces("temperatures", mote=0)["0 m"], gone)
+
+
+def test_an_hour_in_which_the_mote_was_buried_during_an_event_has_no_mean(camp):
+    """Each slot of that hour has a record."""
+    camp.site.write_text(CRACK)
+    for minute in *range(0, 130, 10), *range(130, 173):
+        camp.hour = minute / 60
+        log(camp, "Crack", minute)
+    camp.fly(5, dead=[0])
+    assert hours_with_no_mean(camp, "Crack") == {2}
+    assert Watched(camp.folder).metric("missing_readings") is None  # since nobody knows how many it took

@@ -23,7 +23,7 @@ from frostline.drone.numbered import RIGHT_TO_S
 from frostline.formats import numbers
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.reading import salt_of
-from frostline.sites.proven import Logger, Lost, lost_records
+from frostline.sites.proven import DENSE, Logger, Lost, lost_records
 from frostline.sites.records import layouts_in
 from frostline.sites.stations import Deployment, Site, Station
 
@@ -51,7 +51,7 @@ class Gap(NamedTuple):
 
 
 class UnplacedGap(Gap):
-    """A gap that the mote's numbers prove. Its records may be of any time in it, not just of its slots."""
+    """A gap whose lost records may be of any time in it, and not just of the declared interval's slots."""
 
 
 # A record of which anything came home. `first` and `last` are the places of its parts among the readings.
@@ -139,6 +139,13 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
         until_s = min(until_s or from_s + records * every_s, deployment.until_s)
         return Gap(int(from_s), int(until_s), int(records), cause, deployment.mote, deployment.logger)
 
+    def after_record(slot: int, found: Gap) -> Gap:
+        """If the logger was measuring faster than declared, lost rows may follow that record at once."""
+        is_dense = (np.diff(times_s[max(slot - 1, 0) : slot + 3]) < DENSE * every_s).any()
+        if is_dense and not found.cause.startswith("not_offered_then"):
+            return UnplacedGap(int(times_s[slot]) + 1, *found[1:])
+        return found
+
     if not len(times_s):
         if -inf < deployment.from_s < end_s:
             records = ceil((end_s - deployment.from_s) / every_s)
@@ -152,14 +159,16 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
     for slot in np.flatnonzero(skips):
         before_s, after_s = times_s[slot : slot + 2]
         cause = causes.between(lasts[slot], firsts[slot + 1], before_s + every_s)
-        yield gap(before_s + every_s, round((after_s - before_s) / every_s) - 1, cause, after_s)
+        records = round((after_s - before_s) / every_s) - 1
+        yield after_record(int(slot), gap(before_s + every_s, records, cause, after_s))
     for first, end in pairwise([0, *np.flatnonzero(skips | (np.diff(faults) != 0)) + 1, len(times_s)]):
         if faults[first]:
             until_s = min([times_s[end - 1] + every_s, *times_s[end : end + 1]])
             yield gap(times_s[first], end - first, FAULTS[faults[first]], until_s)
     if times_s[-1] + every_s < end_s:
         records = ceil((end_s - times_s[-1]) / every_s) - 1
-        yield gap(times_s[-1] + every_s, records, causes.between(lasts[-1], None, times_s[-1] + every_s))
+        cause = causes.between(lasts[-1], None, times_s[-1] + every_s)
+        yield after_record(len(times_s) - 1, gap(times_s[-1] + every_s, records, cause))
 
 
 def with_proven_losses(

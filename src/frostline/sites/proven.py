@@ -21,7 +21,7 @@ from frostline.formats.probe import own_time_s
 from frostline.formats.reading import salt_of
 from frostline.sites import records
 
-_DENSE = 2 / 3  # of the declared interval. A shorter step is more than a clock's jitter
+DENSE = 2 / 3  # of the declared interval. A shorter step is more than a clock's jitter
 _BOOTS_APART = 1 << 16  # each boot draws its first number at random, so numbers this far apart are of two
 
 
@@ -153,7 +153,7 @@ class _Timeline:
         """Whether the records at either end of the step are closer together than the declared interval."""
         places = self._records_s.searchsorted(self.ends_s(step))
         around_s = (self._records_s[max(place - 1, 0) : place + 2] for place in places)
-        return any((np.diff(times_s) < _DENSE * self._every_s).any() for times_s in around_s)
+        return any((np.diff(times_s) < DENSE * self._every_s).any() for times_s in around_s)
 
     def absorb(self, turn: float, count: int) -> int:
         """Charge up to `count` lost readings to this logger. Return how many it has room for at that turn."""

@@ -128,7 +128,8 @@ def _of_each_mote(view: View) -> Iterator[Metric]:
 
 def _of_the_losses(view: View) -> Iterator[Metric]:
     missing = sum(one.readings for one in view.losses if one.kind != "refused")
-    yield _gauge("missing_readings", "Readings that are known to be lost, or in doubt.", missing)
+    if missing or view.mesh:  # an archive can show that some are missing, but never that none are
+        yield _gauge("missing_readings", "Readings that are known to be lost, or in doubt.", missing)
     lacking = {
         name: one.records_lacking
         for name, one in view.stations.items()
