@@ -53,3 +53,7 @@ The page now tells the server what it has zoomed in to. The server sends records
 ### The token
 A cookie, as Jupyter sets one, would be sent to every port of 127.0.0.1, and so to other users' servers. The page instead reads the token from its own address, and sends it as a header.
 Prometheus needs a token that outlasts a restart, hence `--token-file`. An option that took the token itself would show it to every user in the list of processes.
+
+### Whether the mesh was sealing
+`fly` and `status` each had a rule for this, and both counted whole hours: any sealed reading in the hour that began over three hours before the flight showed that the mesh seals.
+On real daemons that let `fly` exit with 0 after a wait of three and a half hours. The one rule (`assessment/sealing.py`) now goes by each reading's own time, and ignores a stamp from after the flight.

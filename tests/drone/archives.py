@@ -48,7 +48,7 @@ def add_flight(path: Path, hour, readings=None, since=0):
             for mote in range(6):
                 report = HealthRow(mote, flight, at_s, Battery(3_600, 90), Vitals(hour, int(at_s), *10 * [0]))
                 archive.note_health(report, [Link((mote + 1) % 6, hour % 100, 90)])
-                archive.note_mote(mote, "current", Health(at_s, 0, 0, 0, 1, 0, 0))
+                archive.note_mote(mote, "current", Health(at_s, 0, 0, 4_096, 1, 0, 0))
             archive.end_flight(Cover(at_s, since * HOUR_S), [], 0, False)
         archive.keep_rosters(rosters)
     return path

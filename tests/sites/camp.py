@@ -139,7 +139,7 @@ class Camp:
                 if mote in silent:
                     archive.note_mote(mote, "silent", None)
                 elif mote not in dead:
-                    archive.note_mote(mote, "current", Health(at_s + 60, 0, 0, 0, 1, 0, 0))
+                    archive.note_mote(mote, "current", Health(at_s + 60, 0, 0, 4_096, 1, 0, 0))
                     archive.note_health(HealthRow(mote, flight, at_s + 60, Battery(), vitals), self.links)
             archive.add_readings([one for place, one in enumerate(self.taken) if place not in lost])
             archive.end_flight(Cover(at_s, 0), [], 0, True)

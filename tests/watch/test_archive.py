@@ -402,7 +402,7 @@ def test_readings_from_hours_after_the_take_off_are_counted(path: Path, tmp_path
     readings = [(at, 0, b"") for at in (1, 4.5, 900)]
     record_flight(path, real_survey(tmp_path, hours_ago=8), 2.5, HEALTHY, readings=readings)
     with open_archive(path, create=True) as archive, archive.saving():
-        archive.note_mote(0, "current", Health(5 * HOUR_S, 0, 0, 0, 1, 0, 0))
+        archive.note_mote(0, "current", Health(5 * HOUR_S, 0, 0, 4_096, 1, 0, 0))
     assert "GAP" not in frostline("export", path, "--out", tmp_path / "out").output
     hours = [(row["verdict"], int(row["readings"])) for row in rows_of(tmp_path / "out/hours.csv")]
     assert hours[1:] == [("complete", 1), ("complete", 0), ("unconfirmed", 0), ("unconfirmed", 1)]

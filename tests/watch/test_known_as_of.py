@@ -6,9 +6,12 @@ from types import SimpleNamespace
 import pytest
 
 from frostline.assessment import watcher
+from frostline.drone.archive import open_archive
+from frostline.drone.decode import Recovered
 from frostline.formats.dates import Calendar
 from frostline.formats.health import Battery
 from frostline.formats.survey import HOUR_S
+from frostline.mote.ports import Refused
 from tests.sites.camp import ONE, START, Camp, iso, table
 from tests.support.bench import SIX
 from tests.support.commands import frostline
@@ -147,3 +150,28 @@ def test_with_a_site_file_the_metrics_have_each_boreholes_latest_corrected_value
         json.loads(frostline("status", camp.folder, "--json").stdout)["risks"]["site_gaps"]
         == "Ridge lacks 1 record"
     )
+
+
+def test_a_mote_that_the_drone_found_full_is_named_until_a_flight_finds_room(desk):
+    desk.apart, page = {1}, Watched(desk.survey)
+    for _ in range(2):  # an upload leaves room for an hour's usual readings
+        desk.wait(1.1 * HOUR_S)
+        with pytest.raises(Refused):
+            while True:
+                desk.awake()[1].offer(b"\xab" * 64)
+    desk.fly()
+    assert "1 mote had a full flash" in page.words("header") and "flash of mote 1 " in page.words("header")
+    desk.fly()
+    assert "full" not in page.metric("at_risk", by="risk")
+
+
+@pytest.mark.parametrize(("sealed_at", "is_stopped"), [(12.1, True), (12.9, False), (40, True)])
+def test_only_a_seal_of_the_last_three_hours_shows_that_the_mesh_seals(tmp_path, sealed_at, is_stopped):
+    path, reports = (
+        tmp_path / "archive.sqlite",
+        {mote: report(mote, Battery(), not mote) for mote in range(6)},
+    )
+    record_flight(path, SURVEY, 15.5, reports, readings=[(sealed_at, 1, b"")])
+    with open_archive(path, create=True) as archive, archive.saving():
+        archive.add_readings([Recovered("0-1", 0, 12.2 * HOUR_S, bytes(64), "pending", "")])
+    assert frostline("status", path).exit_code == is_stopped

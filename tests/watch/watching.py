@@ -124,7 +124,7 @@ def record_flight(
         for mote in range(survey.motes):
             archive.note_mote(mote, "silent", None)
         for mote, (battery, pending, vitals, link) in reports.items():
-            archive.note_mote(mote, "current", Health(at_s, pending, 0, 0, 1, 0, 0))
+            archive.note_mote(mote, "current", Health(at_s, pending, 0, 4_096, 1, 0, 0))
             archive.note_health(HealthRow(mote, flight, at_s, battery, vitals), [link])
         archive.add_readings(
             Recovered(f"{mote}-{at}", mote, at * HOUR_S, payload, "sealed", "")

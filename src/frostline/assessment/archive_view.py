@@ -98,7 +98,7 @@ class ArchiveView:
             stamps_s += [one.at_s for one in readings if not is_ahead(one.at_s, fetched_s[one.reading])][-1:]
         self.newest_at = max(stamps_s) / HOUR_S if stamps_s else None  # the hour of its latest reading
         self.stalled = stalled_motes(archive, self.late)
-        if has_sealed_lately(archive) or all(self.motes[mote].state in _UNHEARD for mote in self.late):
+        if all(self.motes[mote].state in _UNHEARD for mote in self.late) or has_sealed_lately(archive):
             self.motes = motes_as_shown(archive)  # or else the stoppage speaks against all that were not met
         self.newly_met = newly_met(archive, self.accounts)
         self.visits = Counter(row.state for row in self.motes)
@@ -106,6 +106,8 @@ class ArchiveView:
         self.sound = {row.mote for row in members if row.state == "current"}
         # A retired mote is waited for like any other, until a roll call writes it off.
         self.silent_members = sum(row.state in _UNHEARD for row in members)
+        heard = (row for row in self.motes if row.state not in _UNHEARD)
+        self.full = [row.mote for row in heard if row.health and row.health.room_bytes == 0]
         self.reports = archive.last_health()
         self.flat_at = {mote: flat_at(one.discharge) for mote, one in archive.summaries().items()}  # as hours
         linked = {

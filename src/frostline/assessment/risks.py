@@ -136,6 +136,12 @@ def _of_the_sources(view: View, outlook: Outlook) -> Iterator[Risk]:
         if made_good := [mote for mote in motes if view.is_made_good(mote)]:
             details.append(MADE_GOOD.format(motes=_name_motes(view, made_good)))
         yield Risk(kind, f"{counted(by_cause.total(), 'reading')} {words}", details)
+    if view.archive and (full := view.archive.full):
+        why = (
+            f"The flash of {_name_motes(view, full)} had no room when the drone last met it. A full mote"
+            " refuses new readings, until some of its own have sealed or have been fetched."
+        )
+        yield Risk("full", f"{counted(len(full), 'mote')} had a full flash", [why])
     details = []
     if outlook.silent:
         details.append(

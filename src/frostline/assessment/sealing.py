@@ -3,16 +3,20 @@
 from collections.abc import Collection
 
 from frostline.drone.archive import Archive
-from frostline.drone.waits import LATE_S
-from frostline.formats.survey import HOUR_S
+from frostline.drone.waits import LATE_S, VISIT_S_MAX
 
 
 def has_sealed_lately(archive: Archive) -> bool:
     """Whether the archive has a sealed reading from the three hours before its last flight."""
-    since_s = max((flight.at_s for flight in archive.flights()[-1:]), default=0) - LATE_S
-    return any(
-        hour.readings > hour.pending for hour in archive.every_hour()[max(int(since_s // HOUR_S), 0) :]
-    )
+    flown_s = max((flight.at_s for flight in archive.flights()[-1:]), default=0)
+    since_s, landed_s = flown_s - LATE_S, max(archive.landings_s().values(), default=0) + VISIT_S_MAX
+    for mote, summary in archive.summaries().items():
+        if summary.readings and summary.last_s >= since_s:
+            found = archive.recent_readings_of(mote, since_s)
+            pairs = zip(found.state, found.at_s, strict=True)
+            if any(state == "sealed" and since_s <= at_s <= landed_s for state, at_s in pairs):
+                return True
+    return False
 
 
 def stalled_motes(archive: Archive, late: Collection[int]) -> list[int]:

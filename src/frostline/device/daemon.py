@@ -28,6 +28,7 @@ from frostline.device.outage import OutageWatch
 from frostline.device.own_index import OwnIndex
 from frostline.device.radio import DRONE, Radio, eui64_of, radio_opener
 from frostline.device.radio_port import RadioPort
+from frostline.device.seal_watch import SealWatch
 from frostline.device.sensor_server import SensorServer, Undatable, listen_at
 from frostline.device.settings_file import MoteSettings, read_settings
 from frostline.device.unread_blocks import take_in_unread
@@ -156,6 +157,7 @@ class Daemon:
         self._host: Host[Mote] = Host(Mote, config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         saved = self._mote.state.store.registers
+        self._seals = SealWatch(self._mote)
         self._own = OwnIndex(self._mote.source, self._mote.state.store)
         self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
         self._note_fates()
@@ -223,6 +225,7 @@ class Daemon:
 
     def notify(self, notices: list[ReadingEvent]) -> None:
         self._fates.add(notices)
+        self._seals.note(notices)
 
     def report(self, events: deque[MoteEvent]) -> None:
         for event in events:
@@ -414,13 +417,14 @@ class Daemon:
             )
         if self._standstill and self._standstill.was_on:
             troubles.append("its clock stands still or crawls, so it keeps out of the mesh; mend the clock")
+        troubles.append(self._seals.trouble())  # last, since any other may be its cause
         return {
             "survey": self._settings.survey,
             "start_unix_s": self._settings.start_unix_s,
             "depths_m": self._settings.depths_m,
             "mote": mote.config.mote,
             "hour": hour,
-            "neighbours": len(mote.radio.neighbours.heard_lately()),
+            "neighbours": self._seals.neighbours(),
             "in_round": mote.rounds.is_in_round(),
             "pending": mote.source.pending_count,
             "fetched": mote.source.fetched_count,

@@ -1,0 +1,56 @@
+"""A daemon's status is not well while its readings wait and nothing seals, and counts no dead neighbour."""
+
+from frostline.formats.frames import Hello, pack_frame
+from frostline.formats.survey import HOUR_S
+from tests.support.bench import Bench, wait_until
+from tests.support.commands import frostline
+from tests.support.mote_host import blank
+
+
+def is_stalled(board) -> bool:
+    return "nothing seals" in str(board.ask(do="status")["troubles"])
+
+
+def test_a_long_wait_is_a_trouble_until_a_reading_seals_and_a_restart_does_not_hide_it(board):
+    board.wait(4 * HOUR_S)
+    board.offer()
+    board.wait(2.8 * HOUR_S)
+    assert not is_stalled(board)
+    board.wait(0.4 * HOUR_S)
+    assert is_stalled(board)
+    board.restart()
+    board.wait(HOUR_S)
+    assert is_stalled(board)
+    board.seal()
+    assert not is_stalled(board)
+    board.wait(4 * HOUR_S)
+    assert not is_stalled(board)
+
+
+def test_a_neighbour_counts_only_while_it_is_heard(board):
+    for hour in range(4):
+        for sender in [1, 2, 3][: 1 if hour else 3]:
+            board.daemon._take_frame(
+                sender, pack_frame(board.mote.config.mesh_key, sender, hour, blank(Hello))
+            )
+        if not hour:
+            assert board.ask(do="status")["neighbours"] == 3
+        board.wait(HOUR_S)
+    assert board.ask(do="status")["neighbours"] == 1
+
+
+def test_on_real_daemons_both_commands_exit_1_once_half_the_motes_are_dead(tmp_path):
+    with Bench(tmp_path, speed=300) as bench:
+
+        def exits() -> tuple[int, int]:
+            flown = frostline("fly", bench.survey, "--radio", bench.radio, "--wait", 3, "--trust-clock")
+            return frostline("sensor", "status", bench.folder(0)).exit_code, flown.exit_code
+
+        bench.start(*range(6))
+        sensor = bench.sensor(0)
+        assert sensor.wait(sensor.submit(b"before")) == "sealed" and exits() == (0, 0)
+        bench.kill(3, 4, 5)
+        sensor.submit(b"after")
+        hour = sensor.status()["hour"]
+        wait_until(lambda: sensor.status()["hour"] > hour + 3.5, "the reading has waited too long")
+        assert exits() == (1, 1) and sensor.status()["neighbours"] == 2
