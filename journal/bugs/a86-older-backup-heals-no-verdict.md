@@ -11,6 +11,7 @@
 **The fix.** The record now keeps that fact: how many saves it had when a flight last voided covers. A backup with at least so many has the rows as the archive last had them, and stands in for them.
 An earlier release noted no such number, so its last flight counts as a voiding. So does a merge of two teams, and a later flight that is dated before the backup's last.
 At first every merge counted so. The result then depended on the order of merges, as `tests/drone/test_merge.py` showed.
+At first the merge also took the damage off the record, though the later flights' rows were still lost. `tests/drone/test_each_page_and_kill.py` showed that. It now stays named, and is judged again whenever a backup gives a row.
 A checksum of the rows in the record was weighed too. It would not have outlasted the flight that finds the damage, and most operators fly before they restore.
 
-**The tests.** `tests/drone/test_cut_archives.py`. If the number is ignored, two of its cases have a false `complete`.
+**The tests.** `tests/drone/test_cut_archives.py`. If the number is ignored, three of its cases have a false `complete`.

@@ -105,13 +105,16 @@ def test_an_older_backup_gives_its_verdicts_back_to_a_lost_list_of_flights(
     assert teams.lasting("a") >= teams.lasting("b") != set()
 
 
-@pytest.mark.parametrize("shown_by", ["a recovery", "a recovery after the damage", "a merge"])
+@pytest.mark.parametrize(
+    "shown_by", ["a recovery", "a recovery after the damage", "a recovery after a restore", "a merge"]
+)
 def test_but_none_that_was_voided_since(tmp_path, monkeypatch, shown_by):
     def lose_the_flights():
         blank(teams.path("b"), page_of(teams.path("b"), "flights"))
 
     teams = Teams(tmp_path, monkeypatch)
     teams.copy("a", "b")
+    teams.copy("a", "oldest")
     teams.desk.apart = {5, 6, 7}
     assert "version 1" in teams.fly("a", "--roll-call", over=range(5)).stdout
     teams.desk.until(2.05)
@@ -121,6 +124,8 @@ def test_but_none_that_was_voided_since(tmp_path, monkeypatch, shown_by):
     teams.copy("b", "c")
     if "after" in shown_by:
         lose_the_flights()
+    if "restore" in shown_by:
+        teams.merge("b", "oldest")
     with monkeypatch.context() as patch:  # so that the readings stay away
         patch.setattr(Collector, "pull_shares", break_off)
         teams.merge("b", "a") if "merge" in shown_by else teams.fly("b", "--recover", "0-7", over=[0])

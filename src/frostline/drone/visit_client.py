@@ -91,9 +91,7 @@ class BackupCheck:
         """Whether the archive made the mote's last visit, or a recovery has allowed for it."""
         rosters = self._rosters
         if (name := VisitName.unpack(told.visit_name)) is None:
-            within_s = (
-                _PROMPT_S if self._survey.is_former else 0
-            )  # an upgrade of those flashes blurs the time
+            within_s = _PROMPT_S if self._survey.is_former else 0  # an upgrade of those flashes blurs it
             return rosters.staleness.knows_unnamed(rosters.clocks, mote, told.visited_s, within_s)
         if self._is_recovery and name.recovered_epoch > rosters.keys.recovered_epoch:
             rosters.staleness.note_reported(mote, told)  # a lost recovery, which this one replaces

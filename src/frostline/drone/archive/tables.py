@@ -25,7 +25,7 @@ WITH_THESE_TABLES = 8, 9, ARCHIVE_FORMAT  # the formats that are read as they ar
 PAGE_BYTES = 4096
 LAST_HOUR = 1 << 32  # later than any
 STRUCTURE = "structure"  # damage that cost no fact
-CONFINED = -1  # in `ids` of `damage`: a merge has voided the covers that it touched, so it voids no others
+CONFINED = -1  # in `ids` of `damage`: a merge has settled the covers that it touched, so it voids no others
 SUM_MASK = (1 << 62) - 1  # so that SQLite can add two sums
 UNREADABLE = sqlite3.Error, UnicodeError, MemoryError  # what SQLite makes of a damaged file
 

@@ -117,6 +117,7 @@ class Branch(NamedTuple):
             return self
         take_off_s = max(self.flights)[0]
         after_s = max([0, date_of(take_off_s), *record.clocks.in_the_air_s.values()]) + SURELY_LATER_S
+        files = [file or f"?at {after_s}" for file in files]
         record.note_lost_flights([VisitName(file, 2, 0) for file in files], after_s)
         saves = pooled([self.saves, dict.fromkeys(files, Saved(take_off_s, 1))])
         return self._replace(rosters=record, saves=saves)
@@ -296,10 +297,8 @@ def _has_made_all_that_was_strange(maker: SurveyState, record: SurveyState, tips
 
 def _missed_by_all(record: SurveyState, tips: Sequence[Branch]) -> MissedVisits:
     """The visits that the record has missed, and that no branch has made."""
-    others, saves = (
-        [one.rosters for one in tips if one.rosters],
-        pooled(one.saves for one in tips if one.rosters),
-    )
+    others = [one.rosters for one in tips if one.rosters]
+    saves = pooled(one.saves for one in tips if one.rosters)
     sorties, unnamed_s, times_s = record.staleness.missed_visits
     flown = {sortie for one in others for sortie in one.clocks.in_the_air_s.items()}
     flown -= record.clocks.in_the_air_s.items()

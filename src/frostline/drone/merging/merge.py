@@ -43,7 +43,6 @@ from frostline.geo.geography import UNKNOWN
 from frostline.geo.places import Places, add_layout, name_differences
 
 _STATES = "unvisited", "current", "behind", "silent"  # of one visit, in the order in which they can follow
-_UNKNOWN_FILE = "?"  # stands for a damaged file whose head is lost too
 _MAY_TAKE_VISITS = "motes", "damage"
 _OF_DECODING = "batches", "awaiting_seal", "missing", "codewords"
 
@@ -174,11 +173,11 @@ class _Input:
 
     @cached_property
     def file(self) -> str:
-        """A name that only copies of this file share. It is from the head, which sums all its rows."""
+        """A name that only copies of this file share. It is from the head, and empty if that is lost."""
         with suppress(OSError):  # a sector that the disk cannot read
             if head := head_of(self.archive.path):
                 return f"?{head.total:x}"
-        return _UNKNOWN_FILE
+        return ""
 
     @property
     def may_hide_flights(self) -> bool:
@@ -206,7 +205,7 @@ class _Merge:
         ]
         for one in self._inputs:
             one.confine_damage(self._inputs)
-        whole = {one.file: one for one in self._inputs if one.is_whole and one.file != _UNKNOWN_FILE}
+        whole = {one.file: one for one in self._inputs if one.is_whole and one.file}
         doubted_files = {name for one in self._inputs for name in one.branch.saves}
         for file in whole.keys() & doubted_files:  # an earlier merge had only a damaged copy of it
             one = whole[file]
@@ -356,20 +355,28 @@ class _Merge:
                     other.branch
                     for other in self._inputs
                     if other.lacks_only(one, (flight, what, first, last))
-                    and (
-                        (
-                            then.isdisjoint(one.branch.beyond(other.branch))
-                            and other.has_every_visit_of(one, then)
-                        )
-                        or (what == "flights" and other.has_the_covers_of(one))
-                    )
+                    and then.isdisjoint(one.branch.beyond(other.branch))
+                    and other.has_every_visit_of(one, then)
                 ]
                 is_healed = whole or (ids not in (None, CONFINED) and ids == self._ids_of(then, first, last))
+                if what == "flights":
+                    ids = self._ids_of_lost_flights(one, (flight, what, first, last, ids))
                 if what != STRUCTURE and not is_healed:
                     left.add((self._since(one.keys, flight), what, first, last, ids))
                     self.unhealed += [one.archive] * (flight == one.archive.first_sound_flight())
                 healers += whole * (what == "missing")
         return sorted(left, key=repr), healers
+
+    def _ids_of_lost_flights(self, one: _Input, damage: Row) -> int | None:
+        """`CONFINED` if the rows that other archives have given for its lost flights can be believed."""
+        if len(self.tips) == 1 and any(
+            other.is_whole and other.has_the_covers_of(one) for other in self._inputs
+        ):
+            return CONFINED
+        rows = zip(one.keys, one.branch.rows, strict=True)
+        has_new_rows = any(row.is_lost and not self._flights[key].is_lost for key, row in rows)
+        is_from_an_earlier_merge = damage in one.tables["damage"]
+        return None if has_new_rows and is_from_an_earlier_merge else damage[-1]
 
     def _ids_of(self, flights: Iterable[FlightKey], first_hour: int, last_hour: int) -> int:
         """The sum of those that any archive has from these flights, as `hours` has it."""
