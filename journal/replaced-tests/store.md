@@ -26,3 +26,5 @@ Promise 3 no longer lets a reading expire, and the uptime is no witness for shar
 | `mote/test_hearsay`: `test_so_it_is_if_flights_are_a_whole_month_apart` | It uses the real sizes of shares, and is still expected to fail at 830 hours. At 48 and 720 hours it must pass at seven loads | Rounds do not store the last batch at full width |
 | `support/ram_tables` | It counts the tallies and all 21 registers, each by a bound of its own, in place of 16 at 100 bytes or more. The limit is the same | It follows the code |
 | `sim/flash.py`: lost and reverted blocks | A block that differs only by a probe is not drawn | It would make the fault weaker |
+| `mote/test_power_cuts`: `worn` | The free blocks that must be erased are zeros but for their first byte | A block of all zeros may be misread, and is now kept |
+| `mote/test_losing_blocks`: `test_any_blocks_lost_at_any_time…` | A vote may fail for want of room once three or more zeroed blocks are kept. What is vouched for is checked as before | Likewise |

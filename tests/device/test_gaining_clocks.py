@@ -18,8 +18,9 @@ def test_what_a_wipe_took_stays_named(tmp_path, monkeypatch, steps, minutes, boo
         field.offer(0)
     field.restart(0, wipes=True, jump_hours=-3.5 / 60 * steps * boots_slow)
     if boots_slow:
-        state = field.hosts[0].mote.state
-        state.store.ages.hold_to(lambda: field.now_s, state.now_s)  # as a daemon does
+        field.hosts[0].mote.attach_uptime(
+            lambda since_s=field.now_s: int(field.now_s - since_s)
+        )  # as a daemon does
     for _ in range(steps):
         field.log(0.5, 0)
         field.awake()[0].call("handle_timer")

@@ -56,8 +56,10 @@ def test_nor_between_consecutive_readings_of_a_boot_that_stalls(tmp_path, monkey
         whole.append((field.now_s + 120, field.now_s + 3_000))
         field.log(2, 0)
         field.restart(0, down_hours=1)
-    state, from_s = field.hosts[0].mote.state, field.now_s
-    state.store.ages.hold_to(lambda: field.now_s, state.now_s)  # as a daemon does
+    from_s = field.now_s
+    field.hosts[0].mote.attach_uptime(
+        lambda since_s=field.now_s: int(field.now_s - since_s)
+    )  # as a daemon does
     field.log(2, 0)
     field.frozen = {0}
     field.log(1)

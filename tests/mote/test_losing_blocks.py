@@ -20,6 +20,7 @@ from frostline.mote.events import DamageFound, Telemetry
 from frostline.mote.sizes import room_of
 from frostline.mote.state import State
 from frostline.mote.store.chip import ROOM_END
+from frostline.mote.store.store import NoRoom
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.sim.flash import BLOCKS, MemoryFlash, PowerCut, Snapshot, deployed
 from tests.mote.test_source import PartlyUnreadable
@@ -221,6 +222,14 @@ class Life:
         if self.rounds % 5 == 0:
             self.state.pages.note_visit(self.rounds * HOUR_S, self.state.now_s)
 
+    def vote_if_it_has_room(self, rounds: range) -> None:
+        """Blocks of zeros may be misread, so they are kept, and can take all the room."""
+        try:
+            for _ in rounds:
+                self.vote()
+        except (NoRoom, OSError):
+            assert len(self.state.store.chip.unread) >= 3
+
     def check(self) -> None:
         """Each run has all that the mote voted for between its first date or page and its last page."""
         entries = list(self.state.pages.entries(0))
@@ -270,8 +279,7 @@ def test_any_blocks_lost_at_any_time_are_never_vouched_for(rounds: int, steps: l
     for step in [*steps, ("visit",), ("boot",), ("visit",)]:
         match step:
             case "vote", count:
-                for _ in range(count):
-                    life.vote()
+                life.vote_if_it_has_room(range(count))
             case "lose", places, fill if blocks := blocks_in_use(life):
                 lose(life.flash, [blocks[place % len(blocks)] for place in places], fill)
                 life.has_lost = True
@@ -283,8 +291,8 @@ def test_any_blocks_lost_at_any_time_are_never_vouched_for(rounds: int, steps: l
             case "cut", operations, seed:
                 life.flash.arm(operations, random.Random(seed))
                 with suppress(PowerCut):
-                    while True:
-                        life.vote()
+                    life.vote_if_it_has_room(range(1_000))
+                life.flash.cut_power(random.Random(seed))
                 life.boot()
 
 

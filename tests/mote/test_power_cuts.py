@@ -121,7 +121,7 @@ def worn(flash: MemoryFlash, config: MoteConfig) -> Snapshot:
         store.registers.put(registers.STATE, store.registers.get(registers.STATE))
     while not store.pages.needs_segment(294):
         store.pages.append(page_log.visit_record(HOUR_S), 0)
-    lose(flash, store.chip.free, bytes(BLOCK_BYTES))
+    lose(flash, store.chip.free, b"\xff" + bytes(BLOCK_BYTES - 1))  # the first byte can take a probe
     return flash.snapshot()
 
 

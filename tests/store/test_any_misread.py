@@ -13,11 +13,12 @@ import pytest
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.formats.records import KeyRecord
 from frostline.mote.ports import Refused
-from frostline.sim.flash import PowerCut, deployed
-from tests.store.chips import BadFlash, id_of
+from frostline.mote.store import entry
+from frostline.sim.flash import PowerCut, blank, deployed
+from tests.store.chips import BadFlash, Logger, id_of
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
-from tests.support.stored import blocks_of, pending_on, registers_of
+from tests.support.stored import address_of, blocks_of, pending_on, registers_of
 
 SECTOR_BYTES = 512
 WAYS = "ones", "zeros", "inverted", "noise", "flips", "stale", "error", "dead"
@@ -222,3 +223,36 @@ def test_each_sector_and_each_block_in_turn_from_a_boot_until_the_mote_is_full(w
 def check_settings(mote):
     assert mote.radio.layer.mesh_key not in (mote.config.mesh_key, key_of(1))
     assert mote.clock.is_in_doubt or abs(mote.clock.correction_s - 2 * HOUR_S) < 5
+
+
+@pytest.mark.parametrize("has_torn_write", [False, True])
+@pytest.mark.parametrize("is_accepted_visibly", [False, True], ids=["format 9", "format 10"])
+def test_no_probe_lands_inside_a_newest_reading_that_a_misread_cuts_short(
+    monkeypatch, is_accepted_visibly, has_torn_write
+):
+    """A flash that is a file would lose that byte, and not only a bit of it."""
+    if not is_accepted_visibly:
+        monkeypatch.setattr(entry, "FLAG_ACCEPTED", b"\xff")
+    for first_bytes in range(65):
+        logger = Logger(blank(FLASH_BYTES), first_bytes)
+        logger.log()
+        if has_torn_write:
+            logger.flash.overwrite(
+                address_of(stream := logger.store.readings.stream, stream.end), b"\xff\x50ab"
+            )
+            logger.boot()
+        logger.payload_bytes = 64
+        for _ in range(8):
+            logger.log()
+        block = blocks_of(logger.store.readings.stream)[0]
+        entries = [one for one in logger.store.readings.stream.entries() if one.record]
+        if any(one.position == SECTOR_BYTES - 1 for one in entries) and not is_accepted_visibly:
+            continue  # only its blank flag shows, which format 9 cannot tell from the end
+        logger.flash = Misread(logger.flash.snapshot())
+        logger.flash.spoil(sectors_of(block)[1:], "ones")
+        logger.boot()
+        logger.log()
+        logger.flash.ways.clear()
+        found = list(logger.boot().readings.stream.entries())
+        assert all(one.is_sure for one in found)
+        logger.check()

@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from frostline.formats.limits import HOUR_S
+from frostline.device.flash_contents import newest_format
+from frostline.formats.limits import FLASH_BYTES, FORMAT, HOUR_S
 from frostline.sim.flash import MemoryFlash, snapshot_of
 from tests.store.chips import BadFlash, id_of
 from tests.store.test_misreads import misread_blocks
@@ -79,3 +80,9 @@ def test_a_block_that_its_first_boot_misreads_keeps_its_readings(wrong, tmp_path
             host.offer_a_segment()
     host.wait(2 * HOUR_S)
     assert {one for one, fate in fates.items() if fate == "pending"} <= held(host.reboot()).keys()
+
+
+def test_the_first_boot_leaves_a_block_that_0_5_0_refuses(tmp_path):
+    host, _ = boot("expiring", tmp_path, "0.5.0")
+    host.wait(1)
+    assert newest_format(host.flash.read(0, FLASH_BYTES)) == FORMAT

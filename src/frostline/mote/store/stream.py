@@ -195,13 +195,30 @@ class Stream:
         """Once in a boot, before anything is added. If the head may hide entries, its block is closed."""
         if not self._is_end_proven and self._head < ROOM_END - OVERHEAD_BYTES:
             try:
-                is_unused = self._probe(self._address_of(self._block) + self._head) == b"\xff"
+                is_unused = self._is_head_unused()
             except BadBlock:  # then nothing is written over them
                 is_unused = self._kind != READINGS
             if not is_unused:
                 self._chip.is_damaged = True
                 self.doubt_end(self.end + 1)
         self._is_end_proven = True
+
+    def _is_head_unused(self) -> bool:
+        """What looks torn may be an entry that a misread has cut short. A probe must not land inside that."""
+        address = self._address_of(self._block)
+        if self._head > self._last_end:
+            flag, length = self._chip.read(address + self._last_end, 2)
+            end = self._last_end + length + OVERHEAD_BYTES
+            if not entry.is_blank(flag):
+                return False
+            if length <= entry.RECORD_BYTES_MAX and self._head - _GAP_BYTES <= end:
+                if end >= ROOM_END - OVERHEAD_BYTES:
+                    self.skip(0)
+                    return not self.is_of_an_earlier_format()
+                is_unused = self._probe(address + end) == b"\xff"
+                self._head = min(end + 1 + _GAP_BYTES, ROOM_END)
+                return is_unused
+        return self._probe(address + self._head) == b"\xff"
 
     def take_back(self, place: int, header: Header) -> None:
         """A segment that the boot could not read can be read now."""
