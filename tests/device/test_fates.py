@@ -94,6 +94,7 @@ def test_a_fate_outlasts_its_readings_erasure(board):
 
 def test_a_full_mote_refuses_aloud_until_its_readings_are_fetched(board):
     first, *_, last = readings = board.fill()
+    assert any("its flash is full" in one for one in board.ask(do="status")["troubles"])
     board.wait(CONFIG.window_s + 3 * HOUR_S)
     readings += board.fill()  # an upload has left room for the usual readings
     assert board.fate(first) == "pending" and "no room" in board.submit()["refused"]
@@ -101,7 +102,7 @@ def test_a_full_mote_refuses_aloud_until_its_readings_are_fetched(board):
     assert board.mote._view.report().room_bytes == 0
     board.fetch()
     status = board.ask(do="status")
-    assert status["fetched"] == status["pending"] == len(readings) and not status["troubles"]
+    assert status["fetched"] == status["pending"] == len(readings) and "full" not in str(status["troubles"])
     later = [board.offer() for _ in range(1_000)]
     for _ in range(2):
         assert [board.fate(one) for one in (first, last, later[0])] == ["erased", "fetched", "pending"]

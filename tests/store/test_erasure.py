@@ -36,9 +36,10 @@ def test_first_go_the_sealed_and_fetched_then_old_pages_then_the_sealed_and_last
         desk.visit()
     gone = []
     for number in range(1_000, 3_800):
-        if desk.store.is_full(desk.now_s):
+        try:
+            desk.add_reading(number)
+        except NoRoom:
             break
-        desk.add_reading(number)
         del desk.store.chip.free[8:]
         held = desk.readings() if len(desk.store.chip.free) < 3 and number % 20 == 0 else None
         if held:
@@ -51,8 +52,7 @@ def test_first_go_the_sealed_and_fetched_then_old_pages_then_the_sealed_and_last
             gone.extend(kind for kind in kept if not kept[kind] and kind not in gone)
     assert gone == ["both", *["pages"] * are_pages_old, "sealed", "fetched"]
     assert set(range(1_000, number)) <= set(desk.pending())
-    with pytest.raises(NoRoom):
-        desk.add_reading(number)
+    assert desk.store.is_full(desk.now_s)
 
 
 def test_within_the_window_sealed_readings_go_before_one_is_refused_and_the_pending_among_them_stay():

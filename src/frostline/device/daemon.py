@@ -374,7 +374,7 @@ class Daemon:
     def _store_troubles(self) -> Iterator[str]:
         state = self._mote.state
         if state.store.is_full(state.now_s):
-            yield "its flash is full, so it refuses readings until some seal or are fetched; fly over it"
+            yield "its flash is full, so it refuses some or all readings until others seal; fly over it"
         if bad := state.store.bad_segments():
             yield (
                 f"{bad} of the {SEGMENTS} segments of its flash are damaged or worn, and are left as they"

@@ -207,7 +207,7 @@ class State:
         self.store.marks.is_damage_untold = True
 
     def room_bytes(self) -> int:
-        """For pages. It is 0 while the mote is too full to take a reading."""
+        """For pages. It is 0 while the mote is too full to take every reading."""
         return 0 if self.store.is_full(self.now_s) else self.store.page_room_bytes(self.now_s)
 
     def works(self) -> bool:

@@ -228,13 +228,16 @@ class Store:
     # Writing. Each may raise `NoRoom`.
 
     def add_reading(self, raw: bytes, now_s: int, is_upload: bool = False) -> int:
-        """An upload leaves room for an hour of the usual readings, or a quarter of it if that is less."""
-        kept = min(self.room.readings_per_hour, self.room.pending_max // 4) if is_upload else 0
+        kept = self._kept_from_uploads() if is_upload else 0
         self._newest_reading = past_bad_blocks(lambda: self._add_reading(record_of(raw, now_s), now_s, kept))
         if not self._has_added:  # it may follow a torn write, and would pass for more of that if misread
             self.marks.newest = self._newest_reading
             self._has_added = succeeds(self.save_marks, tries=1)
         return self._newest_reading
+
+    def _kept_from_uploads(self) -> int:
+        """An upload leaves room for an hour of the usual readings, or a quarter of it if that is less."""
+        return min(self.room.readings_per_hour, self.room.pending_max // 4)
 
     def _add_reading(self, record: bytes, now_s: int, kept: int) -> int:
         self.ages.advance(now_s)
@@ -245,9 +248,9 @@ class Store:
         return self.readings.add(record, now_s)
 
     def is_full(self, now_s: int) -> bool:
-        """Whether a new reading would be refused for want of room."""
+        """Whether a new reading would be refused for want of room, if it came in an upload."""
         self.ages.advance(now_s)
-        if self._unfetched() >= self.room.pending_max:
+        if self._unfetched() >= self.room.pending_max - self._kept_from_uploads():
             return True
         has_codewords_to_drop = bool(self.copies.segments or self.ages.old())
         if len(self.chip.free) >= _FREE_MIN or has_codewords_to_drop or self.erasure.has_any():
