@@ -28,7 +28,7 @@ Of 306 histories with up to three misread starts and power cuts, 15 failed at fi
 - In the other nine, a later start misread today's store while it took a kept block's readings in. Most went with the store's own new rules. One was the upgrade's: with all of today's blocks misread, the kept ones passed for a former flash, which was upgraded again.
 
 A power cut while a kept block was being erased also left it looking damaged for good, so the file now says that it has been taken in.
-Of 330 histories on the new store, 327 then gave back every reading. In one, 21 readings still waited in their blocks for room. In two, the store's own test for a blank end fell inside a hidden record, and spoilt it.
+Of 330 histories on the new store, 327 then gave back every reading. In one, 21 readings still waited in their blocks for room. In two, the store's own test for a blank end fell inside a hidden record, and spoilt it. The store no longer tests there, and both are among the seeds of `tests/upgrade/test_misreads.py`.
 
 A misreading that hid every block in use made the flash pass for a blank one. The format of the settings now says that an upgrade is due.
 

@@ -110,7 +110,7 @@ def drawn_misreading(rng):
     return misreading([0, *starts][rng.random() < 0.7 :], size, rng.choice(list(WRONG)))
 
 
-@pytest.mark.parametrize("seed", [*range(24), 119])
+@pytest.mark.parametrize("seed", [*range(24), 119, 218, 250])
 def test_no_misreadings_and_no_cuts_over_several_starts_cost_a_reading(tmp_path, monkeypatch, seed):
     rng, folder = random.Random(seed), mote_of(*[FULL, YOUNG][seed % 2], tmp_path)
     fates = fates_in(folder.flash.read_bytes())
