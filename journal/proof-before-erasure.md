@@ -49,6 +49,7 @@ To rewrite them into new segments at the first boot would have needed room on a 
 - The boot wrote its new history before it had set aside the places that may have readings. The test of every sector lost 103 readings to that, with flipped bits on all blocks at once.
 - A segment counted as having a seal if `settled` lay past its start, which the header alone makes true. So wholly pending segments were moved for nothing.
 - A torn write in a block's last room passed for a hole once its successor was erased.
+- A flash that is a file combines each write with what it reads. So a probe after a record that a misread had cut short destroyed that record, and probes under a misread of zeros spoilt every block for later probes. Real daemons showed both. A probe now goes only where a flag would be, and any cleared bit proves a blank.
 - A digest for each segment in RAM passed the 64 KB by 1,000 bytes. RAM now has its index in the register.
 
 ## What it costs

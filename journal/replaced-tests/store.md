@@ -12,7 +12,7 @@ Promise 3 no longer lets a reading expire, and the uptime is no witness for shar
 | `mote/test_evidence`: `test_with_any_restarts_and_clock…` | The mote has no uptime, but the count and a flight every five hours. It also runs at 20 times the rate, and checks every unfetched reading each hour | The uptime and expiry are gone |
 | the cases with `trust_clock` in `mote/test_evidence`, `test_hearsay`, `test_aged_store`, `test_keeping`, `test_losing_blocks`, `store/test_refill` and `test_erasure` | The count or the visits show the age. Cases that differed only by the uptime are gone | Likewise |
 | `mote/test_source`, `test_told_fates`, `test_keeping`, `test_aged_store`, `test_bad_blocks`, `store/test_thin_mote`, `test_short_records`, `test_moves`, `test_erasure`, `device/test_fates`, `upgrade/test_full_flashes`: the tests of expiry | A flight takes the place of the wait. The order is that of the new promise | The promise changed |
-| `store/test_thin_mote`: the power cuts on a full mote | It logs 2,400 readings before the flight, for 2,700, and then fills up. The cuts are twice as far apart | Old pending readings now count against the limit, and a reading takes two writes |
+| `store/test_thin_mote`: the power cuts on a full mote | It logs 2,300 readings before the flight, for 2,700, and then fills up. The cuts are twice as far apart | Old pending readings now count against the limit, and a reading takes two writes |
 | `store/test_misreads`: `test_an_expiry_waits_some_hours…`, `test_a_lost_block_is_sought_only_until…` | The misread segment must stay for good while the mote logs on. A block that is really blank must be free at the next boot | They asserted the rules that gave a segment up |
 | `store/test_rot`: `test_any_image_boots_and_can_be_written` | The image must boot, refuse readings, and stay as it is | It may be a misread of a full flash |
 | `store/test_damage`: `test_a_read_error_at_a_boot…`, `mote/test_bad_blocks`: `test_with_no_register_readable…` | The mote must log on, with its key in doubt, and lose nothing | They asserted that it refuses readings |

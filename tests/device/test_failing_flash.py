@@ -8,12 +8,15 @@ import time
 import pytest
 
 from frostline.device.flash import FileFlash
+from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.store.chip import _TRIES
 from frostline.sim.flash import MemoryFlash, deployed
+from tests.store.test_misreads import WRONG
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
+from tests.upgrade.test_misreads import misreading
 
 
 @pytest.mark.parametrize("call", ["fdatasync", "pwrite", "pread"])
@@ -144,3 +147,17 @@ def test_a_reading_that_was_refused_is_not_pending_after_a_boot(before: int, las
     chip.sync()
     rebooted = MoteHost(chip, host.clock_s + 1)
     assert not rebooted.mote.source.pending_count and not rebooted.notices
+
+
+@pytest.mark.parametrize("wrong", WRONG)
+def test_a_boot_that_misreads_all_of_a_file_loses_nothing_and_logs_again_once_that_passes(board, wrong):
+    readings = [board.offer() for _ in range(100)]
+    with misreading([0], FLASH_BYTES, wrong):
+        board.restart()
+        assert "refused" in board.submit() and board.ask(do="status")["troubles"]
+    board.wait(1.2 * HOUR_S)
+    board.mote.state.store.note_fresh(1, board.mote.state.now_s)
+    readings += [board.offer() for _ in range(100)]
+    for _ in range(2):
+        assert {board.fate(one) for one in readings} == {"pending"}
+        board.restart()

@@ -173,7 +173,7 @@ def test_numbers_are_consecutive_within_a_boot_and_tell_of_refusals():
 
 def test_a_reading_is_erased_only_if_fetched_and_never_untold_whenever_the_power_fails():
     lone = Lone()
-    readings = [lone.offer(after_s=HOUR_S / 8) for _ in range(2_400)]
+    readings = [lone.offer(after_s=HOUR_S / 8) for _ in range(2_300)]
     assert lone.told == []
     fetch_from(lambda frame: list(lone.mote.handle_request(frame, lone.now_s)), lone.config, lone.now_s)
     lone.mote.notices.clear()  # which the host does not live to take

@@ -346,7 +346,8 @@ class Daemon:
                 state = "sealed"
             if state:
                 return _reply_of(state, self._may_hide_readings())
-            if self._may_hide_readings():
+            # Damage with no error may last, and a sensor that waits for it would not offer the reading again.
+            if (self._mote.state.store.chip.unread and self._flash.last_error) or self._awaits_a_block:
                 raise OSError("it may be in a segment that cannot be read")
         except OSError:
             with suppress(UserError):
@@ -373,7 +374,7 @@ class Daemon:
 
     def _store_troubles(self) -> Iterator[str]:
         state = self._mote.state
-        if state.store.is_full(state.now_s):
+        if state.store.is_full(state.now_s) or self._mote.source.crowds_pages():
             yield "its flash is full, so it refuses some or all readings until others seal; fly over it"
         if bad := state.store.bad_segments():
             yield (

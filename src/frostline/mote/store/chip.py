@@ -215,19 +215,26 @@ class Chip:
 
     # Probes
 
-    def _probe(self, address: int, mask: int = _PROBED) -> bytes:
-        """The start of that block, up to its first entry's length. It is empty if the probe does not show."""
+    def _probe(self, address: int, mask: int = _PROBED) -> bool:
+        """Whether the block's first byte reads as it was written."""
         before = self.read(address, 1)[0]
         if before not in (mask, _PASSED_OVER):
             self.write(address, bytes((mask,)))
-        data = self.read(address, ROOM_START + 2)
-        return data if data[0] in (mask, _PASSED_OVER) or before != data[0] == before & mask else b""
+        after = self.read(address, 1)[0]
+        return after in (mask, _PASSED_OVER) or before != after == before & mask
 
     def is_empty(self, address: int) -> bool:
-        """Whether a probe proves that the block has no entry."""
+        """Whether the block is proven to have no entry. One read must show a probe, and a blank after it.
+
+        Any cleared bit will do as the probe, since a flash that is a file may have spoilt an earlier one.
+        """
         start = address + ROOM_START
-        has_none = self.written_end(start, address + ROOM_END) == start
-        return has_none and self._probe(address).endswith(b"\xff\xff")
+        if self.written_end(start, address + ROOM_END) > start:
+            return False
+        if self.read(address, 1) == b"\xff":
+            self.write(address, bytes((_PROBED,)))
+        data = self.read(address, ROOM_START + 2)
+        return data[0] != 0xFF and data.endswith(b"\xff\xff")
 
     def is_free(self, place: int, may_have_readings: bool) -> bool:
         """Whether a probe proves that the segment is empty, or has only what a torn erase leaves.
@@ -237,21 +244,24 @@ class Chip:
         address, header = self.address_of(place, 0), self.header_in(place, may_have_readings)
         if header and header.block % self.blocks_each:
             return False
-        return self.is_empty(address) if header or may_have_readings else bool(self._probe(address))
+        return self.is_empty(address) if header or may_have_readings else self._probe(address)
 
     def pass_over(self, place: int) -> bool:
         """Mark any registers there as out of date. Return whether the segment reads truly."""
         address = self.address_of(place, 0)
         try:
             is_unused = not self.header_in(place) and self.is_empty(address)
-            return is_unused or bool(self._probe(address, _PASSED_OVER))
+            return is_unused or self._probe(address, _PASSED_OVER)
         except BadBlock:  # a block that cannot be read may still take a write
             self.write(address, bytes((_PASSED_OVER,)))
             return False
 
     def is_passed_over(self, place: int) -> bool:
+        """A file that was misread as it took the mark may have cleared more bits than the mark has."""
+        address = self.address_of(place, 0)
         with suppress(BadBlock):
-            return self.read(self.address_of(place, 0), 1)[0] == _PASSED_OVER
+            first = self.read(address, 1)[0]
+            return first == _PASSED_OVER or (not first & ~_PASSED_OVER and self.has_first_header(address))
         return False
 
     def misread_failure(self, address: int) -> OSError:
@@ -319,7 +329,7 @@ class Chip:
         if not self.is_empty(address):
             raise self.misread_failure(address)
         is_torn = self.written_end(address + 1, address + BLOCK_BYTES) > address + 1
-        if is_torn or self.read(address, 1)[0] == _PASSED_OVER:
+        if is_torn or self.read(address, 1)[0] != _PROBED:
             self._erase(address)
         # Every release looks here for the format, and refuses a flash of a later one than its own.
         stamp = entry.pack(bytes((FORMAT - 1, 0, 0, 0)), _seed_at(address))

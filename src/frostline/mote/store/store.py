@@ -303,6 +303,8 @@ class Store:
 
     def _page_bytes(self) -> int:
         pages = self.pages
+        if not pages.segments:
+            return 0
         return self._bytes_between(
             0, len(pages.segments) * pages.segment_bytes - -pages.end % pages.segment_bytes
         )
