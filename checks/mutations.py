@@ -239,6 +239,12 @@ def hush_a_gap(record):
     record.archives[-1].exit = 0
 
 
+@caught_by(archive.a_stall_is_said_aloud)
+def cry_wolf(record):
+    export, _ = sure_archive(record)
+    export.outcome["not_sealing"] = list(record.plan.motes)
+
+
 def repeat_an_old_gap(record, silent, exit_code):
     """Two flights hear a current quorum, and call `silent` more. Both lack hour 0, long out of the window."""
     export, _ = sure_archive(record)

@@ -11,8 +11,9 @@ PROGRAM = Path(sys.executable).with_name("frostline")
 PATIENCE_S = 1500
 
 
-def attempt(*words, timeout_s=PATIENCE_S, program=PROGRAM):
-    return subprocess.run([program, *map(str, words)], capture_output=True, text=True, timeout=timeout_s)
+def attempt(*words, timeout_s=PATIENCE_S, program=PROGRAM, cwd=None):
+    command = [program, *map(str, words)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, cwd=cwd)
 
 
 def call(*words, exits=(0,), **options):

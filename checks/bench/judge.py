@@ -42,6 +42,9 @@ _MUTATIONS = {
     rules.a_verdict_is_dated_and_lasts: lambda record: (one := record.flights[-1]).as_of.update(
         {int(one.at): one.at - 1}
     ),
+    rules.a_flight_exits_as_it_should: lambda record: setattr(
+        one := record.flights[-1], "exit", 1 - one.exit
+    ),
     rules.the_archive_keeps_its_readings: lambda record: record.flights[-1].readings.clear(),
     rules.an_old_or_empty_flash_does_not_count: _count_everyone,
     rules.every_mote_counts_again: lambda record: record.flights[-1].states.update({19: "behind"}),

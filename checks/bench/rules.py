@@ -77,13 +77,20 @@ def a_quorum_of_flashes_decodes(record):
 
 
 def exports_are_never_wrong(record):
-    """Promises 4 and 5. An offer that got no reply has no id, and may have been accepted much later."""
+    """Promises 4 and 5. An offer that got no reply has no id, and may have been accepted much later.
+
+    No mote's clock is wrong here, so every time is right, and any bounds must hold as well.
+    """
     offers = {offer.payload: offer for offer in record.offers if offer.outcome in ("accepted", "no reply")}
     for flight in _flights(record):
         for reading, row in flight.readings.items():
             offer = offers.get(row["payload"])
             holds = offer and offer.mote == int(row["mote"]) and offer.reading in (reading, "")
             holds = holds and offer.at - MINUTE <= float(row["at"]) <= offer.answered_at + MINUTE
+            if holds and row["dating"] == "in doubt":
+                holds = float(row["earliest"]) <= offer.answered_at and offer.at <= float(
+                    row["latest"] or NEVER
+                )
             yield bool(holds), f"{flight.name} has {row}"
 
 
@@ -130,6 +137,19 @@ def a_verdict_is_dated_and_lasts(record):
         for hour, as_of in before.as_of.items():
             if as_of >= hour + SETTLED and not (is_lacking and flight.verdicts.get(hour) == "undecodable"):
                 yield flight.as_of.get(hour, -1) >= as_of, f"{flight.name} takes back hour {hour}"
+
+
+def a_flight_exits_as_it_should(record):
+    """With 1 for a gap, for no quorum, or for motes whose readings have truly waited for three hours."""
+    for flight in (flight for flight in record.flights if "not_sealing" in flight.facts):
+        facts = flight.facts
+        has_fallen_short = bool(facts["open_gaps"] or not facts["has_a_cover"] or facts["not_sealing"])
+        yield flight.exit == has_fallen_short, f"{flight.name} exited {flight.exit}"
+        old = [offer for offer in record.offers if offer.at < flight.until - _SEALS_WITHIN + MINUTE]
+        for mote in facts["not_sealing"]:
+            has_waited = any(offer.mote == mote and offer.first("sealed") > flight.at for offer in old)
+            may_be_unsealed = record.hit(mote, 0, flight.until, SPOILS_FLASH)
+            yield has_waited or bool(may_be_unsealed), f"{flight.name} says that mote {mote} is not sealing"
 
 
 def the_archive_keeps_its_readings(record):

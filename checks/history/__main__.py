@@ -65,6 +65,7 @@ def parse():
     for name, default, text in _SETTINGS:
         parser.add_argument(f"--{name}", type=type(default), default=default, help=f"{text} [{default}]")
     parser.add_argument("--coprocessor", action="store_true", help="Radios that sleep, in place of UDP.")
+    parser.add_argument("--eui64s", action="store_true", help="Provision as for devices. Only on UDP.")
     parser.add_argument("--undated", action="store_true", help="Offers to a paused daemon give no uptime_s.")
     parser.add_argument(
         "--in-order", action="store_true", help="Faults and flights take their kinds in turn."

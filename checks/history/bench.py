@@ -14,10 +14,10 @@ import traceback
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from checks.history.board import Board
+from checks.history.board import Board, eui64_of
 from checks.history.record import EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
 from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
-from checks.program import PROGRAM, call
+from checks.program import PROGRAM, call, write_table
 
 SPARES = 3  # motes that may be added
 _PARENT = rb"RoundJoined: round \d+, parent (\d+)\n"
@@ -189,6 +189,11 @@ class Bench(ExitStack):
     # Boards
 
     def provision(self, *options):
+        if self.options.eui64s:
+            motes = [len(self.boards)] if self.boards else range(self.options.motes)
+            rows = [(mote, eui64_of(mote)) for mote in motes]
+            write_table(table := self.new_path("radios"), "mote,eui64", rows)
+            options = *options, "--eui64s", table
         call("provision", self.survey, *options, "--out", self.root / "motes", program=self.program)
 
     def add_board(self):

@@ -7,10 +7,15 @@ import socket
 import struct
 
 WRITES, SYNCS, READS, POWER = 1, 2, 4, 8  # what can fail. The last kills the daemon at its nth write
+NOISE = 256  # in place of the byte that a misread gives
 _BLOCK_BYTES = 4096
 _HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/formats.md)
 _STREAMS = 5
 _REPLY_WITHIN_S = 10
+
+
+def eui64_of(mote, radio_serial=0):
+    return (b"\x00\x12\x4b\x00" + struct.pack(">HH", radio_serial, mote)).hex(":")
 
 
 class Board:
@@ -20,7 +25,7 @@ class Board:
         self.radio_serial = 0  # of the radios that this mote has had
         self.flash, self.log = folder / "flash", folder.with_suffix(".log")
         self.knobs = folder.with_suffix(".knobs")
-        self.knobs.write_bytes(bytes(24))
+        self.knobs.write_bytes(bytes(56))
         with self.knobs.open("r+b") as file:
             self._knobs = mmap.mmap(file.fileno(), 0)
         self._lead_s = 0.0
@@ -41,11 +46,12 @@ class Board:
         return "mote" in self.ask(do="status")
 
     def eui64(self):
-        return (b"\x00\x12\x4b\x00" + struct.pack(">HH", self.radio_serial, self.mote)).hex(":")
+        return eui64_of(self.mote, self.radio_serial)
 
-    def copy_to(self, folder):
+    def copy_to(self, folder, settings="mote.toml"):
         folder.mkdir(parents=True, mode=0o700)
-        shutil.copy(self.folder / "mote.toml", folder)
+        for path in self.folder.glob(settings):
+            shutil.copy(path, folder)
         copy = Board(self.mote, folder)
         copy.radio_serial = self.radio_serial
         copy.flash.write_bytes(self.image())
@@ -56,8 +62,16 @@ class Board:
         self._knobs[:8] = struct.pack("q", round(self._lead_s * 1e9))
 
     def fail_disk(self, what, one_in):
-        self._knobs[16:] = struct.pack("q", one_in)  # first, since the shim divides by it
+        self._knobs[16:24] = struct.pack("q", one_in)  # first, since the shim divides by it
         self._knobs[8:16] = struct.pack("q", what)
+
+    def misread(self, span, byte, one_in):
+        """Reads of these bytes of the flash give `byte`, with no error. The flash itself is not changed."""
+        self._knobs[24:48] = struct.pack("3q", byte, one_in, span.start)
+        self._knobs[48:] = struct.pack("q", span.stop)  # last, since that switches it on
+
+    def read_truly(self):
+        self._knobs[48:] = bytes(8)
 
     def image(self):
         """Of its flash at one instant, though the daemon may be writing."""
@@ -73,6 +87,14 @@ class Board:
         headers = sorted((*_HEADER.unpack_from(image, at), block) for block, at in starts)
         streams = ([block for own, _, block in headers if own == stream] for stream in range(_STREAMS))
         return list(filter(None, streams))
+
+    def draw_span(self, rng):
+        """Some bytes of its flash: all, or a part of a block that is in use, or that block and some more."""
+        order = rng.choice(self.streams() or [[0]])
+        start = rng.choice([order[0], order[-1], rng.choice(order)]) * _BLOCK_BYTES
+        part = start + rng.randrange(_BLOCK_BYTES)
+        blocks = [range(start, start + count * _BLOCK_BYTES) for count in (1, 1, 4, 16)]
+        return rng.choice([range(self.flash.stat().st_size), range(part, part + 512), *blocks])
 
     def fill_blocks(self, blocks, byte):
         with self.flash.open("r+b", buffering=0) as file:

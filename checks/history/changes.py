@@ -45,7 +45,7 @@ def upgrade(bench, faults, drone):
             for thread in [bench.go(_cut_short, bench, one, random.Random(rng.random())) for one in group]:
                 thread.join()
             bench.start(*group)
-    bench.note("upgrade")
+    bench.note("upgrade", release=call("--version", program=bench.options.earlier).stdout.split()[-1])
     drone.fly()
 
 

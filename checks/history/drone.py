@@ -110,7 +110,8 @@ class Drone:
         """Such a flight is judged only by its export."""
         bench, began, out = self._bench, self._bench.now(), self._bench.new_path("view")
         words = "--radio", bench.radio(DRONE), "--wait", wait_s if bench.air else _WAIT_ON_LINES_S, *options
-        done = attempt("fly", survey, "--out", folder, *words, timeout_s=_PATIENCE_S, program=bench.program)
+        how = {"timeout_s": _PATIENCE_S, "program": bench.program, "cwd": bench.root}
+        done = attempt("fly", survey, "--out", folder, *words, **how)
         rows = rows_of(folder / "visits.csv")
         visits = {row["mote"]: row["state"] for row in rows if row["flight"] == rows[-1]["flight"]}
         _export(folder, out, program=bench.program)

@@ -7,7 +7,7 @@ import time
 from collections import defaultdict
 from contextlib import contextmanager
 
-from checks.history.board import READS, SYNCS, WRITES
+from checks.history.board import NOISE, READS, SYNCS, WRITES
 
 KINDS = "kill,term,pause,cut,split,lossy,wipe,rollback,flip,blocks,clock,disk,flaky,blackout,rolling,emulator"
 _OF_ALL = "pause_all", "cut_all", "wipe_all", "rollback_all"
@@ -15,7 +15,8 @@ _IN_TURN = "kill_turns", "pause_turns", "cut_turns", "wipe_turns", "rollback_tur
 _OF_A_ROLE = [
     f"{kind}_{role}" for role in ("owner", "relay") for kind in ("kill", "pause", "cut", "wipe", "rollback")
 ]
-MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, *_OF_A_ROLE, "slide", "copy", "move", "twin"))
+_OF_A_BOARD = "copy", "move", "twin"
+MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, *_OF_A_ROLE, *_OF_A_BOARD, "slide", "outage", "misread"))
 _WIDE = "blackout", "rolling", "emulator", "split", "lossy", *_OF_ALL, *_IN_TURN  # these take every board
 _WIDE_HOURS = 3  # at most
 _LOSE_NOTHING = "kill", "term", "pause", "cut", "disk"
@@ -52,7 +53,7 @@ class Faults:
     def strike_until(self, end, series="faults", kinds=""):
         bench, options = self._bench, self._options
         rng = random.Random(f"{options.seed} {series}")
-        unfit = ("split", "lossy", "clock", "copy", "move", "twin") if options.coprocessor else ("emulator",)
+        unfit = ("split", "lossy", "clock", "outage", *_OF_A_BOARD) if options.coprocessor else ("emulator",)
         kinds = [kind for kind in (kinds or options.faults).split(",") if kind and kind not in unfit]
         drawn = bench.draw(kinds, rng)
         while bench.hour() < end:
@@ -172,11 +173,16 @@ class Faults:
         boards[0].jump_clock(self._bench.real_s(jump))
         self._bench.note("jump", began, mote=boards[0].mote, hours=jump)
 
+    def outage(self, boards, hours, rng):
+        """Its clock jumps while it is down."""
+        self.kill(boards, hours, rng, meanwhile=lambda: self.clock(boards, hours, rng))
+
     # Boards
 
     def copy(self, boards, hours, rng):
-        """A copy of its folder is started on another radio, beside it."""
-        began, copy = self._bench.now(), boards[0].copy_to(self._bench.new_path("copy"))
+        """A copy of its folder, with or without `bound.toml`, is started on another radio, beside it."""
+        began, settings = self._bench.now(), rng.choice(["mote.toml", "*.toml"])
+        copy = boards[0].copy_to(self._bench.new_path("copy"), settings)
         copy.radio_serial += 1
         process = self._bench.launch(copy, is_twin=True)
         time.sleep(_STRANGER_S)
@@ -187,7 +193,7 @@ class Faults:
 
     def twin(self, boards, hours, rng):
         """As `copy`, but the radio has the same address, so both run side by side as the mote."""
-        process = self._bench.launch(boards[0].copy_to(self._bench.new_path("twin")), is_twin=True)
+        process = self._bench.launch(boards[0].copy_to(self._bench.new_path("twin"), "*.toml"), is_twin=True)
         self._bench.sleep(hours + 3)
         process.kill()
 
@@ -292,6 +298,20 @@ class Faults:
 
     def flaky(self, boards, hours, rng):
         self.disk(boards, hours + 3, rng, one_in=rng.choice([3, 10, 30]))
+
+    def misread(self, boards, hours, rng):
+        """Some reads are wrong with no error, perhaps across a boot, and are then right again."""
+        board, began = boards[0], self._bench.now()
+        span, byte, one_in = board.draw_span(rng), rng.choice([0xFF, 0xFF, 0, NOISE]), rng.choice([1, 1, 3])
+        board.misread(span, byte, one_in)
+        if rng.random() < 0.6:
+            self.kill(boards, 0, rng)
+        self._bench.sleep(hours + 1)
+        board.read_truly()
+        if rng.random() < 0.5 or board.process.poll() is not None:
+            self.kill(boards, 0, rng)
+        facts = {"span": [span.start, span.stop], "byte": byte, "one_in": one_in}
+        self._note_damage(board, began, how="misread", **facts)
 
     def _fail_disk(self, board, what, one_in):
         board.fail_disk(what, one_in)

@@ -105,6 +105,13 @@ class History:
         """Those of copies, of other teams, and of an earlier release."""
         return self.of["view"] + self.of["team flight"] + self.of["earlier flight"]
 
+    def archived_since(self):
+        """By reading: the real time of the first take-off, of any team, after which an export had it."""
+        exports = [(flight.t0, flight.export) for flight in self.flights]
+        exports += [(event["t0"], event) for event in self.of["team flight"] + self.of["earlier flight"]]
+        latest_first = sorted(exports, key=lambda pair: -pair[0])
+        return {row["reading"]: since for since, export in latest_first for row in export["readings"]}
+
     def hour_at(self, real):
         return self._timed[min(bisect_left(self._timed, (real,)), len(self._timed) - 1)][1]
 

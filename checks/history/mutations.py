@@ -3,6 +3,7 @@
 import copy
 
 from checks.history.judge import judge
+from checks.history.record import OF_A_TWIN
 from checks.history.rules.budgets import FRAMES_AN_HOUR
 
 
@@ -172,6 +173,82 @@ def _name_a_short_silence(record):
     export["sources"] += [row | {"mote": mote} for mote in {row["mote"] for row in export["sources"]}]
 
 
+def _mark(dating, off=0.0, earliest=-0.5, latest=0.5):
+    """A reading of the last export is dated so many hours wrongly, and gets bounds around its true time."""
+
+    def mark(record):
+        row = _last(record, "export")["readings"][-60]
+        at = float(row["at"])
+        row.update(dating=dating, at=str(at + off), earliest=str(at + earliest), latest=str(at + latest))
+
+    return mark
+
+
+def _doubt_every_time(record):
+    for row in _last(record, "export")["readings"]:
+        row.update(dating="in doubt", earliest="0", latest="")
+
+
+def _tell_of_a_new_reading(**marks):
+    """At once, and so before any flight can have fetched it."""
+
+    def tell(record):
+        submit = _accepted(record)
+        fate = {"kind": "fate", "reading": submit["reply"]["reading"], "state": "pending"}
+        record.events.append(submit | fate | marks)
+
+    return tell
+
+
+def _lose_a_pending_reading(record):
+    _withhold(-60)(record)
+    exported = {row["reading"] for row in _last(record, "export")["readings"]}
+    submit = _last(record, "submit", lambda event: event["reply"].get("reading") not in {None, *exported})
+    fate = {"kind": "fate", "mote": submit["mote"], "reading": submit["reply"]["reading"], "state": "pending"}
+    record.events.append(_last(record, "end") | fate)
+
+
+def _forget_after_a_misread(record):
+    submit = _accepted(record)
+    record.events.append(submit | {"kind": "fault", "fault": "misread", "motes": [submit["mote"]]})
+    fate = {"kind": "fate", "mote": submit["mote"], "reading": submit["reply"]["reading"], "state": "unknown"}
+    record.events.append(_last(record, "end") | fate)
+
+
+def _refuse_twice(record):
+    """After the last flight, every mote refuses two offers, and lists no trouble between them."""
+    end, refusal = _last(record, "end"), {"kind": "submit", "payload": "01", "reply": {"refused": "no room"}}
+    for mote in map(int, _last(record, "flight")["visits"]):
+        for place, event in enumerate([refusal, {"kind": "status", "troubles": []}, refusal]):
+            record.events.append(end | event | {"mote": mote} | dict.fromkeys(("t0", "t1"), 1e11 + place))
+
+
+def _cry_wolf(record):
+    """In the calm at the end, the flight and every status say that nothing seals."""
+    flight = _last(record, "flight")
+    flight["facts"]["not_sealing"] = list(map(int, flight["visits"]))
+    for event in record.events:
+        if event["kind"] == "status":
+            event["troubles"] = ["nothing seals"]
+
+
+def _send_as_a_stranger(record):
+    _run_a_stranger()(record)
+    record.frames[record.events[-1]["mote"] + OF_A_TWIN] = [record.events[-1]["t0"]]
+
+
+def _miss_a_flight_that_never_flew(record):
+    next(event for event in record.events if event["kind"] == "flight")["facts"]["has_missed_a_flight"] = True
+
+
+def _overlook_a_team(record):
+    """Another team flies just before the last flight, which meets only one mote and notices nothing."""
+    flight = _last(record, "flight")
+    team = {"kind": "team flight", "t0": flight["t0"] - 2e-3, "t1": flight["t0"] - 1e-3, "output": ""}
+    record.events.append(_last(record, "export") | team | {"visits": flight["visits"]})
+    flight["visits"] = dict([min(flight["visits"].items())])
+
+
 # Each needs a record with such clients.
 OF_CLIENTS = {
     "D26 no copy or merge is falsely complete": _spoil("view", {"how": "merge"}, readings=[]),
@@ -193,11 +270,14 @@ OF_CLIENTS = {
 }
 MUTATIONS = OF_CLIENTS | {
     "B1 a current quorum gives the window": _drop_from_exports,
+    "B12 every reading of a sound flash is home in the end": _withhold(-60),
     "C1 a fate is final": _take_a_seal_back,
     "C2 any quorum decodes": _halve_the_probes,
     "C4 never silently dropped": lambda record: _seal(record).update(state="unknown"),
     "C5 ids are unique": lambda record: record.events.append(_accepted(record)),
+    "C6 a reading that is nowhere else comes home": _lose_a_pending_reading,
     "C6 nothing expires": _expire,
+    "C6 only a fetched pending reading is erased": _tell_of_a_new_reading(erased=True),
     "C7 never a wrong value": _change_a_value,
     "C8 a current quorum makes the window complete": _unconfirm(-2),
     "C8 complete lacks no sealed reading": _drop_from_exports,
@@ -208,10 +288,13 @@ MUTATIONS = OF_CLIENTS | {
     "C30 no lone mote is called a twin": lambda record: _last(record, "flight")["facts"].update(twins=[1]),
     "C32 a source gives all that it keeps, from before the window": _withhold(0),
     "C32 a source gives all that it keeps, of the window": _withhold(-60),
+    "C33 a mote refuses only with many readings that are not fetched": _refuse_twice,
     "C34 pending readings outlive their source": lambda record: (
         _never_seal(record),
         _halve_the_probes(record),
     ),
+    "C47 a fetched reading is in an archive": _tell_of_a_new_reading(fetched=True),
+    "C48 a misread that has passed costs no fate": _forget_after_a_misread,
     "D4 fly's exit status": _turn_the_exit,
     "D5 the archive loses nothing": lambda record: _last(record, "export")["readings"].pop(0),
     "D9 every hour is shown": lambda record: _last(record, "export")["hours"].pop(1),
@@ -233,8 +316,24 @@ MUTATIONS = OF_CLIENTS | {
     "D34 consecutive readings leave no silence": _name_a_short_silence,
     "D34 each hole in the numbers is counted": _withhold(-60),
     "D34 no missing reading is made up": _name_a_source("missing", "1"),
+    "D40 another team's visit is noticed": _overlook_a_team,
+    "D40 the only archive misses no flight": _miss_a_flight_that_never_flew,
+    "D45 a corrected time is true": _mark("corrected", off=0.03),
+    "D45 a sound clock's times have no mark": _doubt_every_time,
+    "D45 a time in doubt lies within its bounds": _mark("in doubt", earliest=0.03),
+    "D45 after a visit, a time is true or marked": _mark("stamped", off=0.03),
+    "D45 the bounds are no wider than the visits": _doubt_every_time,
+    "D46 a flight says that nothing seals": _never_seal,
+    "D46 a mote that is `not_sealing` has waited": _cry_wolf,
+    "D46 no flight says `not_sealing` while readings seal": _cry_wolf,
+    "S14 a full mote's status says so": _refuse_twice,
+    "S17 the status's exit": _spoil("status", {"status": 0}, status=1),
+    "S22 another board sends the mesh nothing": _send_as_a_stranger,
     "S22 another board says why": _run_a_stranger(said=""),
     "S22 another board accepts no reading": _run_a_stranger(reply={"reading": "0-0"}),
+    "S27 a mote says that nothing seals": _never_seal,
+    "S27 a mote that says `nothing seals` has waited": _cry_wolf,
+    "S27 no mote says `nothing seals` while its readings seal": _cry_wolf,
     "no crash or hang": lambda record: record.logs.update(planted="Traceback"),
 }
 

@@ -1,9 +1,12 @@
 """The sensors: they offer readings at a steady rate, and keep asking for their fates."""
 
+import json
 import random
 import threading
 import time
 from collections import defaultdict
+
+from checks.program import attempt
 
 _PAYLOAD_BYTES = 64, 64, 12, 8, 6
 _BURST_MISSES = 40  # at most
@@ -43,13 +46,19 @@ class Sensors:
         """Whenever its counts change, and at least once an hour. Two that have settled are asked for too."""
         bench, pending, settled = self._bench, self._open[board], self._settled[board]
         rng, before, asked = random.Random(f"{bench.options.seed} fates {board.mote}"), None, 0
+        was_well = None
         while not self.is_over.is_set() and board in self._living():
             bench.sleep(0.1)
-            status = board.ask(do="status")
-            counts = status.get("sealed"), status.get("expired")
+            began, status = bench.now(), board.ask(do="status")
+            counts = [status.get(name) for name in ("sealed", "expired", "fetched")]
+            counts.append(len(troubles := status.get("troubles", ())))
             if "mote" not in status or (counts == before and bench.hour() < asked + 1):
                 continue
             before, asked = counts, bench.hour()
+            if "fetched" in status:  # MicroPython's mote, and one of an earlier release, tell less
+                bench.note("status", began, mote=board.mote, troubles=troubles)
+                if was_well != (was_well := not troubles):
+                    bench.go(self._run_status, board)
             for reading in list(pending):
                 if self._fate(board, reading) not in ("pending", None):
                     pending.remove(reading)
@@ -69,12 +78,24 @@ class Sensors:
         reply = board.ask(do="submit", payload=payload, **dating)
         facts = {"payload": payload, "reply": reply, "is_undated": is_undated}
         self._bench.note("submit", began, mote=board.mote, **facts)
+        if "refused" in reply:
+            began, status = self._bench.now(), board.ask(do="status")
+            if "fetched" in status:
+                self._bench.note("status", began, mote=board.mote, troubles=status["troubles"])
         if reading := reply.get("reading"):
             self._open[board].append(reading)
         return reading
 
     def _fate(self, board, reading):
         began = self._bench.now()
-        if state := board.ask(do="fate", reading=reading).get("state"):
-            self._bench.note("fate", began, mote=board.mote, reading=reading, state=state)
+        if state := (reply := board.ask(do="fate", reading=reading)).get("state"):
+            marks = {mark: True for mark in ("fetched", "erased") if reply.get(mark)}
+            self._bench.note("fate", began, mote=board.mote, reading=reading, state=state, **marks)
         return state
+
+    def _run_status(self, board):
+        began = self._bench.now()
+        done = attempt("sensor", "status", board.folder, "--json", program=self._bench.program)
+        if done.stdout.startswith("{"):
+            troubles = json.loads(done.stdout)["troubles"]
+            self._bench.note("status", began, mote=board.mote, troubles=troubles, status=done.returncode)

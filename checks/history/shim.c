@@ -1,4 +1,4 @@
-/* Preloaded into a daemon, this gives it a wrong system clock, a disk that fails, or a sudden death.
+/* Preloaded into a daemon, this gives it a wrong system clock, a disk that fails or misreads, or a sudden death.
    The bench turns the knobs in the file that KNOBS names, while the daemon runs. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -12,7 +12,10 @@
 #include <unistd.h>
 
 enum { WRITES = 1, SYNCS = 2, READS = 4, POWER = 8 };
-static volatile struct { long long lead_ns, failing, one_in; } none, *knobs = &none;
+enum { NOISE = 256 };
+static volatile struct {
+    long long lead_ns, failing, one_in, misread_as, misread_one_in, misread_from, misread_until;
+} none, *knobs = &none;
 
 __attribute__((constructor)) static void begin(void) {
     int file = getenv("KNOBS") ? open(getenv("KNOBS"), O_RDONLY) : -1;
@@ -61,5 +64,10 @@ int fdatasync(int file) {
 ssize_t pread64(int file, void *bytes, size_t count, off64_t at) {
     NEXT(pread64);
     FAIL_IF(READS);
-    return next(file, bytes, count, at);
+    ssize_t got = next(file, bytes, count, at);
+    long long from = knobs->misread_from, until = knobs->misread_until, as = knobs->misread_as;
+    if (until && !(random() % knobs->misread_one_in))
+        for (ssize_t i = 0; i < got; i++)
+            if (from <= at + i && at + i < until) ((unsigned char *)bytes)[i] = as == NOISE ? random() : as;
+    return got;
 }

@@ -3,7 +3,9 @@
 import itertools
 import math
 
-from checks.record import ROUNDING, SETTLED
+from checks.record import MINUTE, ROUNDING, SETTLED, SPOILS_FLASH
+
+_WAIT_HOURS = 3
 
 
 def the_archive_loses_nothing(record):
@@ -70,7 +72,8 @@ def gaps_are_said_aloud(record):
         hours = list(range(math.floor(archive.at) + 1))
         yield [hour for hour, _ in archive.verdicts] == hours, f"{archive.label}: not one row for each hour"
         gaps = _gaps(archive)
-        exits = None, int(bool(gaps - may_pass)), int(bool(gaps - must_pass))
+        is_stalled = bool(archive.outcome.get("not_sealing"))  # which `a_stall_is_said_aloud` judges
+        exits = None, int(is_stalled or bool(gaps - may_pass)), int(is_stalled or bool(gaps - must_pass))
         is_said = archive.says_gap == bool(gaps) and archive.exit in exits
         yield is_said, f"{archive.label}: {gaps=}, but exit {archive.exit} and {archive.says_gap=}"
         may_pass = may_pass & gaps | _gaps_left(record, archive, ("current", "behind"))
@@ -83,6 +86,31 @@ def gaps_are_said_aloud(record):
             yield (
                 archive.motes[state] <= archive.outcome["motes"][state],
                 f"{archive.label}: too many are {state}",
+            )
+
+
+def a_stall_is_said_aloud(record):
+    """A flight names a mote as `not_sealing` if its readings have waited three hours while none sealed."""
+    calls = [at for at, _ in record.rosters()[1:]]
+    for archive in (archive for archive in record.archives if archive.outcome):
+        at, named = archive.outcome["at"], set(archive.outcome["not_sealing"])
+        pending = [offer for offer in record.offers if offer.outcome != "refused" and offer.sealed_at > at]
+        may_wait = {offer.mote for offer in pending if offer.at < at - _WAIT_HOURS + MINUTE}
+        may_wait |= record.struck(SPOILS_FLASH, until=at)  # which may have lost a seal
+        yield named <= may_wait, f"{archive.label}: motes {sorted(named - may_wait)} have not waited"
+        fresh = [one for one in record.sealed(at - MINUTE) if one.at > at - _WAIT_HOURS + MINUTE]
+        is_sealing = any(archive.readings.get(one.reading, "")[2:] == ("sealed",) for one in fresh)
+        yield not (named and is_sealing), f"{archive.label}: readings seal, and it names {sorted(named)}"
+        has_sealed = any(offer.sealed_at > at - _WAIT_HOURS - 1 for offer in record.sealed(at + MINUTE))
+        has_met_all = archive.outcome["motes"]["current"] + archive.outcome["motes"]["behind"] == len(
+            record.plan.motes
+        )
+        if has_met_all and not has_sealed and not any(abs(at - call) < MINUTE for call in calls):
+            late = (one for one in pending if one.reading and one.at < at - _WAIT_HOURS - MINUTE)
+            owed = {one.mote for one in late if record.kept_flash(one, at)}
+            yield (
+                owed <= named,
+                f"{archive.label}: nothing seals, and it does not name {sorted(owed - named)}",
             )
 
 

@@ -27,6 +27,9 @@ LANDED = {
     "suspects": [],
     "has_old_record": False,
     "remarks": [],
+    "not_sealing": [],
+    "has_missed_a_flight": False,
+    "roll_call": None,
 }
 SILENT_SINCE_THE_VISIT = 0, "silent", 0.8, "", ""
 
@@ -48,6 +51,25 @@ def tended(**facts: object) -> dict[str, object]:
     return {"more": [event(0.9, "tended", check=0, status=0, differing=[], output="") | facts]}
 
 
+def dated(at: float, *marks: object) -> dict[str, object]:
+    """The reading of hour 0.1, from a clock that had jumped."""
+    jump = event(0.05, "fault", fault="clock", motes=[0]), event(0.05, "jump", mote=0, hours=5)
+    return {"exported": [("r", 0, at, PAYLOAD, *marks)], "more": jump}
+
+
+def told(hour: float, **marks: object) -> dict[str, object]:
+    return {"more": [event(hour, "fate", mote=0, reading="r", state="pending", **marks)]}
+
+
+def status(hour: float, *troubles: str, **facts: object) -> dict[str, object]:
+    return event(hour, "status", mote=0, troubles=troubles, **facts)
+
+
+REFUSALS = [event(hour, "submit", mote=0, payload="cd", reply={"refused": "no room"}) for hour in (1, 1.2)]
+WAITING = [
+    event(1, "submit", mote=0, payload="cd", reply={"reading": "s"}),
+    event(9, "fate", mote=0, reading="s", state="pending"),
+]
 AROUND_A_LOST_ONE = {
     "exported": [("r", 0, 0.1, PAYLOAD), ("t", 0, 0.6, PAYLOAD)],
     "more": [
@@ -66,8 +88,9 @@ def breaches(
     due_at=12.8,
     sources=(),
     more=(),
+    landed=(),
 ) -> set[str]:
-    facts = LANDED | {"next_flight": {"due_at": due_at, "flash_until": 99}}
+    facts = LANDED | {"next_flight": {"due_at": due_at, "flash_until": 99}} | dict(landed)
     flight = {"options": [], "delivery": 1, "mishap": None, "status": 0, "errors": "", "facts": facts}
     events = [
         event(0, "survey", k=6, quorum=2, holders=2, window=12, speed=600, coprocessor=False, columns=0),
@@ -80,7 +103,7 @@ def breaches(
         *more,
     ]
     (folder / EVENTS_FILE).write_text("".join(json.dumps(one) + "\n" for one in events))
-    write_table(folder / "readings.csv", "reading,mote,at,payload", exported)
+    write_table(folder / "readings.csv", "reading,mote,at,payload,dating,earliest,latest", exported)
     hours = [
         (hour, said, 0 if hour else len(exported), 0, as_of, 0, 1, 1) for hour, said in enumerate(verdicts)
     ]
@@ -121,10 +144,42 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         ({"due_at": 12}, "D24 a flight over all puts the deadline off"),
         (stranger(said=""), "S22 another board says why"),
         (stranger(outcome="reading"), "S22 another board accepts no reading"),
+        (dated(0.2, "stamped", "", ""), "D45 after a visit, a time is true or marked"),
+        (dated(0.2, "corrected", "", ""), "D45 a corrected time is true"),
+        (dated(0.2, "in doubt", 0.11, 0.8), "D45 a time in doubt lies within its bounds"),
+        (dated(0.2, "in doubt", 0, 0.09), "D45 a time in doubt lies within its bounds"),
+        (dated(0.2, "in doubt", 0, ""), "D45 the bounds are no wider than the visits"),
+        (dated(0.1, "in doubt", 0, 0.8) | {"more": []}, "D45 a sound clock's times have no mark"),
+        (told(0.3, fetched=True), "C47 a fetched reading is in an archive"),
+        (told(0.3, erased=True), "C6 only a fetched pending reading is erased"),
+        ({"more": [*offer(reading="s")["more"], WAITING[1]]}, "C6 a reading that is nowhere else comes home"),
+        ({"more": [*REFUSALS, status(1.1)]}, "S14 a full mote's status says so"),
+        ({"more": REFUSALS}, "C33 a mote refuses only with many readings that are not fetched"),
+        ({"more": [status(1, "its flash is full", status=0)]}, "S17 the status's exit"),
+        ({"more": [*WAITING, status(4.1)]}, "S27 a mote says that nothing seals"),
+        (
+            {"more": [*WAITING, status(3.9, "nothing seals")]},
+            "S27 a mote that says `nothing seals` has waited",
+        ),
+        ({"landed": {"not_sealing": [0]}}, "D4 fly's exit status"),
+        ({"landed": {"not_sealing": [0]}}, "D46 a mote that is `not_sealing` has waited"),
+        ({"landed": {"not_sealing": [0]}}, "D46 no flight says `not_sealing` while readings seal"),
+        ({"landed": {"has_missed_a_flight": True}}, "D40 the only archive misses no flight"),
     ],
 )
 def test_a_planted_breach_is_caught(tmp_path: Path, planted: dict[str, object], name: str) -> None:
     assert name in breaches(tmp_path, **planted)
+
+
+@pytest.mark.parametrize(
+    "planted",
+    [
+        dated(0.2, "in doubt", 0, 0.8),
+        {"more": [*WAITING, status(3.9), status(4.1, "nothing seals", status=1)]},
+    ],
+)
+def test_a_true_mark_or_alarm_breaks_nothing(tmp_path: Path, planted: dict[str, object]) -> None:
+    assert breaches(tmp_path, **planted) <= {"C13 seals in time"}
 
 
 def test_numbers_leave_no_room_for_a_silence(tmp_path: Path) -> None:

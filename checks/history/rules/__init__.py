@@ -1,16 +1,32 @@
 """Each rule yields its cases: a name that starts with the promise's id, whether it holds, and where."""
 
 from checks.history.rules import (
+    alarms,
     archive,
     budgets,
     flying,
     keeping,
     quorums,
     readings,
+    room,
     sealing,
     sources,
+    times,
     values,
 )
 
-_SUBJECTS = readings, values, archive, sources, keeping, flying, quorums, sealing, budgets
+_SUBJECTS = (
+    readings,
+    room,
+    values,
+    times,
+    archive,
+    alarms,
+    sources,
+    keeping,
+    flying,
+    quorums,
+    sealing,
+    budgets,
+)
 RULES = [rule for subject in _SUBJECTS for rule in subject.RULES]

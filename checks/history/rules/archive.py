@@ -97,8 +97,6 @@ def _hours_judged(flight, gaps):
 def a_flight_tells_the_truth(history):
     for flight in filter(lambda flight: flight.has_landed, history.flights):
         facts, where = flight.facts, flight.where
-        has_fallen_short = bool(facts["open_gaps"]) or not facts["has_a_cover"]
-        yield "D4 fly's exit status", flight.status == has_fallen_short or flight.mishap, where
         yield "C10 no mote gives a false codeword", not facts["suspects"], f"{where}: {facts['suspects']}"
         yield "O13 the only archive is not old", not facts["has_old_record"], where
 

@@ -40,6 +40,8 @@ def nothing_crashes(history):
     for event in history.side_exports() + history.of["merge"] + history.of["tended"]:
         said = event["output"] + event.get("said", "")
         yield name, "Traceback" not in said, f"{event['kind']} at hour {event['h0']}: {said[-600:]}"
+    for event in history.of["team flight"] + history.of["earlier flight"]:
+        yield "(a flight apart took off)", event["status"] in (0, 1), event["output"]
     for event in history.of["harness"]:
         yield "(the load itself failed)", False, event["error"][-400:]
 
@@ -50,6 +52,7 @@ def a_crash_is_no_damage(history):
         if mote.isdecimal() and not {loss["how"] for loss in history.at("loss", int(mote))} & {
             "flip",
             "blocks",
+            "misread",
         }:
             yield "C20 a crash is no damage", "DamageFound" not in log, file
 

@@ -26,7 +26,7 @@ def a_deadline_is_true(history):
 def _awaits_a_flash(history, flight):
     """It names only motes whose flash has failed since the flight before, and so may not have given all."""
     since, awaited = flight.before.t0 if flight.before else 0, flight.facts.get("awaited")
-    return awaited and all(history.faults("disk flaky", mote, since, flight.t1) for mote in awaited)
+    return awaited and all(history.faults("disk flaky misread", mote, since, flight.t1) for mote in awaited)
 
 
 def _is_held(history, one, flight):

@@ -5,6 +5,7 @@ from math import floor
 from checks.record import SETTLED
 
 _TABLES = "readings", "hours", "sources"
+_KEEP_THEIR_FLASH = "0.4.0", "0.5.0"  # an upgrade from these rewrites nothing, so it has no midway
 
 
 def _ids(export):
@@ -59,7 +60,8 @@ def copies_and_merges(history):
 
 def an_upgrade_keeps_the_archive(history):
     for upgrade in history.of["upgrade"] if history.flights else ():
-        was_one = any(event["is_midway"] for event in history.of["cut short"])
+        is_rewritten = upgrade.get("release") not in _KEEP_THEIR_FLASH
+        was_one = any(event["is_midway"] or not is_rewritten for event in history.of["cut short"])
         yield "(a daemon was killed in mid-upgrade)", was_one, "is that program of an earlier release?"
         earlier = history.of["earlier flight"][-1]
         complete = {int(row["hour"]) for row in earlier["hours"] if row["verdict"] == "complete"}

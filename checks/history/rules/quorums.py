@@ -128,7 +128,8 @@ def _doubts(history, mote, until):
     """Real times at which the mote lost data, or was off the roster."""
     times = [loss["t1"] for loss in history.at("loss", mote, until=until)]
     times += [
-        min(fault["t1"], until) for fault in history.faults("wipe rollback flip blocks", mote, until=until)
+        min(fault["t1"], until)
+        for fault in history.faults("wipe rollback flip blocks misread", mote, until=until)
     ]
     is_off, has_rejoined = any(loss["how"] == "added" for loss in history.at("loss", mote)), False
     for flight in history.flights:

@@ -17,13 +17,15 @@ def submissions(history):
 
 
 def _has_a_cause(history, submit):
-    """A full flash, a disk that has failed, or a long pause in which the request was waiting."""
+    """A full flash, a disk that has failed or is misreading, or a long pause while the request waited."""
     reply, mote = submit["reply"], submit["mote"]
     if reply.get("held_up"):
         pauses = history.faults("pause", mote, submit["t0"], submit["t1"])
         least_s = _LONG_PAUSE_S / (history.survey.speed if submit.get("is_undated") else 1)
         return any(pause["t1"] - pause["t0"] > least_s for pause in pauses)
-    return "no room" in reply.get("refused", "") or history.at("disk", mote, until=submit["t1"])
+    hour_s = 3600 / history.survey.speed  # a mote looks at its flash again once an hour
+    is_misread = history.faults("misread", mote, submit["t0"] - hour_s, submit["t1"])
+    return "no room" in reply.get("refused", "") or is_misread or history.at("disk", mote, until=submit["t1"])
 
 
 def fates(history):
@@ -46,7 +48,7 @@ def pending_readings_reach_the_drone(history):
             if one.t1 < flight.take_off_t and flight.state_of(one.mote) == "current":
                 later = next((fate["state"] for fate in one.fates if fate["t0"] > flight.t1), None)
                 if later == "pending" and not history.faults(
-                    "rollback disk flaky flip blocks", one.mote, one.t0
+                    "rollback disk flaky flip blocks misread", one.mote, one.t0
                 ):
                     name = "C5 a visited source gives its pending readings"
                     yield name, one.id in flight.rows, f"{flight.where}: {one.id}"

@@ -5,6 +5,8 @@ from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 from math import floor, inf
 
+from checks.history.record import OF_A_TWIN
+
 _OWN_BYTES = 110  # of flash for one of its own readings, with a share of all that holds none
 _OFFER_S = 1  # real, within which a daemon that runs has taken an offer
 _MINUTE = 1 / 60
@@ -166,7 +168,7 @@ def _was_sound(history, mote, before, flight):
     has_stalled = any(before.h0 <= hour <= flight.h1 and _touches(seen, hour, hour) for hour in hours)
     return (
         troubles <= {"cut", "split", "lossy", "copy"}
-        and not {"flip", "blocks"} & {*losses}
+        and not {"flip", "blocks", "misread"} & {*losses}
         and not has_stalled
     )
 
@@ -247,6 +249,10 @@ def an_id_is_bound_to_its_radio(history):
         text = f"mote {event['mote']} at hour {event['h0']}: {event['reply']} {event['said']}"
         yield "S22 another board accepts no reading", "refused" in event["reply"], text
         yield "S22 another board says why", "another board" in event["said"], text
+        if not history.faults("twin", event["mote"], event["t0"], event["t1"]):
+            sent = history.record.frames.get(event["mote"] + OF_A_TWIN, ())
+            is_mute = not any(event["t0"] <= at <= event["t1"] for at in sent)
+            yield "S22 another board sends the mesh nothing", is_mute, text
 
 
 def _counts(flight, kind):

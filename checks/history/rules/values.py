@@ -2,7 +2,7 @@
 
 from math import inf
 
-_SPOIL_A_VISIT = "disk flaky kill term pause cut blackout rolling move"
+_SPOIL_A_VISIT = "disk flaky kill term pause cut blackout rolling move outage misread"
 _LOOSE_SETTING_S = 0.3  # real
 
 
@@ -34,7 +34,9 @@ def _time(history, one, at):
         return  # it may be on the system's clock, which the emulator's does not follow
     error = max(one.h0 - at, at - one.h1, 0)
     allowed = _error_allowed(history, one, ("wipe", "rollback"))
-    is_by_damage = allowed < error <= _error_allowed(history, one, ("wipe", "rollback", "blocks", "flip"))
+    is_by_damage = (
+        allowed < error <= _error_allowed(history, one, ("wipe", "rollback", "blocks", "flip", "misread"))
+    )
     name = "C9 a reading's time" + ", after damage" * is_by_damage
     yield name, error <= allowed, f"{one.id}, taken at hour {one.h0}, is dated {at}"
 
