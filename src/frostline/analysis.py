@@ -7,16 +7,16 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from datetime import datetime
 from functools import cached_property, partial
-from itertools import chain, groupby, pairwise
+from itertools import chain, groupby
 from math import prod
 from operator import itemgetter
 from os import PathLike
 from pathlib import Path
-from statistics import median_low
 from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 
 import numpy as np
 
+from frostline.assessment.whole_periods import are_whole
 from frostline.drone.archive import Archive, HourVerdict, Readings, open_archive
 from frostline.drone.archive.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
 from frostline.drone.coverage import name_spans
@@ -36,7 +36,7 @@ from frostline.exports.boreholes import (
 from frostline.exports.metadata import SurveyMetadata
 from frostline.exports.profiles import Profiles, profiles_of
 from frostline.formats.dates import checked_start
-from frostline.formats.probe import ProbeLayout, own_time_s, probe_at
+from frostline.formats.probe import ProbeLayout, probe_at
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.sites.earlier import NO_VISITS, Visits
 from frostline.sites.history import Holdings
@@ -294,12 +294,16 @@ class SurveyData:
             complete &= ((counts == 0) | (counts == sizes)).all(axis=2)
             starts = pd.DatetimeIndex(steps, tz="UTC")
             ends = starts + pd.tseries.frequencies.to_offset(every)
+            starts_s, ends_s = (one.as_unit("ms").asi8 / 1_000 for one in (starts, ends))
+            verdicts = list(self.hours["verdict"])
             series = {
                 mote: list(its)
                 for mote, its in groupby(self._measurements.found, lambda one: one.reading.mote)
             }
             for mote, row in zip(motes, complete, strict=True):
-                row[row] = self._lack_nothing(series[mote], starts[row], ends[row])
+                row &= mote not in self._measurements.lacking
+                known = self._accounts[mote], verdicts, self._flown_s, self._metadata.start
+                row[row] = are_whole(series[mote], starts_s[row], ends_s[row], *known)
         in_doubt = profiles["time_in_doubt"].groupby(keys).any().reindex(cells, fill_value=False)
         earliest, latest = (
             profiles[key].dt.tz_localize(None).groupby(keys) for key in ("earliest", "latest")
@@ -342,37 +346,6 @@ class SurveyData:
         return all(
             account.is_proved(one.at_s, one.at_s) for one in (measurement.reading, *measurement.merged)
         )
-
-    def _lack_nothing(
-        self, series: list[Measurement], starts: pd.DatetimeIndex, ends: pd.DatetimeIndex
-    ) -> Any:
-        """By period of one mote: whether no gap, refusal or silence may hide a profile of it (promise 4).
-
-        Those go by the time at which the mote took a reading. A sensor with a clock may hand its rows over at
-        any later time, so for it they count up to the last take-off, and from as much before the period as
-        the mote's stamps are seen to be behind its times. Where its numbers leave no hole, no gap counts.
-        """
-        mote, hour_0 = series[0].reading.mote, self._metadata.start
-        if mote in self._measurements.lacking:
-            return False
-        if hour_0 is None:  # nothing relates the periods to the survey's hours
-            from_s = until_s = np.zeros(len(starts))
-        else:
-            from_s, until_s = ((times - hour_0).total_seconds().to_numpy() for times in (starts, ends))
-        is_whole = until_s <= self._flown_s
-        if any(own_time_s(one.reading.payload) for one in series):
-            if hour_0:
-                from_s = from_s + min(
-                    0, *(one.reading.at_s - (one.time - hour_0).total_seconds() for one in series)
-                )
-            until_s = np.full(len(starts), self._flown_s)
-            if steps := [later.time - earlier.time for earlier, later in pairwise(series)]:
-                is_whole &= ends <= series[-1].time + median_low(steps)  # or the logger still has the rest
-        is_gap = (self.hours["verdict"] != "complete").to_numpy()[: int(self._flown_s // HOUR_S) + 1]
-        account = self._accounts[mote]
-        is_confirmed = np.floor(from_s / HOUR_S) > max(np.flatnonzero(is_gap), default=-np.inf)
-        is_whole &= is_confirmed | np.fromiter(map(account.is_proved, from_s, until_s), bool)
-        return is_whole & np.fromiter(map(account.is_whole, from_s, until_s), bool)
 
     @property
     def _probe(self) -> ProbeLayout:
