@@ -194,7 +194,9 @@ def test_a_roll_call_killed_at_any_frame_puts_nobody_behind_and_loses_nothing(tm
         assert kept.members.standing.version == version + 1
     flown = fly(with_kept_rosters(), tmp_path, EVERYONE, roll_call=True)
     assert_true_to_ledger(flown, simulator)
-    assert [mote.state for mote in flown.motes] == 12 * ["silent"] + 52 * ["current"] and not kept.open
+    assert [mote.state for mote in flown.motes] == 12 * ["silent"] + 52 * [
+        "current"
+    ] and not kept.members.open
 
 
 def test_an_earlier_flights_frames_pass_for_nothing(tmp_path: Path) -> None:
