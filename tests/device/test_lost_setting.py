@@ -434,3 +434,14 @@ def test_the_next_visit_corrects_the_times_after_other_losses(tmp_path, monkeypa
     desk.wait(3 * HOUR_S)
     assert dating_of(desk, first, offer(desk)) == ["corrected"] * 2
     assert dating_of(desk, first, offer(desk)) == ["corrected", "stamped"]
+
+
+def test_a_real_time_clock_that_stood_still_with_its_board_is_found_out(tmp_path, monkeypatch) -> None:
+    """The board cannot tell, since both of its clocks resume from the shutdown. So it marks nothing itself."""
+    desk = begun(tmp_path, monkeypatch, 0)
+    desk.fly("--trust-clock")
+    before = offer(desk)
+    desk.kill(2)
+    desk.wait(5 * HOUR_S)
+    desk.start(2, lead_hours=-5)
+    assert dating_of(desk, before, offer(desk)) == ["in doubt", "corrected"]

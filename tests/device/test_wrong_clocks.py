@@ -1,5 +1,6 @@
 """What a wrong clock has dated is taken back, and nothing else is."""
 
+import json
 import shutil
 import tarfile
 from pathlib import Path
@@ -194,6 +195,21 @@ def test_an_archive_of_0_4_0_is_put_right_when_it_is_opened(tmp_path, name, flig
         assert list(archive.undated_flights()) == flights
         assert sorted({one.flight for one in archive.health() if not one.is_dated}) == flights
         assert not any(one.complete_until_flight in flights for one in archive.judged())
+
+
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+def test_an_earlier_releases_archive_marks_what_its_visits_found_wrong(tmp_path, version):
+    with tarfile.open(Path(__file__).with_name("earlier") / f"{version}-wrong-times.tar.xz") as packed:
+        packed.extractall(tmp_path, filter="data")
+    taken = json.loads((tmp_path / "taken.json").read_text())
+    with open_archive(tmp_path / "archive.sqlite") as archive:
+        found = {one.reading: one for one in archive.readings()}
+    assert found.keys() == taken.keys()
+    for reading, (mote, flight, at_s) in taken.items():
+        one = found[reading]
+        earliest_s, latest_s = one.between_s or (one.at_s - 60, one.at_s + 60)
+        assert earliest_s <= at_s <= latest_s
+        assert one.is_in_doubt == (mote > 0 and flight == 1)
 
 
 def test_a_confirmed_clock_from_before_good_flights_undates_them_only_while_it_stands(field: Field):

@@ -7,6 +7,7 @@ import sys
 from datetime import datetime, timedelta
 from pathlib import Path
 
+from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.testbed.live import LiveMesh
 from tests.support.commands import assert_one_line, frostline, program, told_in_json
@@ -104,3 +105,19 @@ def test_a_bench_of_six_seals_and_keeps_its_settings_when_it_comes_up_again(tmp_
         assert mesh.wait(mesh.submit(2, b"after").id).state == "sealed"
         mesh.down()
     assert_promises_kept(mesh)
+
+
+def test_a_flight_over_a_live_mesh_marks_the_readings_of_a_skewed_mote(tmp_path: Path) -> None:
+    with live_mesh(tmp_path) as mesh:
+        frostline("fly", mesh.run)
+        mesh.inject("skew", motes=[1], hours=5)
+        wrong, sound = (mesh.submit(mote, b"a reading") for mote in (1, 2))
+        frostline("fly", mesh.run)
+        later = mesh.submit(1, b"once it is set")
+        frostline("fly", mesh.run)
+        mesh.down()
+    frostline("export", mesh.run, "--out", tmp_path / "out")
+    found = {row["reading"]: row for row in rows_of(tmp_path / "out/readings.csv")}
+    assert [found[one.id]["dating"] for one in (wrong, sound, later)] == ["in doubt", "stamped", "stamped"]
+    [taken] = (float(row["at"]) for row in rows(tmp_path, "ledger.csv") if row["reading"] == wrong.id)
+    assert float(found[wrong.id]["earliest"]) <= taken <= float(found[wrong.id]["latest"])

@@ -207,6 +207,7 @@ class Flight:
             flight=self.number,
             calls_roll=setup.calls_roll,
             nonce_lead_s=setup.nonce_lead_s,
+            has_archive=True,
         )
         self.replaced.update(self.rosters.devices.newly_replaced)
         if paused:

@@ -146,6 +146,7 @@ class VisitContext:
     pace: float = 1  # survey seconds to a real one, in a testbed whose clock is not held for a flight
     nonce_lead_s: float = 0  # on a clock that is before the last flight, whose nonces would look recorded
     calls_roll: bool = True  # as far as it knows yet
+    has_archive: bool = False  # or else it only dumps each mote's answer to a file
 
     @property
     def valid_s(self) -> float:
@@ -439,14 +440,15 @@ class VisitClient:
 
         That must be on disk before the setting, which wipes out the signs, and whose reply may never come.
         """
-        if not (self.report.life and self.report.has_health):
+        if not (self._context.has_archive and self.report.has_health):
             return False
         clocks, (earliest_s, latest_s) = self._context.rosters.clocks, self._bracket_s
         told, wall_s = (yield from self._as_found()), self.report.wall_s
         is_unset = clocks.has_missed_its_setting(self.mote, told.visited_s)
         has_stepped = is_unset or bool(told.marks & visit.HAS_STEPPED)
         nearest_s = min(max(wall_s, earliest_s), latest_s)
-        if was_wrong := clocks.note_jump(self.mote, wall_s, nearest_s, has_stepped):
+        set_s = 0 if self.report.life else told.visited_s or nearest_s  # a testbed's record keeps no settings
+        if was_wrong := clocks.note_jump(self.mote, wall_s, nearest_s, has_stepped, set_s):
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)  # it may have logged since
             clocks.note_correction(self.mote, Correction.of(told, earliest_s, latest_s), is_by_a_jump=True)
         self._context.keep_news(was_wrong)
@@ -455,11 +457,13 @@ class VisitClient:
     def _note_setting(self, was_wrong: bool) -> None:
         """Note how far out the mote's newest stamps were, and whether the setting will last."""
         clocks, told, (earliest_s, latest_s) = self._context.rosters.clocks, self.freshness, self._bracket_s
-        is_by_a_jump = was_wrong or clocks.was_lately_wrong(self.mote, self._context.survey.window_s)
+        is_by_a_jump = was_wrong or clocks.was_lately_wrong(
+            self.mote, earliest_s, self._context.survey.window_s
+        )
         has_news, measured = False, Correction.of(told, earliest_s, latest_s)
         if is_by_a_jump or (told.run_readings and told.run_salt & IN_DOUBT):
             has_news = clocks.note_correction(self.mote, measured, is_by_a_jump)
-        if self.report.life:
+        if self._context.has_archive:
             is_loose = was_wrong and latest_s - earliest_s > AGREES_WITHIN_S
             is_set_for_good = not (is_loose or told.marks & visit.IS_SET_IN_RAM)
             has_news |= clocks.note_whether_set(self.mote, earliest_s, is_set_for_good)

@@ -153,9 +153,13 @@ class Record:
     def rosters(self) -> SurveyState | None:
         """The record as it was last kept, or None before the first flight."""
         try:
-            return unflattened(SurveyState, fields) if (fields := record_in(self.tables)) else None
+            state = unflattened(SurveyState, fields) if (fields := record_in(self.tables)) else None
         except msgspec.DecodeError as error:
             raise UserError(f"{self.path}: its record of rosters is damaged ({error})") from error
+        if state and state.clocks.set_s and not state.clocks.in_the_air_s:  # so it is of the first releases
+            query = "SELECT mote, heard_s, clock_error_s FROM motes WHERE heard_s NOTNULL AND clock_error_s"
+            state.clocks.note_last_errors(self._run(query))
+        return state
 
     def paused(self) -> bytes | None:
         """What its latest sortie left, if the last flight has yet to end."""

@@ -8,7 +8,7 @@ Invariants:
 In a merge, the observations are pooled. A mote's last setting is that of the team which was likely later.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import TypeVar
 
 from msgspec import Struct, field
@@ -86,9 +86,14 @@ class Clocks(Struct):
         if abs(its_clock_s - now_s) > _STEP_S_MIN:
             self.steps[mote] = now_s, its_clock_s - now_s
 
-    def note_jump(self, mote: int, its_clock_s: int, now_s: int, has_stepped: bool = False) -> bool:
-        """Compare the mote's clock with the drone's, before `note_set`. Return whether it has been wrong."""
-        before_s, lead_s = min(self.set_s.get(mote, 0), now_s), its_clock_s - now_s
+    def note_jump(
+        self, mote: int, its_clock_s: int, now_s: int, has_stepped: bool = False, set_s: int = 0
+    ) -> bool:
+        """Compare the mote's clock with the drone's, before `note_set`. Return whether it has been wrong.
+
+        `set_s` is when the clock was last set, if this record has no such time.
+        """
+        before_s, lead_s = min(self.set_s.get(mote, set_s), now_s), its_clock_s - now_s
         if has_jumped := has_stepped or abs(lead_s) > allowed_s(now_s - before_s):
             known = self.jumps.setdefault(mote, [])
             if (
@@ -102,14 +107,20 @@ class Clocks(Struct):
             self.unset_s[mote] = now_s
         return has_jumped
 
+    def note_last_errors(self, visits: Iterable[tuple[int, float, float]]) -> None:
+        """Release 0.2.0 kept only each mote's last visit: the mote, the time, and its clock's lead."""
+        for mote, at_s, lead_s in visits:
+            if abs(lead_s) > allowed_s(at_s):
+                self.jumps.setdefault(mote, [(date_of(at_s), date_of(at_s), round(lead_s))])
+
     def has_missed_its_setting(self, mote: int, visited_s: int) -> bool:
         """Whether a clock that was found wrong has stayed so. The mote remembers a visit at `visited_s`."""
         return visited_s + AGREES_WITHIN_S < self.unset_s.get(mote, 0)
 
-    def was_lately_wrong(self, mote: int, window_s: int) -> bool:
+    def was_lately_wrong(self, mote: int, now_s: int, window_s: int) -> bool:
         """Whether the mote's clock was found wrong in the window before it was last set."""
         jumps = self.jumps.get(mote, [])
-        return bool(jumps) and self.set_s.get(mote, 0) <= jumps[-1][1] + window_s
+        return bool(jumps) and self.set_s.get(mote, now_s) <= jumps[-1][1] + window_s
 
     def note_correction(self, mote: int, correction: Correction, is_by_a_jump: bool = False) -> bool:
         """Return whether it is news. A visit may note its measurement twice, and then knows more.
