@@ -31,9 +31,11 @@ from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.exports.profiles import Profiles
 from frostline.exports.selection import Selection
 from frostline.formats.health import Battery, Vitals
+from frostline.formats.reading import stamp_s_of
 from frostline.formats.survey import HOUR_S
 
 _SIZES = Struct("=QQ")  # of a piece's times, and of its lines
+_DATINGS = np.array([b"stamped,", b"corrected,", b"in doubt,"])
 _LINES_AT_ONCE = 32_768
 
 
@@ -112,7 +114,10 @@ def _reading_lines(
     ats, times = _time_cells(ats_s, metadata)
     datings: Cells = [b"stamped,", *ats]
     if has_doubts or any(readings.is_corrected):
-        datings = cells.words([f"{one.dating},{one.stamp_s / HOUR_S:.5f}" for one in readings.rows()])
+        kinds = np.where(readings.are_in_doubt(), 2, readings.is_corrected)
+        stamps_s, moved = ats_s.copy(), np.flatnonzero(readings.is_corrected).tolist()
+        stamps_s[moved] = [stamp_s_of(readings.reading[place]) for place in moved]
+        datings = [_DATINGS.take(kinds), *cells.with_five_decimals(stamps_s / HOUR_S)]
     bounds = _bound_cells(readings, metadata) if has_doubts else [[]] * 4
     ids, batches, mote = (
         cells.words(readings.reading),

@@ -20,8 +20,8 @@ from frostline.drone.archive.blocks import MEMBERS_MAX, TIME
 from frostline.drone.archive.record import Record, fingerprint_of, of_another_survey, remembered
 from frostline.drone.archive.rows import HealthRow, MoteRow, Readings, with_the_one_before
 from frostline.drone.archive.series import FLIGHT, SERIES
-from frostline.drone.archive.summaries import VERSION, Basis, Summary
-from frostline.drone.archive.tables import Row, Tables, checksum
+from frostline.drone.archive.summaries import VERSION, Basis, Summary, sum_of_times
+from frostline.drone.archive.tables import SUM_MASK, Row, Tables, checksum
 from frostline.drone.archive.true_times import Flights, Period, TrueTimes, periods_of
 from frostline.drone.clock_errors import ClockErrors
 from frostline.drone.decode import HourSummary, Recovered
@@ -169,15 +169,17 @@ class Queries(Record):
 
     def version_before(self, until_s: float, motes: Iterable[int]) -> int:
         """It changes with any of these motes' readings from before that hour, or with their times."""
-        redated, summaries = [], self.summaries()
-        for mote in sorted(summaries.keys() & motes):
-            if stamps_s := summaries[mote].redated_s:
-                rows = self._dated(series.columns_of(self.tables, "readings", mote, *stamps_s)).rows()
-                redated += [
-                    one for one in rows if one.dating != "stamped" and min(one.at_s, one.stamp_s) < until_s
-                ]
+        summaries = self.summaries()
+        redated = sum(self._redated_sum(mote, summaries[mote], until_s) for mote in summaries.keys() & motes)
         stamped = self._ask("hours", "checksum", "WHERE hour < ? ORDER BY hour", until_s / HOUR_S)
-        return checksum("hours", [stamped, redated, self.undated_flights()])
+        return checksum("hours", [stamped, redated & SUM_MASK, self.undated_flights()])
+
+    def _redated_sum(self, mote: int, summary: Summary, until_s: float) -> int:
+        if not summary.redated_s or summary.redated_s[1] < until_s:
+            return summary.redated_sum
+        rows = self._dated(series.columns_of(self.tables, "readings", mote, *summary.redated_s)).rows()
+        redated = (one for one in rows if one.is_corrected or one.between_s)
+        return sum_of_times(one for one in redated if min(one.at_s, one.stamp_s) < until_s)
 
     # Health reports
 

@@ -11,11 +11,13 @@ from math import inf
 from typing import NamedTuple
 
 from frostline.drone.archive.rows import HealthRow, Readings
+from frostline.drone.archive.tables import SUM_MASK, checksum
+from frostline.drone.decode import Recovered
 from frostline.drone.numbered import Numbered, condensed, numbered
 from frostline.formats.probe import own_time_s
 from frostline.formats.survey import HOUR_S
 
-VERSION = 3  # of what a summary holds. One of another is made again
+VERSION = 4  # of what a summary holds. One of another is made again
 _EVENTS = "damage_found", "flash_errors", "clock_gaps", "readings_refused"
 _RISE_PERCENT_MAX = 10  # a gauge wanders with the temperature; a larger rise is a new battery
 
@@ -73,6 +75,7 @@ class Summary(NamedTuple):
     longest_s: float = 0  # between two reports that it has bridged
     discharge: Discharge = Discharge()
     redated_s: tuple[float, ...] = ()  # the first and the last stamp that is corrected or in doubt, if any is
+    redated_sum: int = 0  # of those readings, as `sum_of_times` gives it
 
     def after(self, readings: Readings, reports: Iterable[HealthRow], basis: Basis) -> "Summary | None":
         """With those of later flights. None if that takes rows which it has left out."""
@@ -84,7 +87,8 @@ class Summary(NamedTuple):
         ]
         if (numbers := condensed(self.numbered, new)) is None:
             return None
-        redated_s = [*self.redated_s, *(one.stamp_s for one in rows if one.is_corrected or one.between_s)]
+        redated = [one for one in rows if one.is_corrected or one.between_s]
+        redated_s = [*self.redated_s, *(one.stamp_s for one in redated)]
         for one in rows:
             if one.is_corrected:
                 moved[int(one.stamp_s // HOUR_S)] -= 1
@@ -109,7 +113,14 @@ class Summary(NamedTuple):
             longest_s,
             discharge,
             (min(redated_s), max(redated_s)) if redated_s else (),
+            (self.redated_sum + sum_of_times(redated)) & SUM_MASK,
         )
+
+
+def sum_of_times(readings: Iterable[Recovered]) -> int:
+    """A checksum that changes with the time or the bounds of any of these readings."""
+    times = ((one.reading, float(one.at_s), *map(float, one.between_s or ())) for one in readings)
+    return sum(checksum("summaries", one) for one in times) & SUM_MASK
 
 
 def _is_uneventful(before: HealthRow, report: HealthRow, basis: Basis) -> bool:

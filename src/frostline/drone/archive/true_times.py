@@ -199,13 +199,15 @@ class TrueTimes:
             return range(len(stamped.at_s))
         places = set(stamped.marked_places())
         if errors.unset_lead_s is not None or not all(self._are_over(stamped)):
-            for since, until, leads_s in (one for one in self._periods if one.leads_s):
-                last_s = until.by_s + VISIT_S_MAX + max(window_s, *leads_s)
-                places.update(
-                    place
-                    for place, (flight, at_s) in enumerate(zip(stamped.flight, stamped.at_s, strict=True))
-                    if since.flight <= flight and (flight <= until.flight or at_s <= last_s)
-                )
+            wrong = [one for one in self._periods if one.leads_s]
+            last_s = max((one.until.by_s + max(window_s, *one.leads_s) for one in wrong), default=-inf)
+            first = min((one.since.flight for one in wrong), default=inf)
+            last = max((one.until.flight for one in wrong), default=-1)
+            places.update(
+                place
+                for place, (flight, at_s) in enumerate(zip(stamped.flight, stamped.at_s, strict=True))
+                if first <= flight and (flight <= last or at_s <= last_s + VISIT_S_MAX)
+            )
         return sorted(places)
 
     def _are_over(self, stamped: Readings) -> Iterator[bool]:
@@ -218,6 +220,11 @@ class TrueTimes:
     @cached_property
     def _periods(self) -> list[Period]:
         return periods_of(self._errors, self._reports(), self._flights.dates)
+
+    @cached_property
+    def _may_be_late(self) -> list[bool]:
+        """By period: whether a flight after its end may bring readings of it."""
+        return [one.late_until_s(self._flights.window_s, 0, inf) > -inf for one in self._periods]
 
     def _judged(self, reading: Recovered, flight: int) -> Recovered:
         errors, stamp_s, salt = self._errors, reading.at_s, salt_of(reading.reading)
@@ -243,9 +250,8 @@ class TrueTimes:
         if flight not in self._candidates:
             self._candidates[flight] = [
                 one
-                for one in self._periods
-                if one.since.at_s <= landed_s
-                and (flight <= one.until.flight or one.late_until_s(window_s, 0, inf) > -inf)
+                for one, may_be_late in zip(self._periods, self._may_be_late, strict=True)
+                if one.since.at_s <= landed_s and (flight <= one.until.flight or may_be_late)
             ]
         found: list[Period] = []
         for one in self._candidates[flight]:
