@@ -9,7 +9,9 @@ from typing import Any
 import pytest
 
 from frostline.audit.check import check_run
+from frostline.csv_files import rows_of
 from frostline.drone.archive import Archive, Readings, open_archive
+from frostline.drone.archive.true_times import TrueTimes
 from frostline.drone.decode import HourSummary
 from frostline.drone.flight import Flight
 from frostline.formats.survey import HOUR_S
@@ -119,3 +121,36 @@ def test_a_flight_over_other_motes_owes_no_fresh_date_before_its_window(tmp_path
     with open_archive(tmp_path / "archive.sqlite") as archive:
         assert [one.complete_as_of_s / HOUR_S for one in archive.judged()[1:3]] == [7, 8]
     assert check_run(tmp_path)["A"].verdict == "kept"
+
+
+@pytest.fixture(scope="module")
+def skewed(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Mote 2's clock steps once, and mote 3's steps further and then partly back."""
+    out, steps = tmp_path_factory.mktemp("skewed"), [(2.2, 2, 5), (2.1, 3, -6), (3.1, 3, 4)]
+    faults = [{"at": at, "kind": "skew", "motes": [mote], "hours": hours} for at, mote, hours in steps]
+    play_mesh(out, hours=9, fault=faults, flight=[{"at": 1.9}, {"at": 6}, {"at": 8.9}])
+    return out
+
+
+def test_a_finished_run_marks_just_the_times_that_its_visits_found_wrong(
+    skewed: Path, tmp_path: Path
+) -> None:
+    list(fly_all_again(skewed, path := tmp_path / "archive.sqlite"))
+    taken_s = {row["reading"]: float(row["at"]) * HOUR_S for row in rows_of(skewed / "ledger.csv")}
+    with open_archive(path) as archive:
+        found = list(archive.readings())
+    for one in found:
+        earliest_s, latest_s = one.between_s or (one.at_s - 60, one.at_s + 60)
+        assert earliest_s <= taken_s[one.reading] <= latest_s
+        assert not one.is_in_doubt or (one.mote in (2, 3) and taken_s[one.reading] < 6 * HOUR_S)
+    assert any(one.is_in_doubt for one in found) and check_run(skewed)["A"].verdict == "kept"
+
+
+def test_a_wrong_time_with_no_mark(skewed: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(TrueTimes, "of", lambda _, stamped: stamped)
+    assert "neither true nor marked" in breaches_of(skewed, "A")
+
+
+def test_bounds_that_leave_out_the_true_time(skewed: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(TrueTimes, "_within", lambda *_: (0.0, 60.0))
+    assert "outside its bounds" in breaches_of(skewed, "A")

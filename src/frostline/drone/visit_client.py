@@ -310,7 +310,9 @@ class VisitClient:
         context.keep_news(is_new)
         if is_replaced:
             self._note_another_device()  # now, since the setting wipes out that sign too
-        was_wrong = bracket_s != NO_TIME_S and (yield from self._note_wrong_clock())
+        was_wrong = False
+        if bracket_s != NO_TIME_S and context.has_archive and self.report.has_health:
+            was_wrong = yield from self._keep_wrong_clock()
         is_named = bracket_s != NO_TIME_S and context.backup_check is not None
         sync = visit.TimeSync(*bracket_s, newest, context.name_visit() if is_named else b"")
         self.freshness = yield from self._ask(sync, FreshnessReport)
@@ -330,7 +332,7 @@ class VisitClient:
             self._note_replaced()
         self.voids_last_visit = is_new or has_missed_a_visit or is_twin or is_another
         if self.was_told_time:
-            self._note_setting(was_wrong)
+            self._note_setting(was_wrong if context.has_archive else self._note_jump(self.freshness))
         if self.was_told_time and self.report.life:
             rosters.staleness.note_named(self.mote)
             rosters.clocks.note_set(self.mote, sync.earliest_s, context.clock.began_s)
@@ -435,27 +437,30 @@ class VisitClient:
         now_s = context.trusted_now_s()
         context.keep_news(context.rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
 
-    def _note_wrong_clock(self) -> Dialogue[bool]:
-        """Return whether the mote's clock has been wrong since it was last set.
-
-        That must be on disk before the setting, which wipes out the signs, and whose reply may never come.
-        """
-        if not (self._context.has_archive and self.report.has_health):
-            return False
-        clocks, (earliest_s, latest_s) = self._context.rosters.clocks, self._bracket_s
-        told, wall_s = (yield from self._as_found()), self.report.wall_s
-        is_unset = clocks.has_missed_its_setting(self.mote, told.visited_s)
-        has_stepped = is_unset or bool(told.marks & visit.HAS_STEPPED)
-        nearest_s = min(max(wall_s, earliest_s), latest_s)
-        set_s = 0 if self.report.life else told.visited_s or nearest_s  # a testbed's record keeps no settings
-        if was_wrong := clocks.note_jump(self.mote, wall_s, nearest_s, has_stepped, set_s):
+    def _keep_wrong_clock(self) -> Dialogue[bool]:
+        """As `_note_jump`, but on disk before the setting, whose reply may never come."""
+        if was_wrong := self._note_jump((yield from self._as_found())):
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)  # it may have logged since
-            clocks.note_correction(self.mote, Correction.of(told, earliest_s, latest_s), is_by_a_jump=True)
+            measured = Correction.of(told, *self._bracket_s)
+            self._context.rosters.clocks.note_correction(self.mote, measured, is_by_a_jump=True)
         self._context.keep_news(was_wrong)
         return was_wrong
 
+    def _note_jump(self, told: FreshnessReport) -> bool:
+        """Return whether the mote's clock has been wrong since it was last set."""
+        clocks, wall_s = self._context.rosters.clocks, self.report.wall_s
+        is_unset = clocks.has_missed_its_setting(self.mote, told.visited_s)
+        has_stepped = is_unset or bool(told.marks & visit.HAS_STEPPED)
+        nearest_s = min(max(wall_s, self._bracket_s[0]), self._bracket_s[1])
+        set_s = 0 if self.report.life else told.visited_s or nearest_s  # a testbed's record keeps no settings
+        return bool(self.report.has_health) and clocks.note_jump(
+            self.mote, wall_s, nearest_s, has_stepped, set_s
+        )
+
     def _note_setting(self, was_wrong: bool) -> None:
         """Note how far out the mote's newest stamps were, and whether the setting will last."""
+        if not self.report.has_health:  # so it is a finished run's, and has no clock
+            return
         clocks, told, (earliest_s, latest_s) = self._context.rosters.clocks, self.freshness, self._bracket_s
         is_by_a_jump = was_wrong or clocks.was_lately_wrong(
             self.mote, earliest_s, self._context.survey.window_s
@@ -463,10 +468,9 @@ class VisitClient:
         has_news, measured = False, Correction.of(told, earliest_s, latest_s)
         if is_by_a_jump or (told.run_readings and told.run_salt & IN_DOUBT):
             has_news = clocks.note_correction(self.mote, measured, is_by_a_jump)
-        if self._context.has_archive:
-            is_loose = was_wrong and latest_s - earliest_s > AGREES_WITHIN_S
-            is_set_for_good = not (is_loose or told.marks & visit.IS_SET_IN_RAM)
-            has_news |= clocks.note_whether_set(self.mote, earliest_s, is_set_for_good)
+        is_loose = was_wrong and latest_s - earliest_s > AGREES_WITHIN_S
+        is_set_for_good = not (is_loose or told.marks & visit.IS_SET_IN_RAM)
+        has_news |= clocks.note_whether_set(self.mote, earliest_s, is_set_for_good)
         self._context.keep_news(has_news)
 
     def _as_found(self) -> Dialogue[FreshnessReport]:

@@ -60,6 +60,7 @@ class MoteView:
         self._take_roster_part = take_roster_part
         self._budget = radio.budget
         self._opened = state.clock.sample()
+        self._had_stepped = False  # its clock, as this visit found it
         self._visited_s = 0  # the earliest true time of the last visit, as this one found it
         self._visit_name = b""  # of that visit
         self._has_unsaved_visit = False
@@ -76,6 +77,7 @@ class MoteView:
     def begin_visit(self, one: Visit) -> None:
         self._opened = one.opened
         self._visited_s, self._visit_name = self._clock.visited_s, self._state.visit_name
+        self._had_stepped = self._clock.has_stepped
         self._roster.is_as_visit_found_it = one.roster_digest == self._roster.digest
         self._failures_before = self._state.store.chip.failures
         self._has_passed_damage = self._was_told_time = False
@@ -166,7 +168,7 @@ class MoteView:
             + visit.IS_FIRST_BOOT * state.is_first_boot
             + visit.HAS_COPIES * bool(state.store.copies.segments)
             + visit.HAS_UNSAVED_VISIT * self._has_unsaved_visit
-            + visit.HAS_STEPPED * state.clock.has_stepped
+            + visit.HAS_STEPPED * self._had_stepped
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
             next_salt=numbers.salt_of(source.next_number, False),

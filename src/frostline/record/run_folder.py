@@ -21,6 +21,7 @@ from frostline.atomic_write import atomic_writes
 from frostline.csv_files import Cells, append_rows, write_rows
 from frostline.drone.dump import MoteDump
 from frostline.drone.state import SurveyState
+from frostline.drone.state.clocks import Clocks
 from frostline.drone.state.stored import to_json
 from frostline.errors import UserError, writing
 from frostline.formats.survey import DIRECT, HOUR_S
@@ -43,6 +44,7 @@ from frostline.record.processor import PROCESSOR_FILE
 from frostline.record.state import RunState
 
 ROSTERS = "rosters.json"  # in a flight's folder
+CLOCKS = "clocks.json"  # in a flight's folder, once any visit has found a clock wrong or in doubt
 COVERED = "covered.csv"  # there too on a radio that sleeps, unless it was a roll call
 NEW_KEY = "new_key"  # an empty file there, if the flight set out with a new mesh key
 _LEDGER_HEADER = "at,mote,payload,outcome,reading,sealed_at,expired_at,fetched_at"
@@ -108,8 +110,13 @@ class RunFolder:
             raise
         self._apply(event)
 
-    def add_flight(self, flight: Flown, rosters: SurveyState, pulled: Iterable[MoteDump]) -> None:
-        """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first."""
+    def add_flight(
+        self, flight: Flown, rosters: SurveyState, pulled: Iterable[MoteDump], clocks: Clocks | None = None
+    ) -> None:
+        """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first.
+
+        `clocks` has what the visits found of the motes' clocks, unless `rosters` has that by then.
+        """
         folder = self.path / "flights" / str(flight.number)
         shutil.rmtree(folder, ignore_errors=True)  # of a flight that was broken off
         with writing(folder):
@@ -123,6 +130,9 @@ class RunFolder:
                 (folder / f"{mote}.bin").write_bytes(file)
             horizon = _hours(horizon_s) if isfinite(horizon_s) else ""
             answers.append((mote, len(file), "current" if current else "behind", horizon))
+        if (clocks := clocks or rosters.clocks).errors():
+            with writing(folder / CLOCKS):
+                (folder / CLOCKS).write_bytes(msgspec.json.encode(clocks))
         write_rows(folder / "answers.csv", _ANSWERS_HEADER, sorted(answers))
         self.add(flight)
 

@@ -16,6 +16,7 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.state import SurveyState
+from frostline.drone.state.clocks import Clocks
 from frostline.drone.state.members import Members
 from frostline.drone.state.stored import from_json
 from frostline.errors import Malformed, UserError
@@ -39,7 +40,7 @@ from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.view import last_page_by
 from frostline.mote.visit import Visit, VisitServer
-from frostline.record.run_folder import ROSTERS, require_whole
+from frostline.record.run_folder import CLOCKS, ROSTERS, require_whole
 from frostline.sim.drone_link import DroneLink
 from frostline.sim.random_streams import stream
 from frostline.upgrade.answers import parse_any_answer
@@ -69,6 +70,12 @@ def _flights_of(run: Path) -> list[dict[str, str]]:
     return rows_of(run / "flights.csv")
 
 
+def _clocks_in(folder: Path) -> Clocks:
+    """What the run's visits had found of the motes' clocks. A replay may stop before it meets such a mote."""
+    path = folder / CLOCKS
+    return msgspec.json.decode(path.read_bytes(), type=Clocks) if path.exists() else Clocks()
+
+
 class ReplayedMotes:
     """`setup` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
 
@@ -86,12 +93,15 @@ class ReplayedMotes:
             self._folder = run / "flights" / str(flight)
             self._now_s = round(float(flights[flight]["at"]) * HOUR_S, 5)
             found = from_json((self._folder / ROSTERS).read_bytes()).members
+            clocks = _clocks_in(self._folder)
             if len(positions_m) != survey.motes or not 0 <= self._now_s < LAST_S:
                 raise ValueError("its files disagree")
         except (KeyError, IndexError, TypeError, ValueError, FileNotFoundError, msgspec.DecodeError) as error:
             raise UserError(f"{run} is damaged ({error!r}); run its scenario again") from error
         # What the older rosters meant for each mote is in its answer.
-        rosters = SurveyState(Members(found.standing, retired=found.retired, added=found.added))
+        rosters = SurveyState(
+            Members(found.standing, retired=found.retired, added=found.added), clocks=clocks
+        )
         self.setup = FlightSetup(survey, positions_m, rosters, lambda _: None, geography)
         self._serving = lru_cache(maxsize=1)(self._load)  # the drone talks to one mote at a time
 

@@ -114,8 +114,9 @@ class Period(NamedTuple):
         if is_short and self._is_one_boot_without("damage_found", "flash_errors"):
             return -inf
         lead_s = max([0, *self.leads_s])
-        if not self.until.report and self.leads_s and self.since.flight < self.until.flight:
-            lead_s = max(lead_s, window_s)  # the visit broke off, so the source still has them
+        has_reported = self.until.report or (self.since.report and self.since.flight == self.until.flight)
+        if self.leads_s and not has_reported:
+            lead_s = max(lead_s, window_s)  # the visit did not empty the source
         if at_s <= landed_s + AGREES_WITHIN_S:  # or else the stamp cannot be right
             lead_s = min(lead_s, window_s)
         return self.until.at_s + lead_s + (AGREES_WITHIN_S if lead_s else -AGREES_WITHIN_S)
@@ -158,7 +159,13 @@ def _visits_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) 
     met: dict[int, list[tuple[float, HealthRow | None]]] = {
         row.flight: [(row.heard_s, row)] for row in reports if row.is_dated
     }
-    for at_s in sorted(found_s for _, found_s, _ in errors.jumps):
+    times_s = [found_s for _, found_s, _ in errors.jumps]
+    if not reports:  # a finished run has none, so its only known visits are those around a wrong clock
+        times_s += (
+            *(set_s for set_s, *_ in errors.jumps if set_s),
+            *(one.made_s for one in errors.corrections),
+        )
+    for at_s in sorted(times_s):
         flight, *others = dates.flights_at(at_s)
         if not (others or flight in dates.undated):
             known = met.setdefault(flight, [])

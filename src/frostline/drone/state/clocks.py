@@ -145,8 +145,11 @@ class Clocks(Struct):
         if (step := self.steps.get(mote)) and not jumps:  # 0.3.0 noted only this
             jumps = [(step[0], *step)]
         set_s, found_s, lead_s = jumps[-1] if jumps else (0, 0, 0)
+        is_old = all(one.next_salt is None for one in self.corrections.get(mote, []))
         # Releases up to 0.5.0 show a visit that did not set the clock only in this way.
-        is_unset = mote in self.unset_s or self.set_s.get(mote, 0) == set_s < found_s - AGREES_WITHIN_S
+        is_unset = mote in self.unset_s or (
+            is_old and self.set_s.get(mote, 0) == set_s < found_s - AGREES_WITHIN_S
+        )
         corrections, doubts = self.corrections.get(mote, []), self.doubts.get(mote, [])
         return ClockErrors(jumps, corrections, doubts, lead_s if is_unset else None)
 

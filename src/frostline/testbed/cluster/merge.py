@@ -212,7 +212,7 @@ class Merge:
                 if plan.number not in landed:
                     self.warnings.append(f"{which} never landed, and counts as cut short")
                     flown.briefs = ()
-                folder.add_flight(flown, event.at_take_off, self._answers(event))
+                folder.add_flight(flown, event.at_take_off, self._answers(event), event.rosters.clocks)
             elif plan.at_s <= self._end_s:
                 self.warnings.append(f"{which} was never made")
 
