@@ -437,7 +437,7 @@ def test_the_next_visit_corrects_the_times_after_other_losses(tmp_path, monkeypa
 
 
 def test_a_real_time_clock_that_stood_still_with_its_board_is_found_out(tmp_path, monkeypatch) -> None:
-    """The board cannot tell, since both of its clocks resume from the shutdown. So it marks nothing itself."""
+    """Both of the board's clocks resume from its shutdown, so it marks nothing itself."""
     desk = begun(tmp_path, monkeypatch, 0)
     desk.fly("--trust-clock")
     before = offer(desk)

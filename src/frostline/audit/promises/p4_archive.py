@@ -11,6 +11,7 @@ from typing import NamedTuple
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
+from frostline.audit.promises.p4_times import misdated_in
 from frostline.audit.record import FlightRow
 from frostline.audit.values import ValueCheck
 from frostline.audit.workers import begin
@@ -103,6 +104,8 @@ class ArchiveIntegrity(Checker):
         export = self._export(path)
         self.finding.count("exports")
         self._values.check(self.finding, label, export.readings)
+        misdated_readings = misdated_in(self.history, export.readings, export.take_offs, _ROUNDING)
+        self.finding.breach(f"{label}: a time is neither true nor marked", misdated_readings)
         hours = range(math.floor(export.at) + 1)
         self.finding.breach(
             f"{label}: no row", [f"hour {hour}" for hour in hours if hour not in export.verdicts]
@@ -180,13 +183,17 @@ class ArchiveIntegrity(Checker):
 
 def _recovered(row: dict[str, str]) -> Recovered:
     value = int(row["mote"]), float(row["at"]) * HOUR_S, bytes.fromhex(row["payload"])
-    is_corrected = row["dating"] == "corrected"
+    is_corrected = row["dating"] == "corrected" or row["at"] != row["stamped_at"]
+    between_s = None
+    if row["dating"] == "in doubt":
+        between_s = float(row["earliest"]) * HOUR_S, float(row["latest"] or math.inf) * HOUR_S
     return Recovered(
         row["reading"],
         *value,
         "sealed" if row["state"] == "sealed" else "pending",
         row["batch"],
         is_corrected,
+        between_s,
     )
 
 
