@@ -30,6 +30,19 @@ The mote tells a visit two more things, in 6 bytes:
 - **That a run of stamps ends when the setting changes.** It was compared with the present setting. A wrong drone changed that and a right one changed it back, so the run went on over the readings between, and a visit called them right. Eight of the first 20 seeds showed it. A run now stays ended.
 - **That a reading comes with the flight after it.** If its source was wiped, it may come flights later from other motes, with a stamp that fits a later period. So a period whose last visit did not get everything stays a candidate for stamps up to its end plus the lead found, and a window at most.
   That at first marked sound readings for five hours after the setting. The salts around a jump now exclude every boot that a visit has seen.
+- **That the testbeds would follow by themselves.** A finished run is flown again from answer files, which have no clock, and the replay may stop before it meets the mote. So each flight's folder now keeps the errors that the run's own visits found.
+
+## What it costs
+On `benchmarks/long_survey.py --days 60` (1,152,000 readings), in seconds of processor on a busy machine:
+
+| archive | export | export again |
+| --- | --- | --- |
+| sound clocks, before | 15.8, 19.0, 23.6 | 4.8, 5.2, 4.5 |
+| sound clocks, after (one flight more) | 17.7, 21.4, 19.7 | 4.8, 4.5, 4.2 |
+| all 3,000 clocks wrong until the first flight, as first built | 39.7 | 14.7 |
+| the same, once summaries kept a checksum of the bounds and the cells were made at once | 26.7 | 5.5 |
+
+An earlier three pairs gave 15.7, 17.9 and 19.6 before, and 20.4, 21.9 and 20.7 after. A profile puts 0.4 s of a sound export in the dating.
 
 ## What is left
 - A reading that comes late, and whose clock was further ahead than the visit then found, passes for one of a later period. It takes a lost flash, a flight that could not decode the reading, and two different errors.
