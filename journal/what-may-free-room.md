@@ -17,6 +17,9 @@ That removed the second clock, the store's own lagging time, the test for a fast
 This was found by working out why a lightly loaded mote with no flights missed no page, which an honest count cannot do. A page now earns only what its readings do.
 The rest of the 48 bytes is *excused*: it does not count against the spare room, and it ages nothing. Only the sum of excused bytes is kept. A second count in each header would be exact, but needs a migration, and an error here can only make a seal late.
 
+**So was a second count of the same readings.** Four real daemons with fast clocks and 55 killed leaders still lost 118 of 1,070 sealed readings after the uptime had gone. Their counts were right until the flash was full.
+A leader then floods its page again for want of votes, and a mote with no room counted that page's readings in every flood. A page now counts once.
+
 **Plain use stays in time.** With flights a window W apart and a share L of the load, a page can be shown to be old after min(2W, W/L). If sums take S bytes an hour at full load and heads take O, the flash needs W(S + 2O), which is greatest at half the load.
 The earlier table took each page's last batch at its full width, which rounds do not store, and so looked worse than the mote is. These are the pages missed in four windows at 3,000 motes and k = 800, with the shares' real sizes (`tests/mote/test_hearsay.py`).
 

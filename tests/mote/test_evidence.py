@@ -13,7 +13,9 @@ from frostline.mote.ports import Refused
 from frostline.mote.store.readings import age_s
 from frostline.mote.store.store import NoRoom
 from tests.store.desk import Desk
+from tests.support.bench import SIX
 from tests.support.mote_host import MARGIN_S, MoteHost, fetch_from
+from tests.support.seasons_on_a_desk import started
 from tests.support.stored import MANY_BATCHES, SUM, blocks_of, lose, pages_on, registers_of, store_page
 
 SHORT = Survey("short", 4, 4, "guided", bytes(32), 6, 3, 2).config_of(0)
@@ -161,3 +163,22 @@ def test_a_refill_that_has_run_out_of_room_takes_none_of_the_spare(host):
             state.holdings.add_copy(page_log.copy_record(1, share), state.now_s)
     host.mote._refill._end(will_retry=False)
     assert state.store.spare_bytes() == before
+
+
+def test_a_page_that_comes_again_to_a_full_flash_counts_its_readings_once(tmp_path, monkeypatch):
+    """Its leader floods it again for want of votes."""
+    desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28)
+    desk.until(2)
+    stores, offered = [host.mote.state.store for host in desk.awake().values()], 0
+    for store in stores:
+        monkeypatch.setattr(store, "_add_to_pages", no_room)
+    before = [store.pages.note for store in stores]
+    for _ in range(6):
+        offered += len([host.offer() for host in desk.awake().values() for _ in range(4)])
+        desk.wait(HOUR_S)
+    earned = [store.pages.note - note for store, note in zip(stores, before, strict=True)]
+    assert min(earned) > 0 and max(earned) <= stores[0].room.earned_bytes(offered)
+
+
+def no_room(*_):
+    raise NoRoom

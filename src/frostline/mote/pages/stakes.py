@@ -74,6 +74,7 @@ class _Stake:
         self.is_closed = self.has_terms = False
         self.joined_s = 0  # the first of its waves
         self.is_echoed = False  # so that was before it was closed
+        self.is_counted = False  # its fresh readings, towards the age of earlier pages
         self.offered: list[OwnReading] = []
         self.offered_s = 0
         self.receipted: list[OwnReading] | None = None  # once its piece has come
@@ -88,6 +89,7 @@ class Stakes:
 
     def __init__(self, mote: Context, on_missed: Callable[[], None]) -> None:
         self.order = VoteOrder()
+        self._has_counted = False  # the fresh readings of any page, in this boot
         self.groups = Groups(mote.config, mote.state.store.registers)
         self.hearsay = Hearsay(mote.state)
         self.failures = 0  # pages in a row that did not seal
@@ -321,9 +323,15 @@ class Stakes:
         self._settle(stake)
 
     def _note_fresh(self, name: bytes, terms: Terms) -> None:
-        """Also if nothing is stored, or a full flash could never show that its pages are old."""
-        state = self._mote.state
-        if (terms.earning or terms.batches) and self._can_store(name):
+        """Also if nothing is stored, or a full flash could never show that its pages are old.
+
+        A page may come in wave after wave, and counts once. One that was closed before the boot may have.
+        """
+        state, stake = self._mote.state, self._stake_in(name)
+        is_first_time = not stake.is_counted and (stake.is_echoed or self._has_counted)
+        stake.is_counted = True
+        if is_first_time and (terms.earning or terms.batches) and self._can_store(name):
+            self._has_counted = True
             state.store.note_fresh(terms.earning, state.now_s)
             with suppress(OSError):
                 state.store.save_marks()
