@@ -110,9 +110,10 @@ class Drone:
         """Such a flight is judged only by its export."""
         bench, began, out = self._bench, self._bench.now(), self._bench.new_path("view")
         words = "--radio", bench.radio(DRONE), "--wait", wait_s if bench.air else _WAIT_ON_LINES_S, *options
+        before = len(rows_of(folder / "visits.csv"))  # a flight that meets nobody adds no row
         how = {"timeout_s": _PATIENCE_S, "program": bench.program, "cwd": bench.root}
         done = attempt("fly", survey, "--out", folder, *words, **how)
-        rows = rows_of(folder / "visits.csv")
+        rows = rows_of(folder / "visits.csv")[before:]
         visits = {row["mote"]: row["state"] for row in rows if row["flight"] == rows[-1]["flight"]}
         _export(folder, out, program=bench.program)
         facts = {"options": options, "visits": visits, "status": done.returncode, "output": _said(done)}

@@ -45,7 +45,7 @@ class Keeping:
             shutil.copytree(start, home / "drone")
         for place, team in enumerate(rng.sample([home, None], 2)):
             living = self._living()
-            over = rng.sample(living, len(living) - (2 if orders else rng.choice([0, 0, 4, 8])))
+            over = rng.sample(living, max(len(living) - (2 if orders else rng.choice([0, 0, 4, 8])), 0))
             over = living[place::2] if "--new-key" in orders else over
             drone.fly("--start-over", *options, *orders, over=over, team=team)
             bench.sleep(rng.uniform(0, 1.5))

@@ -12,6 +12,7 @@ New rules are not listed. They are in `checks/history/rules/` (`times.py`, `room
 | history: the fault `twin` | It copied `mote.toml` and the flash. | It takes `bound.toml` too, since a copy without that now keeps out of the mesh, and would be no twin. | It tests again what it tested in 0.5.0. |
 | history: a second team's flight on co-processors | It could not find the emulator's socket, never took off, and nothing noticed. | It flies, and one that does not take off fails the run. | stricter |
 | history: `(a daemon was killed in mid-upgrade)`, a check of the load itself | A daemon had to die while `upgrade.img` existed. | The same, but after 0.4.0 or 0.5.0, whose flashes are not rewritten, a death at one of its first writes will do. | Changed after it failed. It could never hold for those releases. |
+| history: the boots of D34 | A daemon that died in mid-upgrade ended no boot, since it had never run long enough to take a reading. | Its death ends a boot like any other. After 0.5.0 such a daemon does take readings. | Changed after it failed. It had taken readings of two boots for consecutive ones. |
 
 ## The new fault `misread`
 No earlier record has this fault, so nothing that the rules used to judge is judged more gently. The older rules take it for damage, as they take `flip` and `blocks`:

@@ -226,7 +226,8 @@ def _boots(history):
     """By mote and boot: its readings, in order. An earlier release numbered none."""
     boots = defaultdict(list)
     for one in sorted(history.readings.values(), key=lambda one: one.t0):
-        kills = [kill["t1"] for kill in history.at("kill", one.mote) if kill["t1"] < one.t0]
+        deaths = history.at("kill", one.mote) + history.at("cut short", one.mote)
+        kills = sorted(death["t1"] for death in deaths if death["t1"] < one.t0)
         upgrades = history.faults("upgrade", one.mote)
         if not history.of["earlier flight"] or (upgrades and kills and kills[-1] > upgrades[0]["t0"]):
             boots[one.mote, len(kills)].append(one)
