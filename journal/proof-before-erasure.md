@@ -38,7 +38,7 @@ A change of key now copies the registers into two new segments and erases the ol
 A boot that finds no registers marks every segment that could have them, and logs on at once. The first version had only that mark, and lost to a block that takes no write while it cannot be read. So the new history is also named in a block of the roster.
 Keys have epochs, so the highest of any history wins. Clock settings have no such order, so the clock is in doubt until a visit.
 
-To doubt the key at any damage would take every corrupted mote out of the mesh, and promise 5 wants it to refill. So the key is in doubt only if none was read *and* some segment fails its probe or has registers that this boot did not load.
+To doubt the key at any damage would take every corrupted mote out of the mesh, and promise 5 wants it to refill. So the key is in doubt only if none was read *and* some segment fails its probe, reads differently twice, or has registers that this boot did not load.
 
 ## Seals of release 0.4.0
 Those have one byte, which noise can forge (M31). Such a flag now counts only before `settled`. Later readings seal again, into the register of spans, whose last span is kept for the oldest pending reading so that it can never be stuck full.

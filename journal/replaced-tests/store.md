@@ -28,3 +28,5 @@ Promise 3 no longer lets a reading expire, and the uptime is no witness for shar
 | `sim/flash.py`: lost and reverted blocks | A block that differs only by a probe is not drawn | It would make the fault weaker |
 | `mote/test_power_cuts`: `worn` | The free blocks that must be erased are zeros but for their first byte | A block of all zeros may be misread, and is now kept |
 | `mote/test_losing_blocks`: `test_any_blocks_lost_at_any_time…` | A vote may fail for want of room once three or more zeroed blocks are kept. What is vouched for is checked as before | Likewise |
+| `store/test_streams`: `test_a_boot_reads_and_keeps_no_more…` | The store is given a key, as every mote gives it. The limits are the same | A boot with no key on a flash that began blank searches every free segment for one |
+| `store/test_moves`: `fail_from` | The flash must have failed, but the call need not raise | The last writes follow the reading's own, and it is then accepted and owed |

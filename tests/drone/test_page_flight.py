@@ -198,7 +198,7 @@ def test_a_mote_is_told_only_of_readings_that_are_on_the_archives_disk(tmp_path)
     fly(tapped(real(run), check), tmp_path, EVERYONE, roll_call=True)
     assert told == set(EVERYONE)
     readings = run.mesh.cores[3].state.store.readings
-    assert readings.fetched == readings.stream.end
+    assert readings.fetched.until == readings.stream.end
 
 
 def test_a_later_flight_reads_only_from_the_frontier_and_the_last_notice(tmp_path):

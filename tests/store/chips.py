@@ -64,7 +64,7 @@ class Logger(Desk):
         try:
             position = self.store.add_reading(raw, self.now_s)
         except NoRoom:
-            self.fetched.update(map(id_of, self.fetch()))
+            self.fetch(lambda entries: self.fetched.update(map(id_of, entries)))
             self.flights += 1
             position = self.store.add_reading(raw, self.now_s)
         if seals:

@@ -55,12 +55,12 @@ class Desk:
         self.store = Store(self.flash, self.room, lambda _: None)
         return self.store
 
-    def fetch(self):
-        """As a drone does. Return the entries that it has archived."""
+    def fetch(self, archive=list):
+        """As a drone does, which archives the entries before it says so."""
         *entries, end = self.store.readings.stream.entries(0, -1, True)
+        archive(entries)
         digest = crc32(b"".join(one.record[MINUTE_BYTES:] for one in entries))
         assert self.store.readings.note_fetched(0, end.position, digest)
-        return entries
 
     def visit(self):
         """The drone tells the time, which is the desk's."""

@@ -233,6 +233,7 @@ def test_a_value_that_was_copied_again_outlasts_the_loss_of_a_block_at_once(lost
 def test_a_boot_reads_and_keeps_no_more_for_a_year_than_for_a_month():
     def boot_of(flash_bytes, hours):
         desk = Desk(hours, CountingFlash(flash_bytes), flash_bytes)
+        desk.store.registers.put(registers.KEYS, b"the key")  # or each boot would search for it
         for number in range(hours):
             desk.now_s += HOUR_S
             desk.add_page(number)

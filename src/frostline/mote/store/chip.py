@@ -244,17 +244,26 @@ class Chip:
         address, header = self.address_of(place, 0), self.header_in(place, may_have_readings)
         if header and header.block % self.blocks_each:
             return False
-        return self.is_empty(address) if header or may_have_readings else self._probe(address)
+        if header or may_have_readings:
+            return self.is_empty(address)
+        return self._probe(address) and self._is_steady(address)
 
     def pass_over(self, place: int) -> bool:
         """Mark any registers there as out of date. Return whether the segment reads truly."""
         address = self.address_of(place, 0)
         try:
             is_unused = not self.header_in(place) and self.is_empty(address)
-            return is_unused or self._probe(address, _PASSED_OVER)
+            return is_unused or (self._probe(address, _PASSED_OVER) and self._is_steady(address))
         except BadBlock:  # a block that cannot be read may still take a write
             self.write(address, bytes((_PASSED_OVER,)))
             return False
+
+    def _is_steady(self, address: int) -> bool:
+        """Whether the block reads the same twice. Stray bits can spoil every record and miss the probe."""
+        starts = range(address, address + BLOCK_BYTES, entry.ENTRY_BYTES_MAX)
+        return all(
+            self.read(at, entry.ENTRY_BYTES_MAX) == self.read(at, entry.ENTRY_BYTES_MAX) for at in starts
+        )
 
     def is_passed_over(self, place: int) -> bool:
         """A file that was misread as it took the mark may have cleared more bits than the mark has."""

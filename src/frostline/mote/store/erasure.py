@@ -83,6 +83,7 @@ class Erasure:
         """Unless its unsealed readings lack room, or no longer read as they did for that tally, the last."""
         readings, digest, counted = self._readings, 0, self._readings.unsealed_digest
         if counted:
+            self._stream.prove_end()  # which may take some of the room
             try:
                 unmoved = (one for one, copy in self._unsealed_with_copies(segment) if not copy)
                 if not (self._stream.fits(unmoved) or self._chip.free or self._undo_move(segment)):
