@@ -15,11 +15,17 @@ Read these first, in this order.
 | [How does the radio sleep?](csl.md) | Every step is an appointment, and [each pair of motes keeps its own time](keeping-time.md). | [A cheaper link layer](rendezvous.md) needed replies within 192 µs. One time for the whole mesh cost 38% more. |
 | [Who dates a loss?](dating-by-visits.md) | Only the drone's visits. | Every rule that believed a mote's clock was fooled by some history. |
 | [When is an hour complete?](dated-verdicts.md) | As of a flight's take-off, which stays true. | A verdict on the last flight alone was voided by any blackout or upgrade. |
-| [When may a reading be given up?](no-expiry-by-the-clock.md) | Only when its room is needed. | Expiry by the clock erased readings beside 227 KB of free flash. |
-| [What if a mote is copied?](one-id-one-board.md) | Its id is bound to its radio. | No protocol can tell two copies apart. |
+| [How does a drone know its own visits?](visit-names.md) | Each visit has a name, which the mote keeps. | Known by their times, two teams' visits could pass for each other. |
+| [What if a mote's clock was wrong?](true-or-marked-times.md) | Each time is true, or is marked with the earliest and latest that it can be. | A power cut and a slow crystal look alike, so some right times are marked too. |
+| [When may a reading be erased?](proof-before-erasure.md) | Only for room, and only on proof that it is sealed or fetched. | Every rule that asked a clock lost readings in some history. A full mote now refuses. |
+| [What if a mote is copied?](one-id-one-board.md) | Provisioning binds its id to one radio. | [Binding at the first start](late-binding.md) could not stop an early copy. No protocol can tell two perfect copies apart. |
+| [How will a backlog seal?](late-seal.md) | A page is stored once, and seals later by votes alone. This is modelled, and not yet built. | Today a backlog is sent and stored again. |
 | [Can a microcontroller run it?](whole-mote.md) | The same source runs under MicroPython, and [its bytecodes are counted](processor.md). | The code and the heap are larger than was aimed for. |
 | [How does an archive last ten years?](archive-blocks.md) | Closed blocks in one SQLite file, and checking only what is read. | Parquet took half the room, but one borehole touched every file. |
-| [How is a borehole described?](site-file.md) | In a file that people edit, to which each payload is bound by a check. | The archive cannot be read without that file. |
+| [How is a borehole described?](site-file.md) | In a file that people edit, to which each payload is bound by a check. | The archive must [keep each version of that file](site-file-in-the-archive.md). |
+| [Whose row is it?](records-name-their-origin.md) | A record names its logger and its revision. | Assigning rows by time made a series depend on a mote's clock. |
+| [How is a logger's file read?](loggers-described-once.md) | The logger is described once, and its files are only checked. | Each rule that guessed met a real file that it misread. |
+| [Who says what is missing?](one-answer.md) | One package, from which every view takes it. | Each view used to work that out for itself, and they disagreed. |
 | [How do old flashes carry on?](upgrade.md) | Each old codeword is rewritten as a share. | To fly first and erase would lose what sealed after that flight. |
 | [How are faults found?](aimed-torture.md) | By a few large faults on the same motes, and by [records of real daemons](recorded-histories-of-pages.md). | A thousand random seeds passed code that fifteen aimed seasons broke. |
 
@@ -33,14 +39,17 @@ Read these first, in this order.
 - [Carrying a source's tag](tags.md)
 - [A store for a month](month-store.md)
 - [Deleting the store of whole codewords](one-store.md)
-- [Time alone expires nothing](no-expiry-by-the-clock.md)
-- [Expiry and a fast crystal](expiry-and-a-fast-crystal.md)
+- [A mote erases a reading only on proof](proof-before-erasure.md)
+- [What may free room](what-may-free-room.md)
 - [When a pending reading goes again](spreading-again.md)
+- [How a source learns that newcomers lack its readings](census.md)
 - [Refilling by digests, into a stream of its own](refill-by-digests.md)
 - [Playing the months](months.md)
 
 Of designs that have been replaced:
 
+- [Time alone expires nothing](no-expiry-by-the-clock.md)
+- [Expiry and a fast crystal](expiry-and-a-fast-crystal.md)
 - [Telling a torn write from damage](flash-log.md)
 - [A mote that has lost whole blocks](lost-blocks.md)
 - [Repair without a claim to be complete](refill.md)
@@ -56,6 +65,7 @@ Of designs that have been replaced:
 - [The weathers beside 0.3.0](against-0-3-0.md)
 - [How many readings an hour the radio carries](capacity.md)
 - [Cheap trials of the weather](weathers.md)
+- [A page is stored once, and seals later by votes alone](late-seal.md)
 
 Of designs that have been replaced:
 
@@ -101,6 +111,9 @@ Of designs that have been replaced:
 ### Clocks and verdicts
 - [Dating a loss by the drone's visits](dating-by-visits.md)
 - [Dated verdicts, a true deadline, and what a source may lack](dated-verdicts.md)
+- [Verdicts and standings that do not depend on the way of flying](verdicts-from-evidence.md)
+- [A time is true, or is marked with bounds](true-or-marked-times.md)
+- [One piece of code says what is missing](one-answer.md)
 - [What the page and `load` say of data that is not home](what-is-not-home.md)
 
 Of designs that have been replaced:
@@ -121,6 +134,8 @@ Of designs that have been replaced:
 - [An archive that does not slow with age](archive-blocks.md)
 - [Making the archive's commands quick](archive-speed.md)
 - [Merging archives](archive-merge.md)
+- [The survey state has six subjects](survey-state.md)
+- [A visit has a name](visit-names.md)
 - [The simulator is no part of the testbed](simulator-apart.md)
 
 Of designs that have been replaced:
@@ -138,12 +153,14 @@ Of designs that have been replaced:
 - [Upkeep](upkeep.md)
 - [An operator's mistakes](operator-mistakes.md)
 - [The upgrade from whole codewords](upgrade.md)
+- [What an upgrade may erase](erasing-in-an-upgrade.md)
 - [Counting the processor, and running under MicroPython](processor.md)
 - [A whole mote under MicroPython](whole-mote.md)
 
 Of designs that have been replaced:
 
 - [Fit for a small board](small-board.md)
+- [Binding an id at its first start](late-binding.md)
 
 ### Plans, loggers and data
 - [Planning: where extra motes help, and one verdict](planning.md)
@@ -154,7 +171,10 @@ Of designs that have been replaced:
 - [An outline's holes, and outlines that are very large](holes-and-large-outlines.md)
 - [Missions that both autopilots take, and reading a team's own](missions.md)
 - [Loggers' files: one reader, and what it does where a file is unclear](loggers-files.md)
+- [A logger is described once, and its files are only checked](loggers-described-once.md)
 - [A site file that can be edited, over payloads that cannot](site-file.md)
+- [A record names its logger and its revision](records-name-their-origin.md)
+- [The archive keeps the site file](site-file-in-the-archive.md)
 - [Sites, exports and merges, tried by a second reader](sites-second-reading.md)
 - [The data in their tools](data-in-their-tools.md)
 - [A live page](watch.md)
