@@ -64,8 +64,8 @@ class Logger(Desk):
         try:
             position = self.store.add_reading(raw, self.now_s)
         except NoRoom:
-            self.fetch(lambda entries: self.fetched.update(map(id_of, entries)))
             self.flights += 1
+            self.fetch(lambda entries: self.fetched.update(map(id_of, entries)))
             position = self.store.add_reading(raw, self.now_s)
         if seals:
             self.sealed.add(reading_id(raw))
