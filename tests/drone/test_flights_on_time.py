@@ -35,7 +35,7 @@ def test_covers_join_though_the_flash_holds_less_than_two_intervals(tmp_path, mo
         started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 46),
         Random(1),
     )
-    for first, last in (1, 2), (2, 40), (40, 80), (80, 120):
+    for first, last in (1, 2), (2, 40), (40, 80), (80, 122):
         offer_steadily(desk, 28, range(first, last), rng=rng)
         gaps = desk.facts("--trust-clock", route=OTHERS)["gaps"]
         assert all(last_hour < 3 for _, last_hour in gaps)

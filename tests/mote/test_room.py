@@ -66,9 +66,7 @@ def test_an_upload_does_not_take_the_place_of_the_usual_readings(tmp_path, monke
     assert share >= 0.99
 
 
-@pytest.mark.parametrize(
-    "uploading", [[0], [0, 1, 2], pytest.param(list(ALL), marks=known_bug("S10"))], ids=["one", "half", "all"]
-)
+@pytest.mark.parametrize("uploading", [[0], [0, 1, 2], list(ALL)], ids=["one", "half", "all"])
 def test_an_upload_to_a_full_window_is_cut_short_at_once(tmp_path, monkeypatch, uploading: list[int]) -> None:
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 24), Random(1)
     offer_steadily(desk, 24, range(1, 52), 12, rng)
@@ -77,9 +75,7 @@ def test_an_upload_to_a_full_window_is_cut_short_at_once(tmp_path, monkeypatch, 
             for _ in range(1_000):
                 desk.awake()[mote].offer(rng.randbytes(64))
     assert len(offer_steadily(desk, 24, range(53, 56), 12, rng)) == 3 * 24
-    assert (share := share_sealed(desk, 24, range(56, 110), 12, rng)) >= 0.98
-    with promised():
-        assert share >= 0.99
+    assert share_sealed(desk, 24, range(56, 110), 12, rng) >= 0.99
 
 
 def test_a_backlog_does_not_take_the_place_of_the_usual_readings(tmp_path, monkeypatch) -> None:

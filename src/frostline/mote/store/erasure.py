@@ -127,9 +127,9 @@ class Erasure:
         try:
             if saves_marks:
                 self._readings.save_marks()
-        finally:
+        except OSError:
             self._marks.erasing = earlier
+            raise
         self._readings.forget(segment)
-        self._stream.drop(segment)
-        if self._is_half_erased(segment):
-            self._marks.erasing = 0
+        self._stream.drop(segment)  # if this fails, the marks go on naming it
+        self._marks.erasing = 0 if earlier == self._marks.erasing else earlier
