@@ -36,6 +36,7 @@ No position that the marks have named is given again, so older marks are still t
 ## Settings
 A change of key now copies the registers into two new segments and erases the old ones. A key that is gone cannot come back.
 A boot that finds no registers marks every segment that could have them, and logs on at once. The first version had only that mark, and lost to a block that takes no write while it cannot be read. So the new history is also named in a block of the roster.
+If that block is hidden too, the roster has lost its end or has no block at all. Such a boot probes the free segments, and doubts its settings if two fail. That case was first listed as a limit, wrongly, since a probe tells it from a rollback.
 Keys have epochs, so the highest of any history wins. Clock settings have no such order, so the clock is in doubt until a visit.
 
 To doubt the key at any damage would take every corrupted mote out of the mesh, and promise 5 wants it to refill. So the key is in doubt only if none was read *and* some segment fails its probe, reads differently twice, or has registers that this boot did not load.

@@ -32,3 +32,4 @@ Promise 3 no longer lets a reading expire, and the uptime is no witness for shar
 | `store/test_moves`: `fail_from` | The flash must have failed, but the call need not raise | The last writes follow the reading's own, and it is then accepted and owed |
 | `drone/test_flights_on_time`: `test_covers_join_though_the_flash_holds_less…` | The last flight is at hour 122, for 120. All assertions are the same | Fetched readings now make way first, so the flash kept shares from hour 39.97, and the test needs it to have none before hour 40 |
 | `mote/test_room`: `test_an_upload_to_a_full_window…[all]` | Its mark is off, and it asks for 99% | It passes. S10 keeps its row and two other tests |
+| `micro/scripts/store.py`, `micro/store_mote.py` | The made-up readings all have one source | A real mote's do. Those of another source take no mark, and their lone flags no longer count |

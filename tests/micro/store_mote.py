@@ -22,7 +22,7 @@ class StoreMote:
             name = rng.randbytes(7)
             pages.note_outcome(name, pages.add_share(name, [rng.randbytes(180)], True, now_s), 1, 1, now_s)
             store.note_fresh(800, now_s)
-            position = store.add_reading(rng.randbytes(78), now_s)
+            position = store.add_reading(bytes(3) + rng.randbytes(75), now_s)
             if rng.randrange(9):
                 store.readings.seal(position)
             store.registers.put(registers.STATE, rng.randbytes(40))

@@ -256,3 +256,17 @@ def test_no_probe_lands_inside_a_newest_reading_that_a_misread_cuts_short(
         found = list(logger.boot().readings.stream.entries())
         assert all(one.is_sure for one in found)
         logger.check()
+
+
+@pytest.mark.parametrize("way", [one for one in WAYS if one not in ("stale", "flips")])
+def test_nor_do_settings_that_took_no_mark_come_back_while_all_that_replaced_them_is_hidden(way):
+    host = MoteHost(flash := Misread(deployed()))
+    for epoch in 1, 2:
+        host.tell_time(host.clock_s + epoch * HOUR_S)
+        host.mote.state.write(KeyRecord(epoch, epoch, key_of(epoch)))
+        store = host.mote.state.store
+        flash.ways.clear()
+        places = blocks_of(registers_of(host)) + blocks_of(store.roster)
+        flash.spoil(sectors_of(*places), "dead" if epoch == 1 else way)
+        (host := host.reboot()).wait(600)
+    check_settings(host.mote)

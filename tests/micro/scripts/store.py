@@ -37,7 +37,7 @@ for first in range(0, 1_200, 300):
     pages = Pages(store)
     for hour in range(first, first + 300):
         now_s = YEAR_S + 3600 * hour
-        position = store.add_reading(rng.randbytes(78), now_s)
+        position = store.add_reading(bytes(3) + rng.randbytes(75), now_s)
         name = rng.randbytes(7)
         pages.note_outcome(name, pages.add_share(name, [rng.randbytes(180)], True, now_s), 1, 1, now_s)
         store.note_fresh(800, now_s)

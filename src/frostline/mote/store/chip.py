@@ -248,6 +248,12 @@ class Chip:
             return self.is_empty(address)
         return self._probe(address) and self._is_steady(address)
 
+    def reads_truly(self, place: int) -> bool:
+        with suppress(BadBlock):
+            address = self.address_of(place, 0)
+            return self._probe(address) or self.is_empty(address)
+        return False
+
     def pass_over(self, place: int) -> bool:
         """Mark any registers there as out of date. Return whether the segment reads truly."""
         address = self.address_of(place, 0)

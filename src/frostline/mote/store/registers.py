@@ -75,7 +75,7 @@ class Registers:
         self._load()
         self._is_outdated = is_outdated(chip, stream, witness)
         if self._is_outdated or not all(is_outdated(chip, one, witness) for one in rivals or []):
-            self._stale, self.is_damaged, chip.is_damaged = list(self._values), True, True
+            self._doubt_all()
         if stream.is_of_an_earlier_format():  # its release must see a block that it refuses
             stream.skip(0)
 
@@ -102,6 +102,14 @@ class Registers:
         return -(-self._stream.end // BLOCK_BYTES) - (note if note < _LATER_HISTORY else 0)
 
     # Other histories
+
+    def _doubt_all(self) -> None:
+        self._stale, self.is_damaged, self._chip.is_damaged = list(self._values), True, True
+
+    def outdate(self) -> None:
+        """At a boot. A later history may be hidden, together with its witness."""
+        self._is_outdated = True
+        self._doubt_all()
 
     def of_every_history(self, kind: int) -> Iterator[bytes]:
         yield self.get(kind)

@@ -123,6 +123,8 @@ class Store:
         self.marks = marks = Marks(saved)
         if saved.get(registers.DEPLOYED) and not (self.has_data or saved.is_damaged or self._has_marks()):
             marks.occupied = 0
+        elif self._may_hide_a_later_history():
+            saved.outdate()
         chip.worn = [place for place in chip.free if place in list(marks.worn)]
         self.are_keys_in_doubt = saved.may_lack_keys()
         chip.free = [place for place in chip.free if place not in chip.worn]
@@ -154,6 +156,19 @@ class Store:
 
     def _has_marks(self) -> bool:
         return bool(self.registers.get(registers.MARKS))
+
+    def _may_hide_a_later_history(self) -> bool:
+        """Of the registers. That would take two hidden segments, of which one ends the roster."""
+        chip, known = self.chip, self.marks.occupied * (self.marks.occupied != EVERY_PLACE)
+        if self._streams[REGISTERS].segments and (self.roster.has_lost_newest or not self.roster.segments):
+            places = [
+                one
+                for one in chip.free + chip.unread
+                if not known >> one & 1 and one not in list(self.marks.worn)
+            ]
+            with suppress(OSError):
+                return sum([one in chip.unread or not chip.reads_truly(one) for one in places]) >= 2
+        return False
 
     def review_keys(self) -> None:
         """At the boot, or as soon after as the flash works. Keys stay in doubt while a segment is hidden."""
