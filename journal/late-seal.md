@@ -183,7 +183,7 @@ These are Spin's shortest trails. There are up to four motes, a quorum is two, a
 
 **A wrong guess.** The search for the fourth first found nothing, and L4 looked needless. With no page after L, D2 happens to leave mote 0 with no run that covers the present. One more page showed the breach.
 
-**A lead about today's round.** The fourth trail does not need a list. A leader also counts its own page again if the roster changes in mid-round. It would take a flight that lands with a frontier past that page, and then a second flight's roll call, all within the 27 minutes of one round, and then a loss. Nobody has shown it on the code. Applying L4 to every page would close it.
+**The fourth trail needs no list.** A leader used to count its own page again if the roster changed in mid-round, and that gave a false `complete` on the real code. So [L4 holds for every page](one-roster-for-a-page.md).
 
 ## The models
 `make model ONLY="'late-*' 'lacking-*' 'held-*'"` runs them. Each search is exhaustive within its bounds.

@@ -77,7 +77,7 @@ An owner is *still* when no child is awaited, and 300 s have brought fewer than 
     | a quorum or more | that of a page with none absent | it is stored once, and may seal late |
     | fewer | full rank for each, and thick enough for any half of them to decode | it is stored, and its readings go again later |
 18. **The one general repair is another wave.** An owner that is still, and is short of what the last turn or this one's reports let it expect, floods again, twice at most. That mends a dead relay, a reboot, a lost branch and a mote that was doubled by mistake.
-    Shares, pieces and votes are kept. Prompt votes are asked for again only if they are too few. A new roster begins a new tally in the same way.
+    Shares, pieces and votes are kept. Prompt votes are asked for again only if they are too few. A new roster begins a new wave only before the close. After it, the owner [gives the page up](one-roster-for-a-page.md).
 19. **The outcome** is `SEALED` as soon as rule 7 holds. It is `STORED`, with the number of holders, when the owner is still and has no repeat to make. It goes down to the branches that have a source or an heir, and every mote puts the last two that it knows in its `Wave`s.
 
 ## Turns

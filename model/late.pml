@@ -11,6 +11,9 @@
  *
  * With ROLL_CALL there are four motes, and a roll call may write off the last. It need not have fetched anything,
  * since a mote is on the new roster once it has opened a visit.
+ *
+ * With OWN_ROUND nothing is listed, and P seals by the votes of its own round, however late they are counted.
+ * Motes do that today (journal/one-roster-for-a-page.md).
  */
 
 #ifndef FAULTY /* so many motes may reboot, be rolled back, be wiped and lose any entry, any number of times */
@@ -24,6 +27,9 @@
 #endif
 #ifndef ROLL_CALL
 #define ROLL_CALL 0
+#endif
+#ifndef OWN_ROUND
+#define OWN_ROUND 0
 #endif
 #ifndef STANDINGS /* flights meet all motes and judge each, and give no verdict */
 #define STANDINGS 0
@@ -55,18 +61,18 @@ byte read_from[MOTES]; /* in its vote for L: the slot of the oldest share that i
 byte last_vote[MOTES]; /* in its true history */
 byte closed;           /* the last page that has been */
 byte stored;           /* the motes that voted in P's own round */
-byte voters;           /* those that have voted for P in L */
-bit is_called, is_l_after_the_call;
+byte voters;           /* those that have voted for P in L, or with OWN_ROUND in its own round */
+bit is_called, is_closed_after_the_call; /* the round whose votes may seal P */
 byte frontier;
 
 hidden byte shown[4], shown_breaks[4]; /* what the drone makes of each log */
 hidden byte met, seen, chain, start, stop, slot, mote, in_run, covering, closing, covers, closes, counted, covered;
 hidden byte is_complete, is_settled, settled, owed;
 
-#ifdef MUTANT_LIST_IS_COUNTED_UNDER_A_LATER_ROSTER
+#if defined(MUTANT_LIST_IS_COUNTED_UNDER_A_LATER_ROSTER) || defined(MUTANT_PAGE_IS_COUNTED_UNDER_A_LATER_ROSTER)
 #define MAY_COUNT_SURVIVORS is_called
 #else
-#define MAY_COUNT_SURVIVORS is_l_after_the_call
+#define MAY_COUNT_SURVIVORS is_closed_after_the_call
 #endif
 #define IS_SEALED (SIZE((MAY_COUNT_SURVIVORS -> SURVIVORS : ALL) & ~voters) < QUORUM)
 
@@ -86,6 +92,7 @@ inline vote(m, s) {
     printf("mote %d votes for slot %d\n", m, s);
     append(m, s);
     last_vote[m] = s;
+    voters = voters | (OWN_ROUND && s == PAGE_P) << m;
 #ifdef MUTANT_OLD_VOTES_COUNT
     stored = stored | (s == PAGE_P) << m
 #endif
@@ -263,7 +270,8 @@ inline fly(pages) {
 
 #define MOTE(m) \
     VOTE(m, PAGE_P) VOTE(m, PAGE_B) VOTE(m, PAGE_C) WRONGLY(m) \
-    :: d_step { MAY_VOTE(m, PAGE_L) -> vote_late(m) } \
+    :: d_step { OWN_ROUND && MAY_VOTE(m, PAGE_L) -> vote(m, PAGE_L) } \
+    :: d_step { !OWN_ROUND && MAY_VOTE(m, PAGE_L) -> vote_late(m) } \
     :: d_step { TOPS_UP && MAY_VOTE(m, PAGE_L) && !(entries[m] & SHARES_OF_P) -> \
                 printf("mote %d is topped up\n", m); append(m, TOP_UP); last_vote[m] = TOP_UP } \
     FAULT(m, VISIT) FAULT(m, PAGE_P) FAULT(m, PAGE_B) FAULT(m, TOP_UP) FAULT(m, PAGE_L) FAULT(m, PAGE_C) \
@@ -274,7 +282,7 @@ init {
     do
     :: d_step { closed < PAGE_L + LONG ->
                 closed = (closed == PAGE_B -> PAGE_L : closed + 1);
-                is_l_after_the_call = is_l_after_the_call || (closed == PAGE_L && is_called);
+                is_closed_after_the_call = (closed == (OWN_ROUND -> PAGE_P : PAGE_L) -> is_called : is_closed_after_the_call);
                 printf("slot %d is closed\n", closed) }
     :: d_step { ROLL_CALL && !is_called -> is_called = 1; printf("a roll call writes off mote 3\n") }
     MOTE(0) MOTE(1) MOTE(2)

@@ -5,8 +5,8 @@
  * for.
  *
  * A tally belongs to one owner, one page and one roster, and its owner may be paused for any time. The code
- * begins a second tally of a page only under a new roster, and ends the first. Here both go on, under any rosters,
- * which only allows more. A vote stays on the air for ever. The seal's test only gains by more votes, so a tally
+ * has one tally for a page, under the roster of its close, since verdicts need that (late.pml). Here there may be
+ * two, under any rosters, as for a late seal. A vote stays on the air for ever. The seal's test only gains by more votes, so a tally
  * is simply all that were cast for it. sets.pml and reports.pml have their way to the owner.
  *
  * A rollback here loses shares and keeps the roster. With RELAPSES it may lose that too, which the fourth

@@ -41,6 +41,7 @@ _RELAPSES = "RELAPSES=1 NEED_MAX=1 TALLIES=1"
 _FEW_ECHOES = "ECHOES=1 FAILS=1 VISITS=1 JOINS=1"
 _TOPPED_UP = "TOPS_UP=1 FAULTY=1"
 _WRITTEN_OFF = "ROLL_CALL=1 FAULTY=1"
+_OWN_ROUND = "ROLL_CALL=1 FAULTY=1 OWN_ROUND=1"
 _LATER = "ROLL_CALL=1 FAULTY=1 LONG=1"
 _STANDINGS = "STANDINGS=1 TOPS_UP=1 FAULTY=1"
 
@@ -191,6 +192,7 @@ SEARCHES = (
     _holds("late", "top-ups-and-a-later-page", f"{_TOPPED_UP} LONG=1"),
     _holds("late", "a-roll-call", _WRITTEN_OFF),
     _holds("late", "a-roll-call-and-top-ups", f"{_WRITTEN_OFF} TOPS_UP=1"),
+    _holds("late", "own-round-and-a-roll-call", _OWN_ROUND),
     _holds("late", "standings", _STANDINGS),
     _holds("late", "standings-two-faulty", "STANDINGS=1 TOPS_UP=1 FAULTY=2"),
     _holds("late", "standings-and-a-roll-call", f"{_WRITTEN_OFF} STANDINGS=1"),
@@ -201,6 +203,7 @@ SEARCHES = (
     _finds("late", "mutant-late-vote-out-of-order", f"{_TOPPED_UP} LONG=1", "out of order", _FALSE_COMPLETE),
     _finds("late", "mutant-old-votes-count", _STANDINGS, _FALSE_CURRENT),
     _finds("late", "mutant-list-is-counted-under-a-later-roster", _LATER, "writes off", _FALSE_COMPLETE),
+    _finds("late", "mutant-page-is-counted-under-a-later-roster", _OWN_ROUND, "writes off", _FALSE_COMPLETE),
     _finds("late", "goal-seals-behind-the-frontier", _WRITTEN_OFF, "frontier moves", "votes late"),
     _finds("late", "goal-current-after-a-restart", _STANDINGS, "boots", "votes late"),
     _holds("lacking", "a-reboot", ""),

@@ -82,6 +82,12 @@ class Desk:
         for mote in motes:
             self._flash_paths[mote].unlink()
 
+    def thaw_with_stopped_clocks(self, frozen_s: float) -> None:
+        """The frozen motes go on as if those seconds had not passed."""
+        for mote in self.frozen:
+            self._leads_s[mote] -= frozen_s
+        self.frozen = set()
+
     def awake(self) -> dict[int, MoteHost]:
         hosts = {mote: host for mote, host in self.hosts.items() if mote not in self.frozen}
         for mote, host in hosts.items():

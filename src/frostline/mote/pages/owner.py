@@ -1,6 +1,7 @@
 """One turn at its owner: when to close the page, when to flood again, and the outcome.
 
-The one repair is another wave. It mends a dead relay, a reboot, a lost branch and a change of roster alike.
+The one repair is another wave. It mends a dead relay, a reboot and a lost branch alike. It also brings in a
+new roster, but only before the close: a page is counted under the roster that stood then, or is given up.
 """
 
 from collections.abc import Callable
@@ -57,7 +58,7 @@ class Owner:
         self._wave: tuple[Branch, Tally] | None = None
 
     def flood(self) -> None:
-        """Votes outlast a wave, but not a roster. It raises `OSError` if the roster cannot be read."""
+        """Votes outlast a wave. It raises `OSError` if the roster cannot be read."""
         mote, config, roster = self._mote, self._mote.config, self._mote.roster
         members = roster.members_of(self._stripe)
         last = self._wave[0] if self._wave else None
@@ -72,9 +73,7 @@ class Owner:
         branch = self._join(wave)
         if last and last.page:
             branch.take_terms(last.page.terms, 0)
-            branch.page = last.page
-            if roster.is_standing(last.wave.roster_version, last.wave.roster_mark):
-                branch.marks = last.marks
+            branch.page, branch.marks = last.page, last.marks
         in_service = roster.electorate(self._stripe).in_service
         tally = Tally(branch.marks, members, in_service, config.quorum, config.holders)
         tally.begin_wave()
@@ -109,7 +108,8 @@ class Owner:
         still_s = (_FADING_STILL_S if is_slow else _STILL_S) + branch.slack_s()
         is_still = mote.now_s() >= self._news_s + still_s
         if not mote.roster.is_standing(branch.wave.roster_version, branch.wave.roster_mark):
-            if self._may_repeat(branch):
+            # A flight may have passed a closed page, on the word of motes that the new roster lacks.
+            if not branch.page and self._may_repeat(branch):
                 self.flood()
             else:
                 self._decide(branch, tally, False)
