@@ -76,13 +76,13 @@ def test_shares_erased_with_room_to_spare(tmp_path):
 
 
 def test_a_write_that_failed_and_landed_even_so_may_be_struck_out(tmp_path, monkeypatch):
-    def append(stream, record, now_s, append=Stream.append):
+    def append(stream, *arguments, append=Stream.append):
         """Mote 5's first share is programmed, and its sync fails."""
         if stream is not run.mesh.cores[5].state.store.pages or failed:
-            return append(stream, record, now_s)
+            return append(stream, *arguments)
         with monkeypatch.context() as patch:
             patch.setattr(MemoryFlash, "sync", lambda flash: failed.append(flash.write_out()) or fail())
-            return append(stream, record, now_s)
+            return append(stream, *arguments)
 
     run, failed = small_mesh(tmp_path, **CAMP), []
     monitor = Monitor.attached_to(run)
