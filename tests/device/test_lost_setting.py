@@ -445,3 +445,16 @@ def test_a_real_time_clock_that_stood_still_with_its_board_is_found_out(tmp_path
     desk.wait(5 * HOUR_S)
     desk.start(2, lead_hours=-5)
     assert dating_of(desk, before, offer(desk)) == ["in doubt", "corrected"]
+
+
+@pytest.mark.parametrize("lead_hours", [3, -3])
+def test_a_wrong_drone_that_set_one_mote_alone_bounds_none_of_its_times(tmp_path, monkeypatch, lead_hours):
+    """No flight can show that clock to be wrong, so its flight keeps its date."""
+    desk = begun(tmp_path, monkeypatch, 0)
+    desk.fly("--trust-clock")
+    desk.wait(8 * HOUR_S)
+    before = offer(desk)
+    desk.fly("--trust-clock", lead_hours=lead_hours, route=[2])
+    after = offer(desk)
+    desk.wait(8 * HOUR_S)
+    assert "stamped" not in dating_of(desk, before, after)

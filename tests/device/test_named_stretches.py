@@ -5,6 +5,8 @@ from math import inf
 import pytest
 
 from frostline.drone.numbered import Numbered, boots_of, proof_of_all
+from frostline.drone.visit_client import VisitClient
+from frostline.errors import Malformed
 from frostline.formats.survey import HOUR_S
 from tests.drone.archives import spoil
 from tests.support.statements import Field
@@ -227,3 +229,26 @@ def test_a_loss_under_a_slow_clock_that_a_flight_left_unset_is_named_at_its_true
     field.fly("--trust-clock")
     [hole] = field.accounts()[2].holes
     assert 6 * HOUR_S < hole.from_s <= lost_s <= hole.until_s < inf
+
+
+def test_readings_that_came_after_a_flights_last_report_prove_their_time(field: Field, monkeypatch):
+    """The flight's last visit is long after the one before, and gives shares but no report."""
+
+    def open_late(client: VisitClient):
+        if client.mote == 5 and field.now_s < HOUR_S:
+            field.log(3, 0)
+            field.log(2)
+        return (yield from open_visit(client))
+
+    def no_health_from_5(client: VisitClient):
+        if client.mote == 5:
+            raise Malformed("no report")
+        return (yield from fetch_health(client))
+
+    field.fly("--trust-clock")
+    open_visit, fetch_health = VisitClient.open, VisitClient.fetch_health
+    monkeypatch.setattr(VisitClient, "open", open_late)
+    monkeypatch.setattr(VisitClient, "fetch_health", no_health_from_5)
+    field.fly("--trust-clock", route=[4, 5])
+    field.hold()
+    assert len(field.home) == 6 and field.accounts()[0].is_whole(60, 2 * HOUR_S)

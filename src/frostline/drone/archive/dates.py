@@ -10,9 +10,11 @@ A flight that is dated after a later one is *displaced*. It has no date while th
 from bisect import bisect_left, bisect_right
 from collections.abc import Container, Sequence
 from functools import cached_property
+from itertools import pairwise
 from math import inf, nextafter
 from typing import NamedTuple
 
+from frostline.drone.clock_check import allowed_s
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.coverage import Cover, date_of
 from frostline.drone.slow_clocks import SlowClocks
@@ -148,6 +150,23 @@ class Dates:
             for first_s, last_s in self._rosters.clocks.in_the_air_s.items()
             if first_s not in flights or flights[first_s] in self.undated
         }
+
+    @cached_property
+    def misleading(self) -> list[int]:
+        """The flights that are dated on an operator's word, and whose setting a mote's next visit undid.
+
+        Either that mote's clock stepped there and back, or the drone's was wrong. One mote cannot show which.
+        """
+        clocks = self._rosters.clocks
+        unproved = {first_s: clocks.in_the_air_s.get(first_s, first_s) for first_s in clocks.history.unproved}
+        undone_s = (
+            found_s
+            for jumps in clocks.jumps.values()
+            for (_, found_s, lead_s), (_, next_s, next_lead_s) in pairwise(jumps)
+            if abs(lead_s + next_lead_s) <= allowed_s(abs(next_s - found_s) + abs(lead_s)) < abs(lead_s)
+        )
+        flights = {one for at_s in undone_s if _is_within(unproved, at_s) for one in self.flights_at(at_s)}
+        return sorted(flights.intersection(self._dated))
 
     def set_clocks_until_s(self, flight: int) -> float:
         """When a dated flight's last sortie was last known to be in the air."""

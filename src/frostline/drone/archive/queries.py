@@ -151,7 +151,8 @@ class Queries(Record):
 
     def _dating_of(self, mote: int) -> object:
         """It changes with all that the drone's record says of the times of the mote's readings."""
-        return (errors := self._errors().get(mote)) and (errors, self._rosters().clocks.slow_clocks)
+        errors, misleading = self._errors().get(mote), self.dates().misleading
+        return (errors, self._rosters().clocks.slow_clocks, misleading) if errors or misleading else None
 
     def wrong_periods(self) -> dict[int, list[Period]]:
         """By source: the periods in which its clock was wrong."""
@@ -227,7 +228,10 @@ class Queries(Record):
         """By source."""
         kept, flights = self._kept_summaries(), self.flights()
         finished = {one.flight for one in flights if one.finished}
-        basis = Basis(self.window_s(), self.numbered_s(), self.landings_s(), finished, self._after_damage())
+        fetched_s = {one.flight: self._flights().fetched_by_s(one.flight) for one in flights}
+        basis = Basis(
+            self.window_s(), self.numbered_s(), self.landings_s(), finished, self._after_damage(), fetched_s
+        )
         totals, summaries = [self.tables.totals(table) for table in SERIES], {}
         for mote in self.sources():
             one, its_totals = kept.get(mote, KeptSummary()), tuple(some.get(mote, 0) for some in totals)

@@ -17,7 +17,7 @@ from frostline.drone.numbered import Numbered, condensed, numbered
 from frostline.formats.probe import own_time_s
 from frostline.formats.survey import HOUR_S
 
-VERSION = 4  # of what a summary holds. One of another is made again
+VERSION = 5  # of what a summary holds. One of another is made again
 _EVENTS = "damage_found", "flash_errors", "clock_gaps", "readings_refused"
 _RISE_PERCENT_MAX = 10  # a gauge wanders with the temperature; a larger rise is a new battery
 
@@ -59,6 +59,7 @@ class Basis(NamedTuple):
     breaks: Iterable[
         int
     ] = ()  # the first flight after each damage, change of board or wrong clock, that may have cost any
+    fetched_s: Mapping[int, float] | None = None  # by flight: its last readings may come after its landing
 
 
 class Summary(NamedTuple):
@@ -81,7 +82,7 @@ class Summary(NamedTuple):
         """With those of later flights. None if that takes rows which it has left out."""
         rows, moved, since_s = list(readings.rows()), Counter(dict(self.moved)), basis.numbered_s
         new = [
-            numbered(one, basis.landings_s.get(flight, inf), flight)
+            numbered(one, (basis.fetched_s or basis.landings_s).get(flight, inf), flight)
             for one, flight in zip(rows, readings.flight, strict=True)
             if since_s is not None and basis.landings_s.get(flight, inf) + 1 >= since_s
         ]

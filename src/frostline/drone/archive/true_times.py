@@ -41,6 +41,10 @@ class Flights(NamedTuple):
     landings_s: Mapping[int, float]
     window_s: float
 
+    def fetched_by_s(self, flight: int) -> float:
+        """When all the flight's readings had come. Visits after its last report may have brought some."""
+        return max(self.landings_s.get(flight, inf), self.dates.set_clocks_until_s(flight))
+
 
 class Visit(NamedTuple):
     """A visit whose true time is known."""
@@ -124,14 +128,15 @@ class Period(NamedTuple):
 
 def periods_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) -> list[Period]:
     """All the periods of one source, in order. The last has no end."""
-    visits = _visits_of(errors, reports, dates)
+    untimed = {*dates.undated, *dates.misleading}  # their visits bound no time
+    visits = [one for one in _visits_of(errors, reports, dates) if one.flight not in untimed]
     times_s = [one.at_s for one in visits]
     periods = [Period(*pair, []) for pair in pairwise([_DEPLOYMENT, *visits, _FUTURE])]
 
     def places_at(clock_s: float) -> Iterator[tuple[int, int]]:
         """Those of the periods just before and just after a drone's clock may have shown this at a visit."""
         for flight in dates.flights_at(clock_s):
-            if flight in dates.undated:
+            if flight in untimed:
                 place = sum(one.flight < flight for one in visits)
                 yield place, place
                 continue
@@ -140,10 +145,10 @@ def periods_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) 
             between = bisect_left(times_s, clock_s)
             yield (its[0], its[0] + 1) if its else (between, between)
 
-    misled_s = 0  # the most by which undated visits can have put the clock out, since the last dated one
+    misled_s = 0  # the most by which such flights can have put the clock out, since the last other one
     for set_s, found_s, lead_s in errors.jumps:
         flights = dates.flights_at(found_s)
-        misled_s = 0 if dates.undated.keys().isdisjoint(flights) else misled_s + abs(lead_s)
+        misled_s = 0 if untimed.isdisjoint(flights) else misled_s + abs(lead_s)
         # A flight may get a mote's report before its own clock is trusted, and come back to set the mote's.
         met = [place for place, one in enumerate(visits) if one.flight in flights][:1]
         since, until = [after for _, after in places_at(set_s)], [before for before, _ in places_at(found_s)]
@@ -155,7 +160,7 @@ def periods_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) 
 
 
 def _visits_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) -> list[Visit]:
-    """The dated visits that got the source's report, or that found its clock wrong, in order."""
+    """The visits that got a dated report from the source, or that found its clock wrong, in order."""
     met: dict[int, list[tuple[float, HealthRow | None]]] = {
         row.flight: [(row.heard_s, row)] for row in reports if row.is_dated
     }
@@ -167,7 +172,7 @@ def _visits_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) 
         )
     for at_s in sorted(times_s):
         flight, *others = dates.flights_at(at_s)
-        if not (others or flight in dates.undated):
+        if not others:
             known = met.setdefault(flight, [])
             known += [(at_s, None)] * all(abs(at_s - other_s) > AGREES_WITHIN_S for other_s, _ in known)
     visits = (
@@ -273,8 +278,11 @@ class TrueTimes:
         return found or self._periods
 
     def _landed_s(self, flight: int) -> float:
-        dates, landed_s = self._flights.dates, self._flights.landings_s.get(flight, inf)
-        return dates.latest_s(max(landed_s, dates.set_clocks_until_s(flight)))
+        """By the first landing since that flight's whose time can be relied on."""
+        dates, landings_s = self._flights.dates, self._flights.landings_s
+        while any(landings_s.get(flight) == landings_s.get(one, -1) for one in dates.misleading):
+            flight += 1
+        return dates.latest_s(self._flights.fetched_by_s(flight))
 
     def _within(
         self, periods: Sequence[Period], flight: int, from_s: float = -inf, until_s: float = inf
