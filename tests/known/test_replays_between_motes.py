@@ -2,8 +2,9 @@
 
 from itertools import cycle
 
-from frostline.formats.hops import is_hop
+from frostline.formats.hops import FIRST_KIND, KINDS, is_hop
 from frostline.formats.limits import HOUR_S
+from frostline.formats.waves import Wave
 from tests.mote.pages.test_page_links import Seven
 from tests.support.known import known_bug, promised
 
@@ -32,3 +33,26 @@ def test_five_replays_a_second_stop_no_seal():
     replay_for(90 * 60)
     with promised():
         assert readings <= mesh.sealed()
+
+
+@known_bug("S26")
+def test_one_replay_in_25_minutes_stops_no_seal_after_a_restart_of_all_motes():
+    def record(sender, _receiver, frame):
+        if frame[0] == FIRST_KIND + KINDS.index(Wave):
+            waves.setdefault(mesh.hosts[sender].mote.rounds._timetable.turn, (sender, frame))
+        return True
+
+    mesh, waves = Seven(), {}
+    mesh.passes = record
+    mesh.wait(6 * HOUR_S)
+    mesh.passes = lambda *_: True
+    mesh.hosts = [host.reboot(HOUR_S) for host in mesh.hosts]
+    mesh.now_s += HOUR_S
+    reading = mesh.hosts[0].offer()
+    assert len(waves) > 8
+    for sender, frame in list(waves.values())[-4:]:
+        for host in mesh.hosts[:sender] + mesh.hosts[sender + 1 :]:
+            host.call("receive_frame", sender, frame)
+        mesh.wait(25 * 60)
+    with promised():
+        assert reading in mesh.sealed()
