@@ -79,6 +79,7 @@ They did so too in two hours on the sleeping radio, where the patch asks for no 
 
 ## Why neither is in the mote yet
 - Salts on demand mend only the first attack. A few replays an hour look like a quiet mesh, so no meter can notice the second.
+- Salts on demand changed the digests of one of three torture seeds, `discs 3`, which has necks and grey links. It still kept every promise. That seed has echoes too, and whether they or a busy relay made a mote ask for salts was not traced.
 - Salts always mend both, but cost too many frames on poor links. The likely causes, which were not measured apart, are the tries with no salt and the lost answers that count as repeats.
 - Neither covers the sleeping radio. There the radio acknowledges a short message before the mote opens it, so the sender would take a refused message for a delivered one. What these two attacks do on that radio was not measured.
 - The patch compiles for MicroPython, but has not run there. It has not met the long tests, a reboot of one mote under attack, or a change of key. A salt comes from the mote's clock, which a wipe can set back. Its tables forget no neighbour, and [a relay's tables](k31-what-the-sum-leaves-out.md) are over their limit already.
