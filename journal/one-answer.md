@@ -45,6 +45,7 @@ So where a logger was measuring faster than declared, any gap that its mote may 
 
 Where two loggers share a mote, a lost reading may be of either. Charging each loss to both would cost a borehole its annual mean whenever its neighbour lost a row. So a loss is not charged to a logger that is keeping its interval, if the other's empty slots hold all of it.
 That is wrong if the first logger had a whole event within one of its steps, lost every row of it, and the other was idle just then. The gap then shows on the other logger, and the mote's `MISSING` is in every view.
+That rule has since been [deleted](trying-the-views.md#a-loss-on-a-shared-mote).
 
 ### The chart of a long record
 It drew 1,500 means whatever the zoom, and they passed over short gaps. Sending every record would cost a browser a million points for ten years of five-minute rows. Drawing every nth record aliases the daily cycle.

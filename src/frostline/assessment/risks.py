@@ -1,7 +1,7 @@
 """Whether all is well. The live page, both reports, `status` and the metrics take their word from here."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
@@ -10,6 +10,7 @@ from frostline.assessment.view import View
 from frostline.assessment.wording import counted, some_of
 from frostline.drone.coverage import name_spans
 from frostline.formats.dates import minute_of
+from frostline.sites.gaps import Gap, may_lack_more
 
 MADE_GOOD = (
     "Even so, no borehole or sensor of the site file has a gap on {motes}. Rows that were submitted again are"
@@ -168,18 +169,39 @@ def _of_the_site(view: View) -> Iterator[Risk]:
     if empty := [name for name, one in view.stations.items() if one.is_empty]:
         why = f"Nothing has come home from a logger of {some_of(empty)}."
         yield Risk("site_no_data", f"No data from {counted(len(empty), 'logger')}", [why])
-    if gaps := {name: one.lacking for name, one in view.stations.items() if one.lacking and not one.is_empty}:
-        every = [gap for its_own in gaps.values() for gap in its_own]
-        count, names = sum(gap.records for gap in every), some_of(list(gaps))
-        least = "" if all(gap.records for gap in every) else "at least "
-        lacks = f"{'lack' if len(gaps) > 1 else 'lacks'} {least}{counted(count, 'record')}"
-        latest = minute_of(datetime.fromtimestamp(max(gap.from_s for gap in every), UTC))
-        which = f"The latest of {len(every):,} gaps" if len(every) > 1 else "The gap"
-        why = f"{which} begins at {latest} UTC. If the logger has those rows, submit its file with --again."
-        yield Risk("site_gaps", f"{names} {lacks if count else 'may lack records'}", [why])
+    gapped = {name: one for name, one in view.stations.items() if one.lacking and not one.is_empty}
+    if gaps := {name: one.counted_gaps for name, one in gapped.items()}:
+        yield Risk("site_gaps", _name_lacking(gaps), list(_advice_on(gaps)))
     if view.site and (unread := view.site.unread):
         readings = counted(sum(one.readings for one in unread), "reading")
         yield Risk("site_unread", f"{readings} in no series", [f"{unread[0]}."])
+
+
+def _name_lacking(gaps: Mapping[str, Sequence[Gap]]) -> str:
+    """By station. One whose gaps have no count may have lost nothing, so it is named apart."""
+    sure = [name for name, its_own in gaps.items() if any(gap.records for gap in its_own)]
+    unsure = [name for name in gaps if name not in sure]
+    if not sure:
+        return f"{some_of(unsure)} may lack records"
+    every = [gap for name in sure for gap in gaps[name]]
+    records = "at least " * may_lack_more(every) + counted(sum(gap.records for gap in every), "record")
+    lacks = f"{some_of(sure)} {'lack' if len(sure) > 1 else 'lacks'} {records}"
+    return f"{lacks}, and {some_of(unsure)} may lack some" if unsure else lacks
+
+
+def _advice_on(gaps: Mapping[str, Sequence[Gap]]) -> Iterator[str]:
+    """A gap of no length stands for the time before a first record, and no submission closes it."""
+    if dated := [gap for its_own in gaps.values() for gap in its_own if gap.from_s < gap.until_s]:
+        latest = minute_of(datetime.fromtimestamp(max(gap.from_s for gap in dated), UTC))
+        which = f"The latest of {len(dated):,} gaps" if len(dated) > 1 else "The gap"
+        yield f"{which} begins at {latest} UTC. If the logger has those rows, submit its file with --again."
+    if undated := [
+        name for name, its_own in gaps.items() if any(gap.from_s == gap.until_s for gap in its_own)
+    ]:
+        yield (
+            f"Rows from before the first record of {some_of(undated)} may be lost. To settle that, give each"
+            " deployment its `from` in the site file."
+        )
 
 
 def _notes(view: View, outlook: Outlook) -> Iterator[str]:

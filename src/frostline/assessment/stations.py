@@ -9,7 +9,7 @@ import numpy as np
 
 from frostline.drone.waits import LATE_S
 from frostline.sites import tables
-from frostline.sites.gaps import LATE, Gap, UnplacedGap
+from frostline.sites.gaps import LATE, Gap, UnplacedGap, may_lack_more
 from frostline.sites.history import History, Holdings
 from frostline.sites.series import Flag, has_a_slot
 from frostline.sites.stations import Station
@@ -61,10 +61,19 @@ class StationStatus(NamedTuple):
         return not (self.lacking or self.has_stopped or self.is_empty)
 
     @property
+    def counted_gaps(self) -> list[Gap]:
+        """The gaps that every view counts. The last rows of a stopped logger are not on their way."""
+        gaps = self.gaps if self.has_stopped or self.is_empty else self.lacking
+        return [gap for gap in gaps if gap.cause not in _NOTHING_LOST]
+
+    @property
     def records_lacking(self) -> int:
         """At least so many. A gap whose count is not known adds nothing."""
-        counted = self.gaps if self.has_stopped or self.is_empty else self.lacking
-        return sum(gap.records for gap in counted if gap.cause not in _NOTHING_LOST)
+        return sum(gap.records for gap in self.counted_gaps)
+
+    @property
+    def may_lack_more(self) -> bool:
+        return may_lack_more(self.counted_gaps)
 
     def with_lost(self, lost: Iterable[tuple[int, int]]) -> "StationStatus":
         """With gaps for the records that only the testbed knows to be lost, each as its mote and time."""

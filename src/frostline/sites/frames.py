@@ -11,6 +11,7 @@ from pandas.tseries.frequencies import to_offset
 
 from frostline.errors import UserError, how_to_install
 from frostline.sites import tables
+from frostline.sites.gaps import may_lack_more
 from frostline.sites.history import History, Holdings, doubts_of, history_of, unread_in
 from frostline.sites.periods import whole_means
 from frostline.sites.series import Flag, has_a_slot
@@ -56,7 +57,7 @@ class SiteData:
     def series(self, name: str) -> pd.DataFrame:
         """Corrected. A value that has any flag but `good` is NaN."""
         history = self._history(name)
-        for remark in tables.remarks_on([tables.station_row(history)]):
+        for remark in tables.remarks_on([tables.station_row(history)], may_lack_more(history.gaps)):
             self._warn(f"{remark}; see `site.gaps` and `site.flags`")
         return _frame(history, history.series.values)
 
@@ -108,7 +109,8 @@ class SiteData:
             raise UserError(f"to_xarray needs xarray; {how_to_install('analysis')}") from error
         places = self.stations[self.stations["kind"] == "borehole"]
         histories = list(map(self._history, places.index))
-        for remark in tables.remarks_on(map(tables.station_row, histories)):
+        lacks_more = any(may_lack_more(one.gaps) for one in histories)
+        for remark in tables.remarks_on(map(tables.station_row, histories), lacks_more):
             self._warn(f"{remark}; see `site.gaps` and `site.flags`")
         frames = [
             self.means(one.station.name, every) if every else _frame(one, one.series.values)

@@ -21,7 +21,7 @@ from frostline.drone.archive import Readings
 from frostline.drone.archive.sources import Account
 from frostline.drone.numbered import RIGHT_TO_S
 from frostline.formats import numbers
-from frostline.formats.probe import ProbeLayout
+from frostline.formats.probe import ProbeLayout, own_time_s
 from frostline.formats.reading import salt_of
 from frostline.sites.proven import DENSE, Logger, Lost, lost_records
 from frostline.sites.records import layouts_in
@@ -52,6 +52,15 @@ class Gap(NamedTuple):
 
 class UnplacedGap(Gap):
     """A gap whose lost records may be of any time in it, and not just of the declared interval's slots."""
+
+
+class UncountedGap(UnplacedGap):
+    """A gap whose `records` are only its empty slots. More rows than those may be lost in it."""
+
+
+def may_lack_more(gaps: Iterable[Gap]) -> bool:
+    """Whether the sum of these gaps' records is only the least that they lack."""
+    return any(isinstance(gap, UncountedGap) or not gap.records for gap in gaps)
 
 
 # A record of which anything came home. `first` and `last` are the places of its parts among the readings.
@@ -143,7 +152,7 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
         """If the logger was measuring faster than declared, lost rows may follow that record at once."""
         is_dense = (np.diff(times_s[max(slot - 1, 0) : slot + 3]) < DENSE * every_s).any()
         if is_dense and not found.cause.startswith("not_offered_then"):
-            return UnplacedGap(int(times_s[slot]) + 1, *found[1:])
+            return UncountedGap(int(times_s[slot]) + 1, *found[1:])
         return found
 
     if not len(times_s):
@@ -187,25 +196,25 @@ def with_proven_losses(
     `readings` are all of that mote's, and `start_s` is the survey's hour 0 in the sensor's time.
     """
     layouts = layouts_in(readings.payload)
-    intervals_s = {
-        other: one.every_s
-        for other, one in site.by_mote[deployment.mote]
-        if other is not station and one.meets(deployment)
-    }
+    beside = [pair for pair in site.by_mote[deployment.mote] if pair[1] is not deployment]
+    beside = [(other, one) for other, one in beside if one.meets(deployment)]
 
-    def of(stations: Iterable[Station]) -> NDArray[np.bool_]:
-        chosen = set(stations)
-        return np.isin(layouts, [one for one in np.unique(layouts) if site.by_layout.get(one) in chosen])
+    def given_by(owner: Station, one: Deployment) -> NDArray[np.bool_]:
+        return np.isin(layouts, [key for key, origin in owner.origins.items() if one.may_have_given(origin)])
 
     probes = [*site.probes, *(layouts_in([probe.pack([None] * len(probe.depths_m))]) if probe else ())]
     none = np.zeros(len(layouts), bool)
     are_profiles = np.isin(layouts, probes) if station.kind == "borehole" else none
-    # Stations that took turns on the mote are one sequence, since their times follow each other.
-    in_turn = of(site.stations.values()) & ~of(intervals_s)
-    own = Logger.of(readings, start_s, are_profiles, in_turn, deployment.every_s)
-    others = [Logger.of(readings, start_s, none, of([one]), every_s) for one, every_s in intervals_s.items()]
-    beside = (one for one in station.deployments if one.mote == deployment.mote and one.meets(deployment))
-    is_alone = not others and len(own.places) == len(layouts) and len(list(beside)) == 1
+    # Loggers that took turns on the mote are one sequence, since their times follow each other. But a row
+    # that one of them logged in this deployment's time, as in camp, says nothing of this logger.
+    is_known = np.isin(layouts, list(site.by_layout))
+    in_turn = is_known & ~deployment.covers(np.fromiter(map(own_time_s, readings.payload), float))
+    for pair in beside:
+        in_turn &= ~given_by(*pair)
+    are_records = in_turn | given_by(station, deployment)
+    own = Logger.of(readings, start_s, are_profiles, are_records, deployment.every_s)
+    others = [Logger.of(readings, start_s, none, given_by(*pair)) for pair in beside]
+    is_alone = not beside and bool((are_profiles | is_known).all())
     found = list(gaps)
     for lost in lost_records(account, readings, own, others):
         found = _with_loss(found, deployment, lost, due_s, is_alone)
@@ -231,7 +240,7 @@ def _with_loss(
         )
         is_counted &= sum(one.records for one in unexplained) < lost.records
     words = [lost.cause, *(word for one in within for word in one.cause.split())]
-    proven = UnplacedGap(
+    proven = (UnplacedGap if is_counted else UncountedGap)(
         int(from_s),
         int(max([until_s, *(one.until_s for one in within)])),
         max(listed, lost.records * is_counted),

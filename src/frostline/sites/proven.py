@@ -71,7 +71,8 @@ def lost_records(
 ) -> list[Lost]:
     """What `logger` lacks, the shortest stretch first. `others` are the other loggers on its mote.
 
-    A loss is not charged to a logger that keeps its interval if the other loggers have room for all of it.
+    A number does not say whose reading it was, so each loss is charged to every logger on the mote. Rows that
+    another logger has made good count for this one only once its own file has gone in again too.
     """
     if not len(logger.places):
         return []
@@ -81,8 +82,8 @@ def lost_records(
     by_step: dict[tuple[int, str], int] = defaultdict(int)
     for turn, count, cause in losses:
         step = own.step_at(turn)
-        for other in () if own.is_dense(step) else beside:
-            count -= other.absorb(turn, count)
+        for other in beside if own.was_offered_again(step) else ():
+            count -= other.make_good(turn, count)
         by_step[step, cause] += count
     for (step, cause), count in by_step.items():
         after_s, before_s = own.ends_s(step)
@@ -131,7 +132,7 @@ class _Timeline:
         self._times_s = np.concatenate([[-inf], logger.times_s[order], [inf]])
         self._parts = np.concatenate([[[0, 0]], logger.parts[order], [[0, 0]]])
         self._records_s = np.unique(logger.times_s)
-        self._absorbed: dict[int, int] = defaultdict(int)  # readings, by step
+        self._made_good: dict[int, int] = defaultdict(int)  # readings, by step
         self.parts_max = int(logger.parts.sum(axis=1).max()) + 1
 
     def step_at(self, turn: float) -> int:
@@ -155,11 +156,14 @@ class _Timeline:
         around_s = (self._records_s[max(place - 1, 0) : place + 2] for place in places)
         return any((np.diff(times_s) < DENSE * self._every_s).any() for times_s in around_s)
 
-    def absorb(self, turn: float, count: int) -> int:
-        """Charge up to `count` lost readings to this logger. Return how many it has room for at that turn."""
+    def was_offered_again(self, step: int) -> bool:
+        """Whether the mote has since taken the records at both ends of the step once more."""
+        later_s = self._times_s[step + 2 + self._parts[step + 1, 1] :]
+        return all(end_s in later_s for end_s in self.ends_s(step) if end_s > -inf)
+
+    def make_good(self, turn: float, count: int) -> int:
+        """Return how many of `count` readings, lost at that turn, this logger's later rows can stand for."""
         step = self.step_at(turn)
-        after_s, before_s = self.ends_s(step)
-        slots = round((before_s - after_s) / self._every_s) - 1 if 0 < before_s - after_s < inf else 0
-        room = max(slots, self.records_within(step), 0) * self.parts_max + self.parts_at_the_ends(step)
-        self._absorbed[step] += (charged := min(count, room - self._absorbed[step]))
-        return charged
+        home = max(self.records_within(step), 0) * self.parts_max + self.parts_at_the_ends(step)
+        self._made_good[step] += (found := min(count, home - self._made_good[step]))
+        return found

@@ -120,14 +120,14 @@ def name_correction(correction: Correction) -> str:
     return f"{correction.name}{name_span(correction)}{taken}: {each}"
 
 
-def remarks_on(station_rows: Iterable[Row]) -> Iterator[str]:
+def remarks_on(station_rows: Iterable[Row], may_lack_more: bool) -> Iterator[str]:
     rows = [dict(zip(STATIONS.split(","), row, strict=True)) for row in station_rows]
     if empty := [row for row in rows if not row["records"]]:
         yield f"NO DATA: {_named(empty)}"
     if unsure := [row for row in rows if row["gaps"] and not row["missing_records"]]:
         yield f"GAPS: records may be lacking in {_named(unsure)}"
     for title, key, what in (
-        ("GAPS", "missing_records", "records are lacking"),
+        ("GAPS", "missing_records", f"{'or more ' * may_lack_more}records are lacking"),
         ("FLAGGED", "flagged_values", "values are left out"),
     ):
         if some := [row for row in rows if row[key]]:
