@@ -32,6 +32,7 @@ The mote tells a visit two more things, in 6 bytes:
   That at first marked sound readings for five hours after the setting. The salts around a jump now exclude every boot that a visit has seen.
 - **That a flight which keeps its date had a right clock.** A wrong drone that sets one mote is never found out. In seed 108 one was found out and then cleared again, since half of the crystals were bad, and a reading fell outside its bounds.
   A flight that only its operator vouched for now bounds no time, once any mote's next visit has had to undo its setting. The flight's own date is still wrong in that seed: `clock_history.py` takes two motes that are out alike for evidence against the drone.
+- **That any run which a visit measures may be moved.** In aimed seed 6 a simulated clock stood still, which its mote cannot see, and right readings from before were moved by the whole stop. They were marked, but their stamps had been better. Only a daemon's runs, and those that their source doubted, are now moved.
 - **That a flight ends with its last report.** Later visits may bring shares, and readings from them were taken for stamped after they were fetched, and so proved nothing (the rest of A91).
 - **That the testbeds would follow by themselves.** A finished run is flown again from answer files, which have no clock, and the replay may stop before it meets the mote. So each flight's folder now keeps the errors that the run's own visits found.
 

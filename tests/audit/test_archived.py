@@ -125,9 +125,13 @@ def test_a_flight_over_other_motes_owes_no_fresh_date_before_its_window(tmp_path
 
 @pytest.fixture(scope="module")
 def skewed(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """Mote 2's clock steps once, and mote 3's steps further and then partly back."""
+    """Mote 2's clock steps once, mote 3's steps further and then partly back, and mote 4's stands still."""
     out, steps = tmp_path_factory.mktemp("skewed"), [(2.2, 2, 5), (2.1, 3, -6), (3.1, 3, 4)]
     faults = [{"at": at, "kind": "skew", "motes": [mote], "hours": hours} for at, mote, hours in steps]
+    faults += [
+        {"at": 4.5, "kind": "freeze", "motes": [4], "until": 5.5},
+        {"at": 4.5, "kind": "skew", "motes": [4], "hours": -1},
+    ]
     play_mesh(out, hours=9, fault=faults, flight=[{"at": 1.9}, {"at": 6}, {"at": 8.9}])
     return out
 
@@ -142,7 +146,7 @@ def test_a_finished_run_marks_just_the_times_that_its_visits_found_wrong(
     for one in found:
         earliest_s, latest_s = one.between_s or (one.at_s - 60, one.at_s + 60)
         assert earliest_s <= taken_s[one.reading] <= latest_s
-        assert not one.is_in_doubt or (one.mote in (2, 3) and taken_s[one.reading] < 6 * HOUR_S)
+        assert not one.is_in_doubt or (one.mote in (2, 3, 4) and taken_s[one.reading] < 6 * HOUR_S)
     assert any(one.is_in_doubt for one in found) and check_run(skewed)["A"].verdict == "kept"
 
 

@@ -441,10 +441,19 @@ class VisitClient:
         """As `_note_jump`, but on disk before the setting, whose reply may never come."""
         if was_wrong := self._note_jump((yield from self._as_found())):
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)  # it may have logged since
-            measured = Correction.of(told, *self._bracket_s)
+            measured = self._measured(told)
             self._context.rosters.clocks.note_correction(self.mote, measured, is_by_a_jump=True)
         self._context.keep_news(was_wrong)
         return was_wrong
+
+    def _measured(self, told: FreshnessReport) -> Correction:
+        """How far out the mote's newest stamps are.
+
+        Only a daemon sees its clock stand still. Any other mote's may have stopped after its readings, so a
+        stamp that it did not itself doubt is not moved.
+        """
+        is_trusted = self.report.life or told.run_salt & IN_DOUBT
+        return Correction.of(told if is_trusted else told._replace(run_readings=0), *self._bracket_s)
 
     def _note_jump(self, told: FreshnessReport) -> bool:
         """Return whether the mote's clock has been wrong since it was last set."""
@@ -465,7 +474,7 @@ class VisitClient:
         is_by_a_jump = was_wrong or clocks.was_lately_wrong(
             self.mote, earliest_s, self._context.survey.window_s
         )
-        has_news, measured = False, Correction.of(told, earliest_s, latest_s)
+        has_news, measured = False, self._measured(told)
         if is_by_a_jump or (told.run_readings and told.run_salt & IN_DOUBT):
             has_news = clocks.note_correction(self.mote, measured, is_by_a_jump)
         is_loose = was_wrong and latest_s - earliest_s > AGREES_WITHIN_S
