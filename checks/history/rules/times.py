@@ -93,7 +93,7 @@ def _offer_of(history, row):
 
 
 def _bounds(row):
-    return float(row["earliest"] or -inf), float(row["latest"] or inf)
+    return float(row.get("earliest") or -inf), float(row.get("latest") or inf)
 
 
 def _is_bounded(one, row):
