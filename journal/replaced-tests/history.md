@@ -13,6 +13,7 @@ New rules are not listed. They are in `checks/history/rules/` (`times.py`, `room
 | history: a second team's flight on co-processors | It could not find the emulator's socket, never took off, and nothing noticed. | It flies, and one that does not take off fails the run. | stricter |
 | history: `(a daemon was killed in mid-upgrade)`, a check of the load itself | A daemon had to die while `upgrade.img` existed. | The same, but after 0.4.0 or 0.5.0, whose flashes are not rewritten, a death at one of its first writes will do. | Changed after it failed. It could never hold for those releases. |
 | history: the boots of D34 | A daemon that died in mid-upgrade ended no boot, since it had never run long enough to take a reading. | Its death ends a boot like any other. After 0.5.0 such a daemon does take readings. | Changed after it failed. It had taken readings of two boots for consecutive ones. |
+| history: `D10 an hour stays complete` | A flight with a current quorum renewed the date of every hour that the flight before had. | It need not for an hour if that quorum needs a mote which a visit has found wiped since the hour began. | **Looser, after it failed,** as the manual now is. Promise 4 never owed this. C8 still owes the whole window, and a verdict that is three hours clear must still last. |
 
 ## The new fault `misread`
 No earlier record has this fault, so nothing that the rules used to judge is judged more gently. The older rules take it for damage, as they take `flip` and `blocks`:

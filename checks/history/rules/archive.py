@@ -121,8 +121,20 @@ def a_current_quorum_completes(history):
         owed = set(range(max(floor(at - survey.window), 0), floor(at) + 1)) - _fresh(flight)
         yield "C8 a current quorum makes the window complete", not owed, f"{flight.where}: not {sorted(owed)}"
         if before and before.has_landed and at - before.facts["at"] < survey.window:
-            lapsed = _fresh(before) - _fresh(flight)
+            current = [int(mote) for mote, state in flight.visits.items() if state == "current"]
+            found = sorted(_found_wiped(history, mote, flight) for mote in current)
+            since = found[survey.quorum - 1] if len(found) >= survey.quorum else -inf
+            lapsed = {hour for hour in _fresh(before) - _fresh(flight) if hour >= since}
             yield "D10 an hour stays complete", not lapsed, f"{flight.where}: hours {sorted(lapsed)}"
+
+
+def _found_wiped(history, mote, flight):
+    """The hour by which a visit had found its last wipe. It counts only for later hours (docs/data.md)."""
+    wipes = [loss["t1"] for loss in history.at("loss", mote, until=flight.t1) if loss["how"] == "wipe"]
+    visits = (
+        one for one in history.launched if wipes and one.t1 > wipes[-1] and one.state_of(mote) != "silent"
+    )
+    return next((one.h1 for one in visits), -inf)
 
 
 RULES = (
