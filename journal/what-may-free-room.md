@@ -128,7 +128,7 @@ The new tables add about 500 bytes to the RAM at its caps.
 ## What is left
 This is as of format 10.
 
-- A mote with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it.
+- A mote with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it. On a daemon whose uptime was right, 0.5.0 did not.
 - A window within 5% of the longest misses pages at half the load, if flights are a whole window apart. This stays open as S20.
 - With no flights, a light load fills the flash in the end, and pages then wait. Its history looks just like a full load under fast clocks.
 - A slow clock only puts erasure off. So does an outage across which the hardware clock stood still.

@@ -9,7 +9,7 @@ Promise 3 no longer lets a reading expire, and the uptime is no witness for shar
 | `mote/test_clock`, `mote/test_set_back`, `drone/test_paused_drone` | They assert that nothing is erased, also after the window, and that a flight then frees room | They asserted an expiry after the window |
 | `mote/test_ages`, `device/test_ages_across_restarts`, `known/test_motes`, `mote/test_evidence`: `test_readings_that_two_visits_show…`, `mote/test_bad_blocks`: `test_an_unread_newest_segment_does_not_set_the_stores_time_back` | Removed | They timed an expiry, or the readings' own clock. Both are gone |
 | `device/test_aging` | Rewritten: rates from 0 to 30, steps and restarts erase nothing, and a notice is of no reading after a rollback | It timed an expiry by the uptime |
-| `mote/test_evidence`: `test_with_any_restarts_and_clock…` | The mote has no uptime, but the count and a flight every five hours. It also runs at 20 times the rate, and checks every unfetched reading each hour | The uptime and expiry are gone |
+| `mote/test_evidence`: `test_with_any_restarts_and_clock…` | The mote has no uptime, but a flight every five hours. Its k is the 60 readings an hour that it is offered, and not 4. It also runs at 20 times the rate, and checks every unfetched reading each hour | The uptime and expiry are gone. With k = 4 and clocks 3 or 20 times too fast, pages of the window went: promise 2 excepts a load over k, and only the uptime had covered it |
 | the cases with `trust_clock` in `mote/test_evidence`, `test_hearsay`, `test_aged_store`, `test_keeping`, `test_losing_blocks`, `store/test_refill` and `test_erasure` | The count or the visits show the age. Cases that differed only by the uptime are gone | Likewise |
 | `mote/test_source`, `test_told_fates`, `test_keeping`, `test_aged_store`, `test_bad_blocks`, `store/test_thin_mote`, `test_short_records`, `test_moves`, `test_erasure`, `device/test_fates`, `upgrade/test_full_flashes`: the tests of expiry | A flight takes the place of the wait. The order is that of the new promise | The promise changed |
 | `store/test_thin_mote`: the power cuts on a full mote | It logs 2,300 readings before the flight, for 2,700, and then fills up. The cuts are twice as far apart | Old pending readings now count against the limit, and a reading takes two writes |
@@ -33,3 +33,4 @@ Promise 3 no longer lets a reading expire, and the uptime is no witness for shar
 | `drone/test_flights_on_time`: `test_covers_join_though_the_flash_holds_less…` | The last flight is at hour 122, for 120. All assertions are the same | Fetched readings now make way first, so the flash kept shares from hour 39.97, and the test needs it to have none before hour 40 |
 | `mote/test_room`: `test_an_upload_to_a_full_window…[all]` | Its mark is off, and it asks for 99% | It passes. S10 keeps its row and two other tests |
 | `micro/scripts/store.py`, `micro/store_mote.py` | The made-up readings all have one source | A real mote's do. Those of another source take no mark, and their lone flags no longer count |
+| `fuzz/streams.py`: `_headers` | It erases the block itself, which `open_block` used to do. The images are the same but for the probe | The store no longer opens a block that has entries |

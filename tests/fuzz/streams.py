@@ -250,6 +250,7 @@ def _headers(rng: random.Random, real: Snapshot) -> Snapshot:
     chip = Chip(flash, FLASH_BYTES, print)
     for block in rng.sample(range(len(real)), rng.choice([1, 1, 3, 3, 60, len(real)])):
         number, stamp_s, note = (integer(rng, [0, 3]) % 2**31 for _ in range(3))
+        flash.erase(block)
         chip.open_block(block * BLOCK_BYTES, Header(rng.randrange(5), number, bytes(4), stamp_s, note))
     return flash.snapshot()
 

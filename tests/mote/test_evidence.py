@@ -18,7 +18,7 @@ from tests.support.mote_host import MARGIN_S, MoteHost, fetch_from
 from tests.support.seasons_on_a_desk import started
 from tests.support.stored import MANY_BATCHES, SUM, blocks_of, lose, pages_on, registers_of, store_page
 
-SHORT = Survey("short", 4, 4, "guided", bytes(32), 6, 3, 2).config_of(0)
+SHORT = Survey("short", 4, 60, "guided", bytes(32), 6, 3, 2).config_of(0)
 
 
 @pytest.mark.parametrize("down_s", [1, 700, 5 * HOUR_S, -HOUR_S])
@@ -34,7 +34,7 @@ def test_no_restart_puts_a_reading_in_the_future(host, down_s, loses_state):
 
 
 class Season:
-    """A lone mote with little room. It is offered more readings and pages than fit."""
+    """A lone mote with little room. It is offered k readings an hour, and more pages than fit."""
 
     def __init__(self, rate, resumes):
         self.rate, self.resumes = rate, resumes
@@ -56,9 +56,6 @@ class Season:
             with suppress(Refused):
                 self.taken.add(self.host.offer())
             if self.up_s % HOUR_S == 0:
-                state = self.host.mote.state
-                state.store.note_fresh(SHORT.readings_per_hour, state.now_s)
-                state.store.save_marks()
                 with suppress(NoRoom):
                     store_page(self.host.mote, name := RoundName(self.up_s // 60, 0), 30)
                     self.pages[name] = self.true_s

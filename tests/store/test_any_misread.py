@@ -258,7 +258,7 @@ def test_no_probe_lands_inside_a_newest_reading_that_a_misread_cuts_short(
         logger.check()
 
 
-@pytest.mark.parametrize("way", [one for one in WAYS if one not in ("stale", "flips")])
+@pytest.mark.parametrize("way", WAYS)
 def test_nor_do_settings_that_took_no_mark_come_back_while_all_that_replaced_them_is_hidden(way):
     host = MoteHost(flash := Misread(deployed()))
     for epoch in 1, 2:

@@ -251,7 +251,10 @@ class Chip:
     def reads_truly(self, place: int) -> bool:
         with suppress(BadBlock):
             address = self.address_of(place, 0)
-            return self._probe(address) or self.is_empty(address)
+            is_unused = self.read(address + 1, ROOM_START) == b"\xff" * ROOM_START
+            return (self._probe(address) or self.is_empty(address)) and (
+                is_unused or self._is_steady(address)
+            )
         return False
 
     def pass_over(self, place: int) -> bool:

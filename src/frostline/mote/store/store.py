@@ -313,6 +313,7 @@ class Store:
         """The last round was offered so many that no earlier one was."""
         self.ages.advance(now_s)
         self.ages.note_fresh(readings)
+        self.marks.pages_note = self.pages.note
         excused = self.marks.excused_bytes + self.room.excused_bytes(readings)
         self.marks.excused_bytes = min(excused, self._page_bytes())
 
