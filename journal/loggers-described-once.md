@@ -31,7 +31,7 @@ The description, its questions and `--column` are new, and cost about 250.
 - **A cut in a column with no fixed decimals is no longer caught as a spike.** 0.5.0 named a `-1` among `-12.7`, and for the same reason a true `-9` among `-9999`. The column is now called "not checked for cuts".
 - **A title that was heeded is now passed over.** A zone is then asked for, so nothing is wrong. But metres and °C are defaults, which a plain table needs. Two checks stand in, and neither reads a title:
   whole numbers that would fit the survey as centimetres too are asked about, and so are values whose median is above 20. Ground below 20 °F with no unit still passes for °C.
-- Downloads that were joined, and differ only in their titles, are read as one.
+- Downloads that were joined, and differ only in their titles, are read as one. Both of these costs were wrong values, and [were mended later](real-files.md).
 - More files get a question: those with a second column of times, and long tables with a column of sensors' names.
 
 ## Wrong guesses

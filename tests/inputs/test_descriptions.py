@@ -193,7 +193,12 @@ def test_a_described_file_that_is_cut_at_any_byte_changes_no_value(tmp_path, sha
 
 @pytest.mark.parametrize(
     ("extra", "ignored", "is_refused"),
-    [("Air", [], True), ("T3", [], True), ("T3", None, True), ("Air", None, False), ("BattV", [], False)],
+    [
+        *((extra, [], True) for extra in ("Air", "T3")),
+        *((extra, None, True) for extra in ("T3", "t_3", "Soil_150cm", "1.5")),
+        ("Air", None, False),
+        ("BattV", [], False),
+    ],
 )
 def test_an_undeclared_column_is_refused_or_else_named(tmp_path, extra, ignored, is_refused) -> None:
     text = f"time,T1,{extra},T2\n2025-08-01T06:00Z,1,2,3\n"
@@ -223,11 +228,12 @@ def test_columns_with_one_heading_are_numbered(tmp_path) -> None:
     "header", ["time,1,2,5", "Tag,1,2,5", "Date (m/d/y)/Depth,1,2,5", "time,T_1m,T_2m,T_5m"]
 )
 @pytest.mark.parametrize("rows", [1, 3])
-def test_titles_never_matter(tmp_path, header, rows) -> None:
+def test_titles_never_matter_to_a_described_logger(tmp_path, header, rows) -> None:
+    told = Told(ALASKA, unit="C", in_site_file=True)
     text = f"{header}\n" + "".join(f"2025-01-1{day} 06:00,1.5,-1,-2\n" for day in range(rows))
     for seed in range(300):
         titles = (rng := Random(seed)).sample(TITLES, rng.randint(1, 3))
-        found = read(tmp_path, "\n".join([*titles, text]), Told(ALASKA))
+        found = read(tmp_path, "\n".join([*titles, text]), told, (1, 2, 5))
         assert (found.channels, found.faults) == ([1, 2, 5], []), titles
         assert [(time.astimezone(UTC).hour, values) for time, _, values in found.rows] == [
             (15, [1.5, -1, -2])

@@ -106,9 +106,9 @@ class LoggerFile:
             self._logged = self._read(path, self._lines)
         except Undescribed as error:
             tell(f"{_TO_DESCRIBE}\n" + "\n".join(f"  {line}" for line in error.proposal))
-            also = (
-                f". Also, {error.fault}, or give --skip-bad-rows" if error.fault and not skip_bad_rows else ""
-            )
+            also = f". Also, {error.fault}{', or give --skip-bad-rows' * error.has_rows}"
+            if not error.fault or (skip_bad_rows and error.has_rows):
+                also = ""
             raise UserError(f"{error}{also}") from error
         if (faults := self._logged.faults) and not skip_bad_rows:
             others = f" (and {len(faults) - 1:,} more)" if len(faults) > 1 else ""

@@ -18,6 +18,7 @@ from frostline.inputs.loggers.description import Told, bare, named, quoted
 from frostline.inputs.loggers.labels import Labels, has_words, is_a_label
 from frostline.inputs.loggers.table import HEADER, Table
 from frostline.inputs.loggers.time_columns import timelike
+from frostline.inputs.loggers.titles import ask_about_parts, fahrenheit_in, lengths_in
 from frostline.inputs.loggers.units import (
     LENGTHS,
     TEMPERATURES,
@@ -109,11 +110,20 @@ def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]
     if told.field_units:
         return channels
     counts, cause, depths_m = Counter(one.depth_m for one in channels), "", told.depths_m
+    numbers = {value_in(one.name) for one in offers if one.is_bare and one.depth_m}
+    doubts = [text for text in table.other_text() if numbers and lengths_in(text, numbers)]
+    # No other unit could turn a file's numbers into just those that its own deployment lists in metres.
+    is_described = told.depths is not None or (told.in_site_file and counts.keys() == set(depths_m))
+    if numbers & {value_in(one.name) for one in channels}:
+        ask_about_parts(table.titles, lambda title: lengths_in(title, numbers), "unit of depth", questions)
     if told.depths is not None and not has_an_order:
         cause = "its depths fall or are negative, so a list of them could be in either order"
     elif told.depths is not None and not fits:
         given_as = "`columns` in the site file" if told.in_site_file else "--depths"
         cause = f"{given_as} has {len(told.depths)} entries for its {len(offers)} columns"
+    elif doubts and not is_described and any(one.is_bare and one.depth_m for one in channels):
+        cause = f"its depths name no unit, and {doubts[0]!r:.80} may name one"
+        channels = [one._replace(depth_m=None) if one.is_bare else one for one in channels]
     elif unknown := [one.name for one in channels if one.depth_m is None]:
         cause = f"`{unknown[0]:.60}` names no depth"
     elif told.depths is None and _may_be_centimetres(channels, depths_m):
@@ -155,8 +165,8 @@ def _how_to_give_depths(channels: list[Channel], offers: list[Channel], told: To
 def _by_name(table: Table, offers: list[Channel], told: Told, questions: list[str]) -> list[Channel]:
     """A description that has `ignore` is complete, so any other column of values is refused.
 
-    One without it need not name the logger's other instruments, but a further sensor of the same string, as
-    `T3` beside `T1`, is refused too.
+    One without it need not name the logger's other instruments, but a further sensor of the same string is
+    refused too. That is one whose heading states a depth, or is like another's, as `T_3` is like `T1`.
     """
     given_as = "`columns` in the site file" if told.in_site_file else "--column"
     places, channels = {bare(one.name): one.place for one in offers}, []
@@ -166,13 +176,13 @@ def _by_name(table: Table, offers: list[Channel], told: Told, questions: list[st
             Channel(name, place, None, its) if isinstance(its, str) else Channel(name, place, its)
         )
     declared = set(map(bare, [*(told.by_heading or ()), *told.of_others, *(told.ignored or ())]))
-    strings = {_without_numbers(one.name) for one in channels}
+    strings = {_letters_of(one.name) for one in channels}
     undeclared = [
         one.name
         for one in offers
         if bare(one.name) not in declared
         and not one.has_words
-        and (told.ignored is not None or _without_numbers(one.name) in strings)
+        and (told.ignored is not None or one.depth_m is not None or _letters_of(one.name) in strings)
     ]
     if undeclared:
         questions.append(
@@ -182,8 +192,8 @@ def _by_name(table: Table, offers: list[Channel], told: Told, questions: list[st
     return channels
 
 
-def _without_numbers(name: str) -> str:
-    return re.sub(r"[\d.,]+", "0", bare(name))
+def _letters_of(name: str) -> str:
+    return re.sub(r"[\W\d_]", "", bare(name))
 
 
 def temperature_units(
@@ -191,7 +201,7 @@ def temperature_units(
 ) -> list[str | None]:
     """C, F or K for each channel, or None while that is open.
 
-    With no word of a unit the values are in °C, unless their names or their size leave a doubt.
+    With no word of a unit the values are in °C, unless their size or any other text leaves a doubt.
     """
     letters = letters_in([table.headings[one.place] for one in channels])
     stated = [
@@ -201,6 +211,8 @@ def temperature_units(
     ]
     clear = [min(one) if len(one) == 1 and one.keys() <= TEMPERATURES else None for one in stated]
     others = {unit: one.name for unit, one in zip(clear, channels, strict=True) if unit}
+    if None in clear:
+        ask_about_parts(table.titles, fahrenheit_in, "unit", questions)
     if told.unit:
         is_for_the_rest = None in clear and told.unit in {"C", *others}
         for unit in [] if is_for_the_rest else sorted(others.keys() - {told.unit})[:1]:
@@ -219,6 +231,12 @@ def temperature_units(
     hints = [one.name for one in unstated if names_another_unit(table.headings[one.place], "C")]
     doubts += (
         f"`{name:.60}` may name a unit other than °C" for name in hints + labels.hints * bool(unstated)
+    )
+    in_fahrenheit = [name for at, name in enumerate(table.names) if "F" in _stated(table, at, (), letters)]
+    doubts += (f"`{name:.60}` is in F, and others name no unit" for name in in_fahrenheit if unstated)
+    texts = table.other_text() if unstated else []
+    doubts += (
+        f"its values name no unit, and {one!r:.80} may name one" for one in texts if fahrenheit_in(one)
     )
     # While depths are open, so is which of the columns will be taken.
     is_open = any(one.depth_m is None for one in channels)
@@ -257,6 +275,10 @@ def check_fields(
         unit = unit_spelt(declared := (told.field_units or {})[one.field])
         stated = _stated(table, one.place, labels.units + labels.lengths * (unit in LENGTHS), letters)
         others = [words for its, words in stated.items() if its != unit]
+        if not stated:
+            ask_about_parts(
+                table.titles, lambda one: fahrenheit_in(one) | lengths_in(one, ()), "unit", questions
+            )
         is_trusted = told.trust_units or told.unit == unit
         mend = (
             f"and the site file has `{one.field}` in {declared}, so give this column a field in its own unit"

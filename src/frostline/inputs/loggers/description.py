@@ -57,12 +57,15 @@ class Undescribed(UserError):
     """A file leaves questions open. The message asks them all.
 
     `proposal` is the lines of a description, and `fault` names the first row that cannot be read, if any.
+    `has_rows` says whether some other row can be.
     """
 
-    def __init__(self, path: Path, questions: Iterable[str], keys: Mapping[str, object], fault: str) -> None:
+    def __init__(
+        self, path: Path, questions: Iterable[str], keys: Mapping[str, object], fault: str, has_rows: bool
+    ) -> None:
         super().__init__(f"{path}: {'. Also, '.join(dict.fromkeys(questions))}")
         self.proposal = [f"{key} = {_as_toml(value)}" for key, value in keys.items() if value is not None]
-        self.fault = fault
+        self.fault, self.has_rows = fault, has_rows
 
 
 def bare(heading: str) -> str:

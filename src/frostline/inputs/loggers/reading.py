@@ -26,14 +26,17 @@ from frostline.inputs.loggers.times import (
     came_twice,
     in_zone,
     interval_among,
+    is_never_a_time,
     names_a_zone,
     read_times,
 )
+from frostline.inputs.loggers.titles import ask_about_parts
 from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius, without_degrees
-from frostline.inputs.loggers.zones import contradicts, stated_in
+from frostline.inputs.loggers.zones import contradicts, mentioned_in, stated_in
 from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 from frostline.inputs.text import read_text
 
+_DAYS_MAX = 100_000  # that a spreadsheet counts, from 1900
 _UNIT_NAMES: dict[str | None, str] = {"C": "°C", "F": "°F", "K": "kelvin"}
 _HOW_ZONED = (
     "the offset that the logger's clock keeps all year, such as UTC or UTC-9, or as a place if it follows"
@@ -105,7 +108,8 @@ class _Reader:
         faults = [f"{table.path}: line {line}: {self._faults[line]}" for line in sorted(self._faults)]
         if self._questions:
             fault = next(iter(faults), "").removeprefix(f"{table.path}: ")
-            raise Undescribed(table.path, self._questions, self._proposal(), fault)
+            has_rows = any(line.number not in self._faults for line in lines)
+            raise Undescribed(table.path, self._questions, self._proposal(), fault, has_rows)
         if table.rows:
             self._note_the_columns()
         rows = self._in_celsius(timed)
@@ -217,9 +221,10 @@ class _Reader:
         written, zone = self._written([line.time for line in lines], times)
         which = f"`{table.names[times[0]]:.50}`" if times[0] else "the first column"
         read = [(time, line) for time, line in zip(written, lines, strict=False) if time]
-        for time, line in zip(written, lines, strict=False):
-            if not time:
-                cause = ", which may be a spreadsheet's count of days" if number_in(line.time) else ""
+        for at, line in enumerate(lines):
+            if not written[at] if written else is_never_a_time(line.time):
+                is_a_count = 0 < (number_in(line.time) or 0) < _DAYS_MAX
+                cause = ", which may be a spreadsheet's count of days" * is_a_count
                 fault = f"{which} is no time, but {line.time!r:.40}{cause}; write it as 2026-08-01T14:00"
                 self._faults.setdefault(line.number, fault)
         if max(times) > max(self._places):
@@ -284,6 +289,8 @@ class _Reader:
         )
         stated, option = stated_in(words), told.option("zone")
         zone = told.zone or stated
+        if not stated:
+            ask_about_parts(table.titles, mentioned_in, "zone", self._questions)
         if told.zone and contradicts(words, told.zone, times):
             mend = f"leave out {option}" if stated else f"give {option} the zone that it means"
             self._questions.append(

@@ -1,7 +1,7 @@
 """A logger's file as a table: its header, any rows of units below that, and its rows.
 
-Titles above the header and remarks among the rows are passed over, whatever they say. Every other line is a
-row, or is named as `broken`.
+Titles above the header and remarks among the rows are kept apart, as text. Every other line is a row, or is
+named as `broken`.
 """
 
 import re
@@ -43,6 +43,8 @@ class Table:
     rows: list[Record]
     unended: int  # the number of a last line that has no line break, or 0
     broken: dict[int, str]  # why each other line is no row
+    titles: dict[int, list[str]]  # of each download that the file holds, by the line of its header
+    remarks: list[str]
     is_toa5: bool = False
     grouping: Callable[[], str] = lambda: ","  # finds the mark that may set off thousands
     names: list[str] = field(init=False)  # the headings, with a number after those that occur twice
@@ -61,6 +63,10 @@ class Table:
     def column(self, at: int) -> list[str]:
         """The cells of the sample that are not empty."""
         return [cell for cells in self.sample for cell in cells[at : at + 1] if cell]
+
+    def other_text(self) -> list[str]:
+        """The titles and remarks, each once."""
+        return list(dict.fromkeys(chain(*self.titles.values(), self.remarks)))
 
     def mostly(self, at: int, holds: Callable[[str], object]) -> bool:
         return 2 * sum(map(bool, map(holds, self.column(at)))) >= max(len(self.sample), 1)
@@ -127,9 +133,11 @@ def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequen
     after = [one for one in head[at + 1 :] if not _is_remark(one.cells)]
     below = [one.cells for one in takewhile(lambda one: _is_of_units(one.cells, date), after)]
     below = below[:2] if is_toa5 else below  # its units, and how each value was processed
+    titles, remarks = {head[at].line: [_text_of(one.cells) for one in head[:at]]}, list[str]()
     body = _rows(
         chain((one for one in head[at + 1 :] if one not in after[: len(below)]), records),
-        head[:at],
+        titles,
+        remarks,
         [headings, *below],
         date,
         path,
@@ -146,6 +154,8 @@ def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequen
         without_run_ons(list(body), date, len(headings), broken),
         len(lines) if lines[-1] else 0,
         broken,
+        titles,
+        remarks,
         is_toa5,
         lambda: grouping_mark(records_of(lines, separator, path), separator),
     )
@@ -237,14 +247,19 @@ def _has_units(cells: list[str], date: int) -> bool:
 
 
 def _rows(
-    records: Iterator[Record], titles: list[Record], header: list[list[str]], date: int, path: Path
+    records: Iterator[Record],
+    titles: dict[int, list[str]],
+    remarks: list[str],
+    header: list[list[str]],
+    date: int,
+    path: Path,
 ) -> Iterator[Record]:
     """The lines that are meant as rows. `header` has the headings and the rows of units.
 
     Downloads that were joined repeat their header, and may have other titles above it. Under any other
-    header the columns may mean something else, so that refuses the file.
+    header the columns may mean something else, so that refuses the file. Their titles are added to `titles`.
     """
-    header, known = list(map(_trimmed, header)), [_trimmed(one.cells) for one in titles]
+    header, known = list(map(_trimmed, header)), set(chain(*titles.values()))
     between: list[Record] = []  # the lines since the last row
     for record in chain(records, [None]):
         if record and not _has_a_date(record.cells, date):
@@ -256,12 +271,15 @@ def _rows(
             below = [cells for cells in texts[again:] if cells == header[0] or not _is_remark(cells)]
             if list(takewhile(lambda cells: _is_of_units(cells, date), below[1:])) != header[1:]:
                 raise _another_header(path, between[again].line)
+            titles[between[again].line] = [_text_of(cells) for cells in texts[:again] if cells not in header]
         for at, (one, cells) in enumerate(zip(between, texts, strict=True)):
-            if cells in header or cells in known or (at < again and not cells[0][:1].isdecimal()):
+            if cells in header or _text_of(cells) in known or (at < again and not cells[0][:1].isdecimal()):
                 continue
             if record and _is_a_header(cells, header, date, len(_trimmed(record.cells))):
                 raise _another_header(path, one.line)
-            if not _is_remark(cells):
+            if _is_remark(cells):
+                remarks.append(_text_of(cells))
+            else:
                 yield one
         between = []
         if record:
@@ -306,11 +324,15 @@ def _without_details(rows: Iterator[Record], width: int) -> Iterator[Record]:
 
 def _is_remark(cells: list[str]) -> bool:
     """A line with a value or a unit after its first cell is never a remark, but for FG2's in <brackets>."""
-    if not _REMARK.fullmatch(text := ", ".join(filter(None, cells))):
+    if not _REMARK.fullmatch(text := _text_of(cells)):
         return False
     later = list(filter(None, cells))[1:]
     is_a_row = _numbers_in(later) or any(map(is_missing, later))
     return text.startswith("<") or not (is_a_row or (later and all(map(is_a_unit, later))))
+
+
+def _text_of(cells: list[str]) -> str:
+    return ", ".join(filter(None, cells))
 
 
 def _trimmed(cells: list[str]) -> list[str]:

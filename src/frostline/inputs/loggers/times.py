@@ -47,6 +47,11 @@ def begins_as_a_date(cell: str) -> bool:
     return bool(_BEGINS_AS_A_DATE.match(cell))
 
 
+def is_never_a_time(cell: str) -> bool:
+    """Whether what follows its date is no time of day, whichever order that date has."""
+    return bool((found := _WRITTEN.fullmatch(cell)) and not _time_on(datetime(2000, 1, 1), found))
+
+
 def names_a_zone(cell: str) -> bool:
     return bool(re.search(r":\d\d.*([-+−]\d|UTC|GMT|Z)", cell))
 

@@ -73,6 +73,15 @@ def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime]) -> bool:
     return False
 
 
+def mentioned_in(title: str) -> set[str]:
+    """All that a title says of zones, in a form by which two titles can be compared."""
+    if re.search(r"zone|\btz\b|(utc|gmt).?offset", title, re.IGNORECASE):
+        return {title}
+    zones, rest = _zones_in(title)
+    words = {one for one in re.findall(r"\b[A-Z]{3,5}\b", rest) if _GERMAN.get(one, one) in _abbreviations()}
+    return {*map(str, zones), *words, *(one[0] for one in _BARE_OFFSET.finditer(rest) if zones)}
+
+
 def may_mean(abbreviation: str, time: datetime) -> bool:
     """Whether the time's zone then has this abbreviation, or is an offset that the abbreviation can mean."""
     if isinstance(time.tzinfo, timezone):

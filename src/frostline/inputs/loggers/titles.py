@@ -1,0 +1,58 @@
+"""What a file's titles and remarks mention. They never give an answer, but they can raise a question.
+
+A mention stops a default, which is °C or metres, from being applied. It also shows that downloads which were
+joined may differ in their unit or zone.
+"""
+
+import re
+from collections.abc import Callable, Collection, Iterable, Sequence
+
+from frostline.inputs.loggers.units import unit_spelt
+from frostline.inputs.tables import number_in
+
+# Kelvin need no search, since no such value passes for °C.
+_FAHRENHEIT = re.compile(r"fahrenh|℉|(?:[°º˚\ufffd*] ?|deg(?:rees?)?[ _.]*|temp)f(?![a-z])", re.IGNORECASE)
+_LETTER_F = re.compile(r"(?<![^\W_])o?F(?![^\W_])")
+_OF_VALUES = re.compile(r"temp|unit|einheit|valu|data|reading|\bt\b|^o?f(, o?f)*$", re.IGNORECASE)
+_LENGTH = re.compile(
+    r"(?P<number>\d+(?:\.\d+)?)?[ _,]*(?<![^\W\d_])(?<!\b[yhd]{2}[-/:.])(?<!yyyy[-/.])"  # not of yyyy-mm-dd
+    r"(?P<unit>[cdm]m|см|ft|feet|foot|inch(?:es)?|(?:[cz]enti|de[cz]i|milli)m\w+"
+    r"|(?<=[(\[])in(?=[)\]])|in(?=$|[.,;]))(?![^\W\d_]|[-/:.][yds]{2})",
+    re.IGNORECASE,
+)
+
+
+def fahrenheit_in(title: str) -> set[str]:
+    """An F alone counts only in a title that speaks of the values, and so not in `Site F`."""
+    is_named = _FAHRENHEIT.search(title) or (_LETTER_F.search(title) and _OF_VALUES.search(title))
+    return {"F"} if is_named else set()
+
+
+def lengths_in(title: str, depths: Collection[float | None]) -> set[str]:
+    """The units of length but metres that could be those of `depths`, which are numbers alone.
+
+    A unit that follows any other number is that number's, as in `casing 50 mm`.
+    """
+    found = _LENGTH.finditer(title)
+    return {
+        unit_spelt(one["unit"]) for one in found if not one["number"] or number_in(one["number"]) in depths
+    }
+
+
+def ask_about_parts(
+    parts: dict[int, Sequence[str]],
+    mentioned: Callable[[str], Iterable[str]],
+    what: str,
+    questions: list[str],
+) -> None:
+    """Asks for joined downloads one at a time, if their titles differ in what they mention.
+
+    `parts` has the titles of each download, by the line of its header.
+    """
+    if len(parts) > 1:
+        said = {line: {one for title in titles for one in mentioned(title)} for line, titles in parts.items()}
+        if others := [line for line, own in said.items() if own != said[min(said)]]:
+            questions.append(
+                f"the titles above line {others[0]} may name another {what} than the first ones, so give each"
+                " part as a file"
+            )
