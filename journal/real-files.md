@@ -57,6 +57,8 @@ The rewrite had left three known wrong values, which 0.5.0 caught. Cold ground i
 
 Joined downloads are compared by what their titles mention, and only in what the headings leave open. No description settles that, since one zone cannot be right for both parts.
 
+A review then found a fourth: a column `utc_offset` in minutes or seconds, or with no sign, was no longer compared with the zone. It is again, in each of those meanings. TOMST's column of zones counts quarters of an hour and does not apply to its times, so it must be ignored if it is headed `tz`.
+
 ## Columns that a description lacks
 To refuse them all would break the example site file of 0.5.0, whose boreholes TH-02 to TH-04 do not list `AirT_Avg` or `Snow`. So that still needs `ignore`, which every printed description has.
 Without it, two more kinds are now refused: a heading that states a depth, and one that differs from a declared one only in digits and punctuation.

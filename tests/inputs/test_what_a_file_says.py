@@ -19,7 +19,7 @@ ROW = "2025-01-01 06:00,1"
         (f"Site time (America/Anchorage),0\n{ROW}", ["UTC-9", "America/Anchorage"]),
         (f"time AKST (UTC-9),0\n{ROW}", ["UTC-9", "America/Anchorage"]),
         (f"time (UTC+1 in winter and UTC+2 in summer),0\n{ROW}", ["Europe/Oslo"]),
-        *((f"time,0,utc_offset\n{ROW},{cell}", ["UTC-3"]) for cell in (-3, -3.0)),
+        *((f"time,0,utc_offset\n{ROW},{cell}", ["UTC-3"]) for cell in (-3, -3.0, 3, -180, -10800)),
     ],
 )
 def test_a_zone_in_unclear_words_is_asked_for_and_only_that_one_is_taken(tmp_path, text, zones) -> None:

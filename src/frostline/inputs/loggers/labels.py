@@ -48,6 +48,7 @@ class Labels:
     ) -> None:
         self.questions: list[str] = []
         self.zones: list[str] = []  # the words of each column of zones
+        self.offsets: dict[str, float] = {}  # the number in each column of zones that has one
         self.units: list[str] = []  # the words of each column that is headed as the values' unit
         self.lengths: list[str] = []  # the units of length in any column
         self.hints: list[str] = []  # the headings of other columns that hold a unit of temperature but °C
@@ -68,6 +69,8 @@ class Labels:
                 self.zones.append(
                     f"offset {first.removesuffix('.0')}" if value_in(first) is not None else first
                 )
+                if (offset := value_in(first)) is not None:
+                    self.offsets[table.names[at]] = offset
             elif first and units <= LENGTHS:
                 self.lengths.append(first)
             elif first and _OF_THE_VALUES_UNIT.fullmatch(heading):

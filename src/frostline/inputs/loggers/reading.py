@@ -13,7 +13,7 @@ from frostline.formats.probe import DEPTHS_MAX, is_error_code
 from frostline.inputs.loggers import columns
 from frostline.inputs.loggers.channels import check_fields, chosen, offered, temperature_units
 from frostline.inputs.loggers.cuts import cut_times
-from frostline.inputs.loggers.description import OPEN, Told, Undescribed, named
+from frostline.inputs.loggers.description import OPEN, Told, Undescribed, named, quoted
 from frostline.inputs.loggers.labels import Labels, is_a_label
 from frostline.inputs.loggers.last_values import LastValues
 from frostline.inputs.loggers.long_form import Line, depths_offered, gathered, long_form, with_depths
@@ -32,7 +32,7 @@ from frostline.inputs.loggers.times import (
 )
 from frostline.inputs.loggers.titles import ask_about_parts
 from frostline.inputs.loggers.units import CONVERTED_DECIMALS, celsius, without_degrees
-from frostline.inputs.loggers.zones import contradicts, mentioned_in, stated_in
+from frostline.inputs.loggers.zones import contradicts, may_be_offset, mentioned_in, stated_in
 from frostline.inputs.tables import Record, doubt_of_thousands, number_in
 from frostline.inputs.text import read_text
 
@@ -302,6 +302,12 @@ class _Reader:
             self._questions.append(
                 f"its times state no zone in a known form, so give {option}, as {_HOW_ZONED}"
             )
+        for name, number in self._labels.offsets.items():
+            if zone and not may_be_offset(number, zone, times):
+                self._questions.append(
+                    f"`{name:.60}` is {number:g}, which is not {zone}, so give {option} the zone that it"
+                    f" means, or if it is not the offset of these times, add {quoted('ignore', [name])}"
+                )
         self._keys["zone"] = str(zone or stated or OPEN)
         return zone
 

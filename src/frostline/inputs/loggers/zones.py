@@ -73,6 +73,17 @@ def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime]) -> bool:
     return False
 
 
+def may_be_offset(number: float, zone: tzinfo, times: Sequence[datetime]) -> bool:
+    """Whether a number may be the zone's offset at all the times: in hours, minutes, seconds or as hhmm.
+
+    One with no minus may count either way.
+    """
+    hours, minutes = divmod(size := abs(number), 100)
+    meanings = size * 3600, size * 60, size, hours * 3600 + minutes * 60
+    offsets_s = {(zone.utcoffset(time) or timedelta()).total_seconds() for time in times}
+    return all(abs(one) in meanings and (one < 0 or number >= 0) for one in offsets_s)
+
+
 def mentioned_in(title: str) -> set[str]:
     """All that a title says of zones, in a form by which two titles can be compared."""
     if re.search(r"zone|\btz\b|(utc|gmt).?offset", title, re.IGNORECASE):
