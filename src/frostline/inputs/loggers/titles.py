@@ -5,7 +5,7 @@ joined may differ in their unit or zone.
 """
 
 import re
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from frostline.inputs.loggers.units import unit_spelt
 from frostline.inputs.tables import number_in
@@ -40,7 +40,7 @@ def lengths_in(title: str, depths: Collection[float | None]) -> set[str]:
 
 
 def ask_about_parts(
-    parts: dict[int, Sequence[str]],
+    parts: Mapping[int, Sequence[str]],
     mentioned: Callable[[str], Iterable[str]],
     what: str,
     questions: list[str],
