@@ -178,7 +178,8 @@ def _try_full_image(rng: random.Random, reached: Counter[str]) -> None:
         reached["served a copy"] += (
             any(list(mote.state.holdings.items_of(held))) and held.stream is store.copies
         )
-    clock_s = _wait(mote, clock_s, rng.choice([1, HOUR_S, 60 * HOUR_S]))
+    clock_s = _wait(mote, clock_s, waited_s := rng.choice([1, HOUR_S, 60 * HOUR_S]))
+    store.note_fresh(waited_s * config.readings_per_hour // HOUR_S, mote.state.now_s)  # which ages its pages
     for _ in range(rng.choice([50, 900])):
         with suppress(Refused):
             accepted.append(mote.submit_reading(_payload_of(number), clock_s := _wait(mote, clock_s, 1)))
