@@ -3,7 +3,7 @@
     python -m tests.tally build/test.json build/test-long.json    # what `--outcomes` wrote
 
 A skipped test is named, and is a failure here. A test may fail as expected only for a bug that
-the README lists under "Known issues", and each bug there must have such a test (tests/support/known.py).
+docs/known-issues.md lists, and each bug there must have such a test (tests/support/known.py).
 """
 
 import json
@@ -14,7 +14,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
-_KNOWN_ISSUES = Path(__file__).parents[1] / "README.md"
+_KNOWN_ISSUES = Path(__file__).parents[1] / "docs" / "known-issues.md"
 
 
 def every_test() -> list[str]:

@@ -1,4 +1,4 @@
-"""Tests of open bugs. The README lists each by its id, and tests/tally.py checks that.
+"""Tests of open bugs. docs/known-issues.md lists each by its id, and tests/tally.py checks that.
 
     @known_bug("A10")
     def test_...():
