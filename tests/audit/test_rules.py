@@ -215,6 +215,18 @@ def test_a_pending_reading_gives_way_only_once_it_is_fetched(first, offered_at, 
     assert checker.finding.verdict == verdict
 
 
+@pytest.mark.parametrize(("flash_bytes", "verdict"), [(FLASH_BYTES, "kept"), (4 * FLASH_BYTES, "BREACHED")])
+def test_and_only_on_a_flash_that_is_full_by_its_own_size(flash_bytes: int, verdict: str) -> None:
+    offers = {"old": 1, "new": 8}
+    ledger = [LedgerRow(at, 0, b"", "accepted", name, math.inf, math.inf) for name, at in offers.items()]
+    run = quiet(ledger=ledger, radio=FULL)
+    checker = NoLoss(History(replace(run, survey=replace(run.survey, flash_bytes=flash_bytes))), 1)
+    checker.examine(flight_that_brings(5, {"old"}))
+    checker.examine(flight_that_brings(20, {"new"}))
+    checker.conclude()
+    assert checker.finding.verdict == verdict
+
+
 @pytest.mark.parametrize(
     ("faults", "frames", "verdict"),
     [

@@ -149,6 +149,24 @@ def test_a_reading_that_was_refused_is_not_pending_after_a_boot(before: int, las
     assert not rebooted.mote.source.pending_count and not rebooted.notices
 
 
+@pytest.mark.parametrize("after", range(_AFTER_THE_READING))
+@pytest.mark.parametrize("lasts", [False, True])
+def test_a_sync_that_fails_after_the_readings_own_leaves_it_accepted(after: int, lasts: bool) -> None:
+    def sync() -> None:
+        syncs.append(None)
+        (fail if 0 <= len(syncs) - failed < _TRIES or (lasts and len(syncs) > failed) else chip.sync)()
+
+    sound, syncs = MoteHost(FailingFlash(MemoryFlash(deployed()), "nothing")), []
+    sound.flash.sync = lambda: syncs.append(None)
+    sound.offer()
+    chip, failed, syncs = MemoryFlash(deployed()), len(syncs) - after, []
+    host = MoteHost(FailingFlash(chip, "nothing"))
+    host.flash.sync = sync
+    reading = host.offer()
+    assert len(syncs) >= failed
+    assert MoteHost(MemoryFlash(chip.snapshot()), host.clock_s + 1).pending() == [reading]
+
+
 @pytest.mark.parametrize("wrong", WRONG)
 def test_a_boot_that_misreads_all_of_a_file_loses_nothing_and_logs_again_once_that_passes(board, wrong):
     readings = [board.offer() for _ in range(100)]

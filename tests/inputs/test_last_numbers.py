@@ -177,3 +177,13 @@ def test_a_last_column_without_fixed_decimals_is_said_to_be_unchecked(tmp_path, 
         tmp_path, "time,0\n" + "".join(f"2025-08-01T{at:02}:00,{one}\n" for at, one in enumerate(cells))
     )
     assert len(found.rows) == 21 and "`0` is not checked for cuts" in found.notes[0]
+
+
+@pytest.mark.parametrize("measured", [0, 3])
+@pytest.mark.parametrize("cut", ["-6", "-69"])
+def test_so_is_one_with_too_few_values_among_its_error_codes_to_show_any(tmp_path, measured, cut) -> None:
+    cells = [*["-12.70"] * measured, *["-6999"] * 5, cut, *["-6999"] * 6]
+    found = read(
+        tmp_path, "time,0\n" + "".join(f"2025-08-01T{at:02}:00,{one}\n" for at, one in enumerate(cells))
+    )
+    assert "`0` is not checked for cuts" in found.notes[0]

@@ -36,11 +36,11 @@ def test_no_restart_puts_a_reading_in_the_future(host, down_s, loses_state):
 class Season:
     """A lone mote with little room. It is offered k readings an hour, and more pages than fit."""
 
-    def __init__(self, rate, resumes):
+    def __init__(self, rate, resumes, config=SHORT):
         self.rate, self.resumes = rate, resumes
         self.true_s = self.up_s = 0
         self.taken, self.pages, self.fetched = set(), {}, set()
-        self.host = MoteHost(config=SHORT)
+        self.host = MoteHost(config=config)
         store = self.host.mote.state.store
         while len(store.chip.free) > 14:
             store.roster.open_block(0)
@@ -74,7 +74,17 @@ class Season:
     ("rate", "resumes"), [(1, False), (1, True), (1.5, False), (3, False), (20, False), (0.7, False)]
 )
 def test_with_any_restarts_and_clock_the_window_stays_and_logging_goes_on(minutes, rate, resumes):
-    season, rng = Season(rate, resumes), Random(minutes)
+    play_laps(Season(rate, resumes), minutes)
+
+
+@pytest.mark.parametrize("minutes", [1, 7, 18, 200])
+@pytest.mark.parametrize(("rate", "resumes"), [(1, False), (1, True), (0.7, False)])
+def test_with_any_restarts_so_it_is_at_15_times_k_unless_the_clock_is_fast(minutes, rate, resumes):
+    play_laps(Season(rate, resumes, Survey("low", 4, 4, "guided", bytes(32), 6, 3, 2).config_of(0)), minutes)
+
+
+def play_laps(season, minutes):
+    rate, rng = season.rate, Random(minutes)
     lap_s = 1.3 * (SHORT.window_s + MARGIN_S) / min(rate, 1)
     for lap in range(1, 4):
         before = len(season.taken)

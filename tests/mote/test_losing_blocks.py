@@ -40,6 +40,7 @@ from tests.support.stored import (
 
 ROOM = room_of(FULL_SIZE)
 BATCHES = 24  # of a round, so that ninety rounds fill the flash
+SPARE_BLOCKS = 20  # beside the rounds of a window, the registers and the room that is kept for readings
 FILLS = pytest.mark.parametrize("fill", [b"", bytes(BLOCK_BYTES)], ids=["erased", "zeroed"])
 
 
@@ -213,6 +214,14 @@ class Life:
         assert not (self.state.is_first_boot and self.rounds)
 
     def vote(self) -> None:
+        """Blocks of zeros may be misread, and are kept. It fails only if they take the window's room."""
+        try:
+            self._vote()
+        except (NoRoom, OSError):
+            assert self.flash.snapshot().count(bytes(BLOCK_BYTES)) > SPARE_BLOCKS
+            self.flash.sync()  # so that a power cut that is due still comes
+
+    def _vote(self) -> None:
         self.state.clock.monotonic_s += HOUR_S
         self.rounds += 1
         self.state.store.note_fresh(FULL_SIZE.readings_per_hour, self.state.now_s)
@@ -221,14 +230,6 @@ class Life:
         self.voted.append(self.rounds)
         if self.rounds % 5 == 0:
             self.state.pages.note_visit(self.rounds * HOUR_S, self.state.now_s)
-
-    def vote_if_it_has_room(self, rounds: range) -> None:
-        """Blocks of zeros may be misread, so they are kept, and can take all the room."""
-        try:
-            for _ in rounds:
-                self.vote()
-        except (NoRoom, OSError):
-            assert len(self.state.store.chip.unread) >= 3
 
     def check(self) -> None:
         """Each run has all that the mote voted for between its first date or page and its last page."""
@@ -279,7 +280,8 @@ def test_any_blocks_lost_at_any_time_are_never_vouched_for(rounds: int, steps: l
     for step in [*steps, ("visit",), ("boot",), ("visit",)]:
         match step:
             case "vote", count:
-                life.vote_if_it_has_room(range(count))
+                for _ in range(count):
+                    life.vote()
             case "lose", places, fill if blocks := blocks_in_use(life):
                 lose(life.flash, [blocks[place % len(blocks)] for place in places], fill)
                 life.has_lost = True
@@ -291,8 +293,8 @@ def test_any_blocks_lost_at_any_time_are_never_vouched_for(rounds: int, steps: l
             case "cut", operations, seed:
                 life.flash.arm(operations, random.Random(seed))
                 with suppress(PowerCut):
-                    life.vote_if_it_has_room(range(1_000))
-                life.flash.cut_power(random.Random(seed))
+                    while True:
+                        life.vote()
                 life.boot()
 
 

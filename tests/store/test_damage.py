@@ -259,6 +259,21 @@ def test_readings_whose_segment_has_lost_its_number_are_taken_in():
     assert logger.store.readings.pending_count == 31 and place in logger.store.chip.free
 
 
+def test_so_are_those_of_a_segment_that_was_blank_for_one_boot_while_the_marks_stayed():
+    logger = Logger(blank(FLASH_BYTES))
+    for _ in range(30):
+        place = address_of(logger.store.readings.stream, logger.log()) // BLOCK_BYTES
+    block = logger.flash.snapshot()[place]
+    logger.flash.overwrite(place * BLOCK_BYTES, b"\xff" * BLOCK_BYTES)
+    logger.boot().chip.free.remove(place)
+    logger.log()
+    logger.flash.overwrite(place * BLOCK_BYTES, block)
+    logger.boot()
+    logger.look_again()
+    logger.check()
+    assert logger.store.readings.pending_count == 31
+
+
 def test_a_worn_segment_is_used_again_once_it_works():
     logger = Logger(blank(FLASH_BYTES))
     logger.flash.unwritable = range(2 * BLOCK_BYTES, 5 * BLOCK_BYTES)

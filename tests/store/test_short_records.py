@@ -9,7 +9,7 @@ from tests.store.desk import Desk, reading
 
 @pytest.mark.parametrize("size", [0, 8, 30])
 def test_a_lone_mote_takes_between_flights_as_many_as_may_be_pending(size):
-    desk, between = Desk(), Desk().room.pending_max - 2 * 46
+    desk, between = Desk(), Desk().room.pending_max
     desk.store.registers.put(KEYS, b"the key")
     desk.store.registers.copy_again()  # as a device does at its first start
     for number in range(5 * between):

@@ -181,7 +181,7 @@ def test_a_reading_is_erased_only_if_fetched_and_never_untold_whenever_the_power
     while len(lone.mote.state.store.chip.free) > 2:
         lone.offer()
     snapshot, now_s, erasures = lone.flash.snapshot(), lone.now_s, 0
-    for operations in range(1, 1_400, 14):
+    for operations in range(1, 1_400, 7):
         lone.flash.restore(snapshot)
         lone.now_s, lone.told = now_s, []
         lone.boot()
@@ -195,4 +195,4 @@ def test_a_reading_is_erased_only_if_fetched_and_never_untold_whenever_the_power
         erased = {one for one in readings[:200:23] if not lone.mote.source.is_pending(one)}
         assert erased <= told and all(map(lone.mote.source.is_pending, unfetched))
         erasures += bool(erased)
-    assert 10 < erasures < 100
+    assert 20 < erasures < 200

@@ -155,9 +155,14 @@ def test_readings_outlive_their_source_in_what_is_left_of_three_groups(tmp_path)
 
 
 @pytest.mark.parametrize(
-    ("motes", "quorum"), [(50, 15), (100, 8), (200, 12), (400, 28), (1_000, 50), (3_000, 920)]
+    ("motes", "quorum", "quorums"),
+    [
+        (motes, quorum, quorums)
+        for motes, quorum in [(50, 15), (100, 8), (200, 12), (400, 28), (1_000, 50), (3_000, 920)]
+        for quorums in (1, 2, 4)
+        if (quorums + 1) * quorum <= motes
+    ],
 )
-@pytest.mark.parametrize("quorums", [1, 2])
 def test_newcomers_that_take_the_place_of_as_many_are_always_seen(motes, quorum, quorums):
     """As soon as there is one more of them than the code spares, and no sooner."""
     rng, config = Random(1), Survey("many", motes, 6, "guided", bytes(32), 48, quorum, 4).config_of(0)

@@ -26,17 +26,17 @@ def misdated_in(
         row = offers.get(found.reading)
         if row is None or (abs(found.at_s / HOUR_S - row.at) <= slack and not found.between_s):
             continue
-        visit = history.clocks.next_setting(row.mote, row.at)
-        if not any(abs(at - visit) <= rounding + history.record.lag_hours for at in take_offs):
-            continue  # no visit in this archive has measured the clock since
         taken = f"{row.reading} was offered at {row.at:.3f}"
-        if not _must_have_found_it_wrong(history, row, visit):
-            continue
-        if found.between_s:
+        if found.between_s:  # which must hold, whatever brought the doubt
             earliest, latest = (at_s / HOUR_S for at_s in found.between_s)
             if not earliest - slack <= row.at <= latest + slack:
                 flaws.append(f"{taken}, outside its bounds of {earliest:.3f} and {latest:.3f}")
-        elif abs(found.at_s / HOUR_S - row.at) > slack + _drift_hours(history, row, visit):
+            continue
+        visit = history.clocks.next_setting(row.mote, row.at)
+        if not any(abs(at - visit) <= rounding + history.record.lag_hours for at in take_offs):
+            continue  # no visit in this archive has measured the clock since
+        is_wrong = abs(found.at_s / HOUR_S - row.at) > slack + _drift_hours(history, row, visit)
+        if is_wrong and _must_have_found_it_wrong(history, row, visit):
             flaws.append(f"{taken}, and is dated {found.at_s / HOUR_S:.3f} with no mark")
     return flaws
 

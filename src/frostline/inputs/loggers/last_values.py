@@ -49,7 +49,10 @@ class LastValues:
         likely = shown if self.decimals is None else self.decimals
         self._fixed = likely if isinstance(likely, int) else 0
         ending = sum(len(cells) == last + 1 for cells in ended)
-        self.are_unchecked = bool(ending) and self.decimals in ("any", 0) and not are_alike
+        is_mostly_codes = self.decimals is None and ending >= _VALUES_MIN and bool(counts)
+        self.are_unchecked = (
+            bool(ending) and (self.decimals in ("any", 0) or is_mostly_codes) and not are_alike
+        )
         self._ends_early = ending == 1 and last + 1 < len(table.headings) and len(ended) > RARE_ROWS
         self._has_signs_last = any(cells[at][1:].endswith("-") for cells in ended for at in places)
 
