@@ -34,4 +34,4 @@ Promise 3 no longer lets a reading expire, and the uptime is no witness for shar
 | `mote/test_room`: `test_an_upload_to_a_full_window…[all]` | Its mark is off, and it asks for 99% | It passes. S10 keeps its row and two other tests |
 | `micro/scripts/store.py`, `micro/store_mote.py` | The made-up readings all have one source | A real mote's do. Those of another source take no mark, and their lone flags no longer count |
 | `fuzz/streams.py`: `_headers` | It erases the block itself, which `open_block` used to do. The images are the same but for the probe | The store no longer opens a block that has entries |
-| `fuzz/streams.py`: `_try_full_image` | The mote is told of k fresh readings for each hour that it waits. The draws are the same | Rounds with few readings no longer age pages, so none was erased, and the test demands that some are |
+| `fuzz/streams.py`: `_try_full_image` | The mote is told of k fresh readings for each hour that it waits, and is fetched from after a window. The draws are the same | Its old pending readings no longer expire, so it refused new ones and erased no page. The test demands that some are erased |

@@ -45,7 +45,7 @@ from frostline.sim.flash import BLANK, MemoryFlash, Snapshot
 from tests.fuzz.flash import _lost_blocks, _mutated, _random, _truncated
 from tests.fuzz.hostile import bend, integer, integers_in, invent, mutate, run_cases
 from tests.store.test_thin_mote import files_of, played
-from tests.support.mote_host import MoteHost
+from tests.support.mote_host import MoteHost, fetch_from
 
 _CASES_PER_SIEGE = 100
 _FLOWN_HOUR = 40
@@ -180,6 +180,8 @@ def _try_full_image(rng: random.Random, reached: Counter[str]) -> None:
         )
     clock_s = _wait(mote, clock_s, waited_s := rng.choice([1, HOUR_S, 60 * HOUR_S]))
     store.note_fresh(waited_s * config.readings_per_hour // HOUR_S, mote.state.now_s)  # which ages its pages
+    if waited_s > config.window_s:  # or it would refuse new readings for its pending ones, and erase nothing
+        fetch_from(partial(_frames_of, mote, clock_s), config, clock_s)
     for _ in range(rng.choice([50, 900])):
         with suppress(Refused):
             accepted.append(mote.submit_reading(_payload_of(number), clock_s := _wait(mote, clock_s, 1)))
@@ -188,6 +190,10 @@ def _try_full_image(rng: random.Random, reached: Counter[str]) -> None:
     _assert_no_wrong_value(mote, clock_s, rng)
     given = MoteHost(flash, clock_s + 1, config).pull().readings
     assert {reading_id(one.raw) for one in given}.issuperset(accepted)
+
+
+def _frames_of(mote: Mote, clock_s: float, request: bytes) -> list[bytes]:
+    return list(mote.handle_request(request, clock_s))
 
 
 @cache
