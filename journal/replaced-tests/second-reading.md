@@ -23,8 +23,8 @@ This is a model's reading, by one that wrote none of the changes. It covers the 
 | --- | --- |
 | "Settings that were once unreadable can count again", among the limits | **It was M35, and had no test.** An old key and clock setting came back unmarked, though a probe tells that misread from a rollback. It is mended, and `store/test_any_misread` tries it in all eight ways |
 | Clones with one address (M4) | Run: 25 old cases fail, and one more used `--moved-to`. If the drone meets two such boards in turn, or while both run, the readings that only one has are neither home nor named. 0.5.0 named them. The promises now assume that "each board has an address of its own", so the tests rightly went. But such clones look like one restarted mote only until the drone has met both. This is a detection that was given up, and no impossibility |
-| A column `utc_offset` with `-180`, `-10800` or `3` | Run: it is only named as left out, and a `--zone` that contradicts it is believed. 0.5.0 refused that |
-| A zone or unit that only a title states | Not judged here, since the reader was changing while this was written |
+| A column `utc_offset` with `-180`, `-10800` or `3` | Run: it was only named as left out, and a `--zone` that contradicted it was believed. 0.5.0 refused that. It is mended, and the three cases are back |
+| A zone or unit that only a title states | It had been passed over, so `Depths in cm` gave metres. It now raises a question unless the logger is described, which `inputs/test_doubts_of_titles` checks |
 | An edit of the site file that exists only on a board | If that board is lost, its rows cannot be read until the edit is made again. A mote could store the edit as it stores a row, so this is what is left of a lost site file, and no impossibility |
 | A mote that a third team has met since a roll call | The second team doubts only its flights after that visit. To doubt all since its copy would be false in neither history. The assumption of one shared archive excuses it |
 | Limits for which no test was found | A crystal that gains and then loses as much, and a clock that is put right while its daemon is stopped. Both arguments hold |
@@ -49,6 +49,7 @@ The other rows that left the known issues are no longer a loss or a wrong answer
 | `dating_of`, and the silences of `drone/test_numbered` | Promise 4: a reading "has its true time, or is marked as in doubt". The helper now lets a time in doubt count as corrected, but only if it is right and within its bounds |
 | `known/test_cleared_boots`, `known/test_frame_budget` | A missed page and a rollback look alike. Promise 6 exempts the "first 20 answers to calls after a boot on a flash that takes no writes" |
 | `D10` of `checks/history`, which was loosened after it failed | A wiped mote cannot vouch for the hours before its wipe, and "where a right answer and a `complete` cannot both be had, the hour is `unconfirmed`". The exemption is only for those hours, and only if the quorum needs that mote |
+| `fuzz/streams.py`, `store/test_streams`, `store/test_moves` and `drone/test_flights_on_time` | Each changed after it failed, but only in what it takes to reach its case: a count of readings, a key, a failure before the reading is durable, or two more hours to fill the flash. The demands are the same |
 | The exit status of `fly`, the pages' headlines, and the token | The old tests asserted A93, or a page with no token. Each new reason to exit with 1 is held to the record in both directions |
 
 All other changes are as strict: new names, new columns and new words in messages, and `known_bug` marks that came off tests whose history and demand are the same. The search lists of `model` only gained entries.
