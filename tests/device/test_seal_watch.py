@@ -5,6 +5,7 @@ from frostline.formats.survey import HOUR_S
 from tests.support.bench import Bench, wait_until
 from tests.support.commands import frostline
 from tests.support.mote_host import blank
+from tests.support.stored import pending_on
 
 
 def is_stalled(board) -> bool:
@@ -25,6 +26,15 @@ def test_a_long_wait_is_a_trouble_until_a_reading_seals_and_a_restart_does_not_h
     assert not is_stalled(board)
     board.wait(4 * HOUR_S)
     assert not is_stalled(board)
+
+
+def test_nor_do_the_old_seals_that_a_restart_tells_again(board):
+    board.offer()
+    board.offer()
+    board.mote.source.seal(pending_on(board.mote)[1:])
+    board.wait(4 * HOUR_S)
+    board.restart()
+    assert is_stalled(board)
 
 
 def test_a_neighbour_counts_only_while_it_is_heard(board):

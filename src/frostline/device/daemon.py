@@ -197,7 +197,7 @@ class Daemon:
         with suppress(OSError):
             while has_more:
                 has_more = self._mote.source.late.tell_more()
-                self.notify(self._mote.notices)
+                self._fates.add(self._mote.notices)  # old seals do not show that sealing goes on
                 self._mote.notices.clear()
 
     def _has_lost_time(self) -> bool:
