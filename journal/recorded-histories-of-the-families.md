@@ -3,7 +3,7 @@
 Six families of bugs had just been mended, and the contract had changed with them. These runs tried the mends from outside, on real daemons that failed under load.
 The rules were written from the contract and the manual. The product's code was read only to trace a breach.
 
-In 19 records, with 38,828 readings, 190 flights and 321 faults, no value was wrong. While the drone's clock was right, no `complete` was false, no time lay outside its bounds, and no reading was called `fetched` that no archive had.
+In 22 records, with 46,970 readings, 214 flights and 342 faults, no value was wrong. While the drone's clock was right, no `complete` was false, no time lay outside its bounds, and no reading was called `fetched` that no archive had.
 Six faults of the product showed. None erased a reading, but one crashed a daemon.
 
 ## What the checker gained
@@ -16,7 +16,7 @@ Six faults of the product showed. None erased a reading, but one crashed a daemo
 Each new rule has a mutation. The record of seed 6433 caught all 73 mutations for which it had a client, and two more need an upgrade. [The changed rules](replaced-tests/history.md) are listed apart.
 
 ## The runs
-Each was played once. The seed fixes what is drawn, but not the processes' timing.
+Each was played once, but for seed 6463, which was played again after a mend. The seed fixes what is drawn, but not the processes' timing.
 
 | seed | commit | hours | readings | sealed | flights | faults | breaches |
 | --- | --- | --: | --: | --: | --: | --- | --- |
@@ -39,6 +39,9 @@ Each was played once. The seed fixes what is drawn, but not the processes' timin
 | 6461 | 97618385 | 41 | 1,039 | 1,032 | 11 | 3 kill, 6 move, 4 outage, 4 clock, 1 cut, 1 wipe, 2 copy, 1 misread | None. |
 | 6462 | 97618385 | 28 | 493 | 491 | 6 | 2 misread, 1 slide | None. |
 | 6463 | 97618385 | 44 | 6,158 | 2,384 | 7 | 7 misread, 1 flaky, 2 slide | Fault 5. |
+| 6463 | e640cfe1 | 42 | 4,701 | 1,760 | 7 | 7 misread, 3 flaky, 2 slide | None. |
+| 6471 | c320404f | 36 | 2,725 | 1,237 | 8 | 2 slide, 1 clock, 1 kill | None. |
+| 6472 | c320404f | 35 | 716 | 706 | 9 | 2 slide, 1 clock, 1 rollback, 1 wipe | None. |
 
 Their options for `python -m checks.history` were:
 
@@ -62,12 +65,15 @@ Their options for `python -m checks.history` were:
 --seed 6461 --motes 15 --quorum 10 --holders 8 --k 30 --hours 26 --eui64s --skew 1.2 --faults clock,outage,misread,kill,wipe,copy,move,slide,cut --fault-every 1 --longest 3 --flights plain,plain,killed,sorties,copied,teams,rollcall
 --seed 6462 --coprocessor --motes 6 --quorum 3 --speed 300 --hours 16 --faults slide,misread,misread,kill,disk,pause,rollback --fault-every 1.2 --longest 3 --fly-every 3 --flights plain,teams,killed,copied
 --seed 6463 --hours 26 --skew 1.2 --burst-every 10 --faults misread,misread,flaky,kill,clock,slide --fault-every 1 --longest 4 --flights plain,plain,part,killed
+--seed 6463 --hours 26 --skew 1.2 --burst-every 10 --faults misread,misread,flaky,kill,clock,slide --fault-every 1 --longest 4 --flights plain,plain,part,killed
+--seed 6471 --hours 22 --skew 1.2 --burst-every 10 --faults slide,misread,kill,clock --in-order --fault-every 1 --longest 4 --flights plain,plain,killed,part
+--seed 6472 --motes 15 --quorum 10 --holders 8 --k 30 --hours 22 --eui64s --faults slide,outage,misread,copy,clock,rollback,wipe --in-order --fault-every 1 --longest 3 --flights plain,copied,sorties,teams
 ```
 
 Seed 6431 used two kinds of flight that are not in the checker. Five of its 15 flights had a confirmed clock that was wrong by 12 minutes to 5 hours.
 Most rules assume a right clock, so only its values and times were judged. After each right flight, all times were true or within their bounds. After four of the wrong flights some were not, which the contract's last assumption allows.
 
-The seasons `grounded`, `falling`, `rejoin`, `slide` and `daemons` of the black-box suite also passed with the changed rules, on commits between 5df99492 and b7a3c4ba.
+The seasons `grounded`, `falling`, `rejoin`, `slide` and `daemons` of the black-box suite also passed with the changed rules, on commits between 5df99492 and 25ba299a.
 
 ## Faults of the product
 | | what happened | cause | state |
@@ -76,7 +82,7 @@ The seasons `grounded`, `falling`, `rejoin`, `slide` and `daemons` of the black-
 | 2 | After such a boot with no crash, it went on refusing readings. | Not traced. | Mended by 5709f456. |
 | 3 | A mote refused every offer of an upload for want of room, and its status listed no trouble. | The status left out the room that is kept from uploads. | Mended by cfb27ed0. |
 | 4 | A source was `SILENT` for good between consecutive readings that were home. | A visit with no health report had brought them. The archive took the last report for the flight's end, and so disbelieved their stamps. | Mended by cda7b37d. |
-| 5 | For three hours after a restart, a mote's status listed no trouble, though nothing sealed and a reading had waited for 15 hours. `fly` did name the stall. | Probably this: a boot tells again of seals that are newer than a pending reading, and the status takes those for new. A script with seals in order did not show it. | Open. |
+| 5 | For three hours after a restart, a mote's status listed no trouble, though nothing sealed and a reading had waited for 15 hours. `fly` did name the stall. | Probably this: a boot tells again of seals that are newer than a pending reading, and the status takes those for new. A script with seals in order did not show it. | Mended by c320404f. Seed 6463 was played again on that code, and did not show it. |
 | 6 | Three readings had an `earliest` of hour 0, though a visit at hour 32 had set their clock. The bound is true, but the manual promises the two visits. | The clock had jumped to before the survey's start, and the mote restarted before the next visit. Not traced further. | Open. |
 
 Faults 1 to 4 each had a small script, which failed before the mend and passed after it.
@@ -100,5 +106,5 @@ A death in mid-upgrade did not count as the end of a boot. And the load demanded
 - Newcomers that replace a pending reading's holders (family 8). Only quorums of survivors were probed during slides.
 - Crystals that run fast or slow, a real-time clock, and wrong clocks on co-processors. Clocks here only jump.
 - That a visit writes no more after ten years (A94), and the pages of `watch` and `report`.
-- Twins, rival roll calls or keys, and a lost archive. An old key that a misread might bring back was not looked for, though keys changed in two runs with misreads.
+- Twins, rival roll calls or keys, and a lost archive. An old key that a misread might bring back was not looked for, though keys changed in some runs with misreads.
 - Real power cuts, MTD flash, MicroPython, stripes, and more than 15 motes.
