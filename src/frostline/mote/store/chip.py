@@ -16,7 +16,7 @@ from typing import TypeVar
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
-from frostline.mote.ports import BadBlock, Flash
+from frostline.mote.ports import BadBlock, Flash, WithheldBlock
 from frostline.mote.retry import succeeds
 from frostline.mote.store import entry
 
@@ -248,14 +248,16 @@ class Chip:
             return self.is_empty(address)
         return self._probe(address) and self._is_steady(address)
 
-    def reads_truly(self, place: int) -> bool:
-        with suppress(BadBlock):
+    def hides_nothing(self, place: int) -> bool:
+        """Whether a segment that shows no header is proven to have nothing of the store's."""
+        try:
             address = self.address_of(place, 0)
             is_unused = self.read(address + 1, ROOM_START) == b"\xff" * ROOM_START
             return (self._probe(address) or self.is_empty(address)) and (
                 is_unused or self._is_steady(address)
             )
-        return False
+        except BadBlock as error:
+            return isinstance(error, WithheldBlock)
 
     def pass_over(self, place: int) -> bool:
         """Mark any registers there as out of date. Return whether the segment reads truly."""

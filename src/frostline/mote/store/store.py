@@ -167,7 +167,7 @@ class Store:
                 if not known >> one & 1 and one not in list(self.marks.worn)
             ]
             with suppress(OSError):
-                return sum([one in chip.unread or not chip.reads_truly(one) for one in places]) >= 2
+                return sum([one in chip.unread or not chip.hides_nothing(one) for one in places]) >= 2
         return False
 
     def review_keys(self) -> None:
