@@ -65,6 +65,7 @@ Of designs that have been replaced:
 - [The weathers beside 0.3.0](against-0-3-0.md)
 - [How many readings an hour the radio carries](capacity.md)
 - [Cheap trials of the weather](weathers.md)
+- [A page is counted under one roster](one-roster-for-a-page.md)
 - [A page is stored once, and seals later by votes alone](late-seal.md)
 
 Of designs that have been replaced:
@@ -176,6 +177,8 @@ Of designs that have been replaced:
 - [A record names its logger and its revision](records-name-their-origin.md)
 - [The archive keeps the site file](site-file-in-the-archive.md)
 - [Sites, exports and merges, tried by a second reader](sites-second-reading.md)
+- [Real loggers' files, tried by a second reader](real-files.md)
+- [The views of what is missing, tried by a second reader](trying-the-views.md)
 - [The data in their tools](data-in-their-tools.md)
 - [A live page](watch.md)
 - [A short manual](short-manual.md)
@@ -213,6 +216,7 @@ Of designs that have been replaced:
 - [Recorded histories of the new store](recorded-histories-of-the-new-store.md)
 - [Recorded histories of the round of pages](recorded-histories-of-pages.md)
 - [Recorded histories of release 0.4.0](recorded-histories-of-the-release.md)
+- [Recorded histories of the mended families of bugs](recorded-histories-of-the-families.md)
 - [The round of pages, checked from outside](closing-checks-from-outside.md)
 - [Tests and rules that were replaced](replaced-tests/README.md)
 - Checks that had been loosened, judged again: of [the store](loosened-checks-store.md), [the round](loosened-checks-round.md), [flights](loosened-checks-flights.md) and [the black box](loosened-checks-files.md)

@@ -36,3 +36,8 @@ A misreading that hid every block in use made the flash pass for a blank one. Th
 - The first start makes 64 more writes of one byte.
 - A block whose last write was torn, with nothing after it, is kept for good, since that looks like a misreading. It takes a 64th of the flash until the operator gives it up.
 - A kept block's readings come back, but not its codewords, nor a newer key or clock setting. The mote doubts its roster and its clock if those may be hidden, until the next flight.
+
+## Kept blocks and the probe for hidden settings
+A boot whose roster has no block probes the free segments, in case newer settings are hidden in two of them. A kept block refuses every write, so it failed that probe.
+The boot then doubted its settings, and spent its last free segments on recording that. In two of 27 drawn histories, 21 readings waited for room, and a segment of 42 readings was erased for room.
+The flash now raises an error of its own for a block that it withholds. The store has never written to such a block, so the block can hide no settings.

@@ -72,8 +72,9 @@ def test_a_reading_does_not_seal_one_vote_short_of_a_promise(
     assert host.notices == ([] if is_one_short else [ReadingEvent(reading, "sealed")])
 
 
-@pytest.mark.parametrize("members", [45, 46])
-def test_a_closed_page_does_not_seal_under_a_new_roster_that_is_short_of_a_quorum(host, members) -> None:
+@pytest.mark.parametrize(("members", "has_new_roster"), [(45, True), (46, True), (MOTES, False)])
+def test_a_closed_page_does_not_seal_under_a_new_roster(host, members, has_new_roster) -> None:
+    """Whether or not that roster has a quorum, which is 46. With no new roster the same steps seal it."""
     host.offer()
     for repeat, motes in enumerate((MOTES, members)):
         wait_for(host, lambda repeat=repeat: (one := branch_of(host.mote)) and one.wave.repeat == repeat)
@@ -81,9 +82,10 @@ def test_a_closed_page_does_not_seal_under_a_new_roster_that_is_short_of_a_quoru
         tell(host, CHILD, report_for(branch_of(host.mote).wave, 2, range(1, motes), marks))
         if not repeat:
             wait_for(host, lambda: told(host, Offer))
-            host.mote.roster.commit(Roster.of(1, range(members), MOTES))
+            if has_new_roster:
+                host.mote.roster.commit(Roster.of(1, range(members), MOTES))
     wait_for(host, lambda: host.mote.telemetry.count(RoundDecided))
-    assert bool(host.notices) == (members >= SURVEY.quorum)
+    assert bool(host.notices) == (not has_new_roster)
 
 
 # The mote as a source and a leaf
