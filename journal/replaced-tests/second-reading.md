@@ -56,3 +56,24 @@ All other changes are as strict: new names, new columns and new words in message
 The two other rules of `checks/history` that changed after they failed were themselves wrong. One asked for a rewrite that those releases never need, and the other joined two boots into one.
 
 `support/ram_tables` gives each register a bound of its own that no test measures. Its entries' sizes were not measured before either, and K31 is still open.
+
+## The changes that came after that reading
+This too is a model's reading, by one that wrote none of the changes. It goes up to b59e3cfe. Only the cases marked "Run" were run, and no recorded history was played.
+
+**One change eases a guard of the product.** `Chip.hides_nothing` trusts that the store has never written to a `WithheldBlock`. That is true after an ordinary upgrade.
+But an `unread.img` that is restored from a backup can name blocks which the store has used since, and the daemon notices that only if it reads their records.
+Run: the history of `test_nor_do_settings_that_took_no_mark_come_back…` was played with its three misread blocks also withheld. **An old key came back** in four of the eight ways: ones, zeros, inverted and noise. With the former `BadBlock` it came back in none.
+That run used a flash in memory. The way there through a restored file was only read, and the case is open. No way to lose a pending reading was found, since the change frees no segment and a withheld block still takes no erase.
+
+| change | verdict |
+| --- | --- |
+| `D10 an hour stays complete` | It is looser, and rightly changed. Promise 4 owes `complete` "for the window's hours, always when a quorum of `current` motes answered", which C8 still demands with no exemption. `D10 a verdict lasts` still guards each verdict that is three hours clear. Only wipes are exempt, so "Motes that restart in turn cost no verdict" is untouched. |
+| The death in mid-upgrade, as a precondition | It is rightly changed, since an upgrade from 0.4.0 or 0.5.0 rewrites nothing and has no midway. It is as strict for older releases, and the rules for lost readings and verdicts are the same. |
+| The boots of D34 | They are rightly changed. A source "numbers those that it accepts within each boot", and a death ends a boot. |
+| `nothing seals`, which counts only the hours in which the daemon ran | It is rightly changed for a mote's status, since "a mote cannot tell a rollback from a sleep" and the contract sets no hour for this alarm. But `D46 a flight says that nothing seals` shares the helper, and the reason that is given does not cover a drone. So that rule asks less than it might. `history.md` does not list the narrowing. |
+| c320404f | It is as strict. It mends the product and only adds a test. |
+| d0279f72 | It is rightly changed: "With none of those left, it refuses new readings." The draws and demands are the same. The fuzzer no longer tries a full mote that stays unfetched beyond a window. |
+| `gaps.md` | It is rightly changed. A period is whole "only if those numbers prove it within a boot, or its declared interval leaves no slot empty", and the new test only withholds more means. It still demands exact slots and hours. |
+| `files.md` | It is rightly changed. The old test demanded a wrong value, against promise 4's "Never wrong". Its titles, seeds and checks remain for a described logger. |
+| `mote/test_false_seals`: a closed page under a new roster | It is rightly changed: "Where a safe seal and a timely one cannot, the reading waits." It forbids more seals than before, and its third case shows that the steps can seal. Run: all three pass. |
+| f987cebc, `mpy-cross -O3` | The limits are as strict, and the manual gives that flag for a board. But the room comes from the build, and the mote is no smaller, so its sizes cannot be compared with earlier ones. The flag also drops `assert` statements, which neither the commit nor the manual says. The three that were found guard only the code's own invariants. |
