@@ -40,4 +40,6 @@ A misreading that hid every block in use made the flash pass for a blank one. Th
 ## Kept blocks and the probe for hidden settings
 A boot whose roster has no block probes the free segments, in case newer settings are hidden in two of them. A kept block refuses every write, so it failed that probe.
 The boot then doubted its settings, and spent its last free segments on recording that. In two of 27 drawn histories, 21 readings waited for room, and a segment of 42 readings was erased for room.
-The flash now raises an error of its own for a block that it withholds. The store has never written to such a block, so the block can hide no settings.
+The first mend trusted any block that the daemon withholds. A second reader showed that a restored `unread.img` could then bring an old key back, so that mend was taken out.
+Now a block is trusted only on its own evidence: its stamp passes its checksum, and is of a format that had no segments. A kept block that is misread still makes the boot doubt its settings.
+Such a block was also left among the worn ones after it had been freed. So the upgrade tries those again before it adds a block's readings.

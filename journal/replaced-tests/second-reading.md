@@ -64,6 +64,7 @@ This too is a model's reading, by one that wrote none of the changes. It goes up
 But an `unread.img` that is restored from a backup can name blocks which the store has used since, and the daemon notices that only if it reads their records.
 Run: the history of `test_nor_do_settings_that_took_no_mark_come_back…` was played with its three misread blocks also withheld. **An old key came back** in four of the eight ways: ones, zeros, inverted and noise. With the former `BadBlock` it came back in none.
 That run used a flash in memory. The way there through a restored file was only read, and the case is open. No way to lose a pending reading was found, since the change frees no segment and a withheld block still takes no erase.
+That change has since been [taken out](../erasing-in-an-upgrade.md#kept-blocks-and-the-probe-for-hidden-settings). The reader did not see the mend that replaced it.
 
 | change | verdict |
 | --- | --- |

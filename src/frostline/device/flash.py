@@ -18,7 +18,7 @@ from frostline.device.flash_contents import has_store, records_in
 from frostline.device.image_flash import ERASED, ImageFlash, programmed
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FLASH_BYTES_MAX
-from frostline.mote.ports import WithheldBlock
+from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
 from frostline.mote.store.chip import readable_part
 from frostline.upgrade.ring import has_ring, unused_from
@@ -103,7 +103,7 @@ class _Device:
 
     def _check_not_kept(self, block: int) -> None:
         if block in self.kept_blocks:
-            raise WithheldBlock(errno.EIO, f"block {block} waits to be upgraded")
+            raise BadBlock(errno.EIO, f"block {block} waits to be upgraded")
 
     def _can_read(self, block: int) -> bool:
         return succeeds(partial(self._read, block * BLOCK_BYTES, BLOCK_BYTES), _READS_MAX)

@@ -162,6 +162,7 @@ def _new_readings(before: bytes, after: bytes) -> list[FormerReading]:
 
 
 def _add_readings(readings: list[FormerReading], state: State) -> None:
+    state.store.chip.try_worn()  # a block that was kept took no writes, and may have been freed since
     own = state.store.readings
     had = {reading_in(one.record): one.position for one in own.stream.entries() if one.record}
     for one in readings:

@@ -30,10 +30,6 @@ class BadBlock(OSError):
     """One block cannot be read or written, while others can. It is here since mypyc cannot compile it."""
 
 
-class WithheldBlock(BadBlock):
-    """The host keeps this block from the store, which has therefore never written to it."""
-
-
 class Refused(Exception):
     """The mote did not take a reading. The message says why."""
 

@@ -16,7 +16,7 @@ from typing import TypeVar
 
 from frostline.coding.primitives import crc32
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
-from frostline.mote.ports import BadBlock, Flash, WithheldBlock
+from frostline.mote.ports import BadBlock, Flash
 from frostline.mote.retry import succeeds
 from frostline.mote.store import entry
 
@@ -33,6 +33,7 @@ _PROBES = 4  # of other blocks, which must all work at once. A flaky chip seldom
 _PROBE_STRIDE = 29  # segments. Neighbours wear together, and this has no factor in common with 63
 _BAD_BLOCKS_MAX = 8  # that one piece of work passes over
 _USED = 2  # by this boot, which therefore knows that nothing in it is wanted once it is free
+_LAST_RING_FORMAT = 7  # up to this format the flash was one ring log, with no segments
 _PROBED = 0xF8  # a block's first byte, once it has been probed
 _PASSED_OVER = 0xC0  # that byte, once a boot has gone on without whatever registers the segment may have
 _PIECE_BYTES = 64  # in which a bad block is read
@@ -250,14 +251,15 @@ class Chip:
 
     def hides_nothing(self, place: int) -> bool:
         """Whether a segment that shows no header is proven to have nothing of the store's."""
-        try:
+        with suppress(BadBlock):
             address = self.address_of(place, 0)
+            if 0 < self.format_at(address) <= _LAST_RING_FORMAT:  # it waits for its upgrade
+                return True
             is_unused = self.read(address + 1, ROOM_START) == b"\xff" * ROOM_START
             return (self._probe(address) or self.is_empty(address)) and (
                 is_unused or self._is_steady(address)
             )
-        except BadBlock as error:
-            return isinstance(error, WithheldBlock)
+        return False
 
     def pass_over(self, place: int) -> bool:
         """Mark any registers there as out of date. Return whether the segment reads truly."""
