@@ -63,11 +63,11 @@ quick: .venv/ready
 	$(PYTEST) -m "not slow and not long"
 
 test: lint
-	$(PYTEST) -m "not long" --outcomes=build/test.json
+	$(PYTEST) -m "not rest" --outcomes=build/test.json
 
-# The long seasons, the rivals and the compiled build. With `make test` that is every test (tests/targets.py).
+# The slow tests, the long seasons, the rivals and the compiled build. With `make test` that is every test (tests/targets.py).
 test-long: setup
-	$(PYTEST) -m long --outcomes=build/test-long.json
+	$(PYTEST) -m rest --outcomes=build/test-long.json
 
 # The site is left in build/site. Its pages are gathered first, since MkDocs takes them from one folder.
 docs: .venv/docs

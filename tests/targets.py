@@ -1,7 +1,7 @@
 """A plugin of pytest that gives each test to one target of the Makefile, and records what became of it.
 
-A test is `long`, and left to `make test-long`, if long.txt names it or if it is of a rival design. Every
-other test is in `make test`. Of those, the ones that slow.txt names are `slow`, and `make quick` omits them.
+`make test` runs the tests that have no mark of duration, and those marked `tour`. This plugin marks every
+other test `rest`, and `make test-long` runs those. The marks are described in pyproject.toml.
 """
 
 import json
@@ -11,11 +11,7 @@ import pytest
 
 from frostline.mote.link_layers.table import LINK_LAYERS
 
-
-def listed(name: str) -> tuple[str, ...]:
-    """The starts of the tests' ids that a list holds."""
-    lines = Path(__file__).with_name(name).read_text().splitlines()
-    return tuple(f"tests/{line}" for line in lines if line and not line.startswith("#"))
+_LONGEST_FIRST = ("longest", "long", "slow")
 
 
 def _is_of_a_rival(item: pytest.Item) -> bool:
@@ -27,29 +23,36 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--outcomes", type=Path, help="Write each test's outcome here, for tests/tally.py.")
 
 
+def _rank(item: pytest.Item) -> int:
+    """0 for the longest tests, and the number of marks for the quick ones."""
+    ranks = (rank for rank, mark in enumerate(_LONGEST_FIRST) if item.get_closest_marker(mark))
+    return next(ranks, len(_LONGEST_FIRST))
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]):
-    long, slow = listed("long.txt"), listed("slow.txt")
     for item in items:
-        if item.nodeid.startswith(long) or _is_of_a_rival(item):
+        if item.get_closest_marker("longest") or _is_of_a_rival(item):
             item.add_marker(pytest.mark.long)
-        elif item.nodeid.startswith(slow):
-            item.add_marker(pytest.mark.slow)
+        if _rank(item) < len(_LONGEST_FIRST) and not item.get_closest_marker("tour"):
+            item.add_marker(pytest.mark.rest)
     yield  # to `-m`
-    if config.option.markexpr == "long" and hasattr(config, "workerinput"):
-        _deal_longest_first(items, long, config.workerinput["workercount"])
+    if config.option.markexpr == "rest" and hasattr(config, "workerinput"):
+        _deal_longest_first(items, config.workerinput["workercount"])
 
 
-def _deal_longest_first(items: list[pytest.Item], longest_first: tuple[str, ...], workers: int) -> None:
-    """Each worker starts with an equal slice of the items. Put the longest at the slices' starts, or one that
-    began late would keep all the other cores waiting."""
-
-    def rank(item: pytest.Item) -> int:
-        places = (place for place, start in enumerate(longest_first) if item.nodeid.startswith(start))
-        return next(places, len(longest_first))
-
-    ranked = sorted(items, key=rank)
-    items[:] = [item for first in reversed(range(workers)) for item in ranked[first::workers]]
+def _deal_longest_first(items: list[pytest.Item], workers: int) -> None:
+    """Each worker starts with an equal slice of the items. Put the long ones at the slices' starts, or one
+    that began late would keep all the other cores waiting. Slow tests stay beside their neighbours, with
+    which they often share a costly fixture."""
+    long = sorted((item for item in items if item.get_closest_marker("long")), key=_rank)
+    slow = [item for item in items if not item.get_closest_marker("long")]
+    each = -(-len(slow) // workers)
+    items[:] = [
+        item
+        for first in reversed(range(workers))
+        for item in long[first::workers] + slow[first * each : (first + 1) * each]
+    ]
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:

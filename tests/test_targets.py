@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from tests.tally import complaints
-from tests.targets import listed
 
 ROOT = Path(__file__).parents[1]
 PLANTED = """
@@ -16,6 +15,13 @@ import pytest
 
 @pytest.mark.parametrize("link_layer", ["csl", "lpl"])
 def test_on(link_layer): ...
+@pytest.mark.slow
+def test_slow(): ...
+@pytest.mark.longest
+def test_longest(): ...
+@pytest.mark.long
+@pytest.mark.tour
+def test_of_the_tour(): ...
 def test_without_its_program(): pytest.skip("no such program")
 """
 PLANTED_BUGS = """
@@ -31,30 +37,20 @@ def test_mended(): ...
 """
 
 
-@pytest.mark.parametrize("name", ["slow.txt", "long.txt"])
-def test_every_line_of_a_list_names_a_test(name: str) -> None:
-    """After a rename, a long test would otherwise fall into `make test` unseen."""
-
-    def is_found(start: str) -> bool:
-        path, _, function = start.partition("[")[0].partition("::")
-        files = [file for file in ROOT.glob("tests/**/test_*.py") if str(file).startswith(f"{ROOT}/{path}")]
-        return any(f"def {function}" in file.read_text() for file in files)
-
-    assert [start for start in listed(name) if not is_found(start)] == []
-
-
 def run_planted(tmp_path: Path, tests: str) -> subprocess.CompletedProcess[str]:
     (tmp_path / "test_planted.py").write_text(tests)
     command = [sys.executable, "-m", "pytest", "-c", ROOT / "pyproject.toml", f"--rootdir={tmp_path}", "."]
-    options = "-m", "not long", "--numprocesses=1", "--outcomes=seen.json"
+    options = "-m", "not rest", "--numprocesses=1", "--outcomes=seen.json"
     return subprocess.run([*command, *options], cwd=tmp_path, capture_output=True, text=True)
 
 
-def test_a_rival_is_left_to_the_long_target_and_a_skipped_test_is_named(tmp_path: Path) -> None:
+@pytest.mark.slow
+def test_rivals_and_slow_tests_are_left_to_the_long_target_and_a_skip_is_named(tmp_path: Path) -> None:
     done = run_planted(tmp_path, PLANTED)
     assert done.returncode == 0 and "SKIPPED test_planted.py::test_without_its_program" in done.stdout
     assert json.loads((tmp_path / "seen.json").read_text()) == [
         ["test_planted.py::test_on[csl]", "passed"],
+        ["test_planted.py::test_of_the_tour", "passed"],
         ["test_planted.py::test_without_its_program", "skipped"],
     ]
 
@@ -69,6 +65,7 @@ def test_the_tally_takes_only_a_test_that_ran_once_and_passed() -> None:
     ]
 
 
+@pytest.mark.slow
 def test_a_known_bug_is_excused_only_while_it_breaks_its_promise(tmp_path: Path) -> None:
     run_planted(tmp_path, PLANTED_BUGS)
     assert dict(json.loads((tmp_path / "seen.json").read_text())) == {

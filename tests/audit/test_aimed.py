@@ -19,10 +19,13 @@ from frostline.sim.scenario.resolve import load_scenario
 from tests.audit.test_planted_bugs import BUGS
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
 SMALL = scenario(name="small", hours=1.3, motes=90, k=32, neighbours=9, loss=0.1, flight=[{"at": 1.29}])
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(2, 5))
 def test_a_seed_keeps_every_promise(seed: int, tmp_path: Path) -> None:
     outcome = try_seed(Method(PLAY, aimed.draw), tmp_path, False, seed)
@@ -75,6 +78,7 @@ def test_a_long_run_of_like_faults_shrinks_to_the_one_that_matters() -> None:
     assert fewest_faults(faults, lambda some: all(fault in some for fault in needed)) == needed
 
 
+@pytest.mark.long
 def test_a_failing_seed_leaves_its_fewest_faults(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(*BUGS["call_a_wiped_mote_current"])
     wipe = {"at": 1.27, "kind": "wipe", "until": 1.28, "fraction": 0.5}

@@ -19,6 +19,8 @@ from frostline.sim.replayed_motes import fly_all_again
 from tests.support.commands import frostline
 from tests.support.small_mesh import breaches_of, play_mesh
 
+pytestmark = pytest.mark.slow
+
 FLIGHTS = [{"at": 1.9}, {"at": 3.8}, {"at": 5.7}, {"at": 6.9, "motes": [0]}]
 
 

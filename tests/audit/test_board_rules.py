@@ -70,6 +70,7 @@ class Erratic(Caller):
         self.handle_timer(clock_s)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("model", ["cc2420", "board"])
 def test_no_orders_make_the_meter_disagree_with_itself_or_with_the_outcomes(
     tmp_path: Path, model: str
@@ -174,6 +175,7 @@ def test_acknowledgements_that_are_not_counted_are_caught(tmp_path: Path, monkey
     assert "neither a counted frame nor a wake-up frame" in breaches(tmp_path)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("module", "name", "value", "words"),
     [

@@ -21,6 +21,7 @@ from tests.audit.cases import (
 from tests.support.commands import program
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.__name__)
 def test_it_keeps_every_promise(case: Callable[[], Table], tmp_path: Path) -> None:
     run = tmp_path / "run"

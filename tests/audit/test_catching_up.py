@@ -15,6 +15,8 @@ from frostline.mote.refill.asking import Refill
 from tests.mote.test_scale import STRIPED
 from tests.support.small_mesh import CORNER, play_mesh
 
+pytestmark = pytest.mark.slow
+
 # Rounds fail from the landslide to the roll call. Their readings then seal in whichever stripe has its turn.
 SEASON = STRIPED | {
     "hours": 5.4,
@@ -55,6 +57,7 @@ def is_unfilled(evidence: FlightEvidence) -> bool:
     return bool(checker.finding.breaches)
 
 
+@pytest.mark.long
 def test_a_batch_that_failed_need_not_be_copied(sound_run: Path) -> None:
     assert not is_unfilled(last_evidence(sound_run))
 
@@ -80,6 +83,7 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
     assert is_unfilled(evidence)
 
 
+@pytest.mark.long
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Refill, "_begin", lambda _: None)
     play_mesh(tmp_path, **SEASON)

@@ -39,6 +39,8 @@ from tests.support.small_mesh import (
 )
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 MOTES, QUORUM, WIPED = 200, 63, 7
 SEASON = scenario(name="audited", hours=5, motes=MOTES, k=54, neighbours=10, loss=0.1) | {
     "fault": [{"at": 1.5, "kind": "wipe", "until": 1.6, "motes": [WIPED]}],
@@ -111,6 +113,7 @@ def test_a_damaged_or_unfinished_run_is_explained(run: Path) -> None:
         check_run(run)
 
 
+@pytest.mark.long
 def test_a_source_that_seals_on_no_evidence(tmp_path: Path) -> None:
     findings = check_run(simulate(tmp_path, hasty(math.inf), hours=2, flight=[{"at": 1.99}]))
     assert "fewer than 40" in findings["1"].breaches[0]

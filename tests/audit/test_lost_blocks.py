@@ -17,6 +17,8 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.support.small_mesh import contents, play_mesh
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.long
+
 PLAY = partial(as_written, protocol=DEFAULT_PROTOCOL)
 TIP = list(range(100))  # of a tongue that is three motes wide; a quorum is 92
 

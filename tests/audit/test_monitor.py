@@ -23,6 +23,8 @@ from tests.support.commands import frostline
 from tests.support.small_mesh import contents, hasty, play_mesh, small_mesh
 from tests.support.stub_motes import scenario, write_toy
 
+pytestmark = pytest.mark.slow
+
 SEASON = scenario(name="monitored", hours=3, window_hours=4, motes=90, k=32, neighbours=9, loss=0.1)
 HALF = {"disc": {"x": 0, "y": 0, "fraction": 0.5}}
 WIPE = {"fault": [{"at": 2, "kind": "wipe", "until": 2.01, **HALF}]}
@@ -39,6 +41,7 @@ def monitored(out: Path, mote: Any = None, **changes: Any) -> str:
     return "\n".join(monitor.finding().breaches)
 
 
+@pytest.mark.long
 def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Path) -> None:
     faults = [
         {"at": 0.9, "kind": "corrupt", "bits": 200, "fraction": 0.3},
@@ -52,6 +55,7 @@ def test_a_sound_run_passes_and_has_the_bytes_that_it_has_unwatched(tmp_path: Pa
     assert contents(tmp_path / "plain").items() <= contents(tmp_path / "watched").items()
 
 
+@pytest.mark.long
 def test_it_foretells_the_drones_judgement(tmp_path: Path) -> None:
     faults = [
         {"at": 0.9, "kind": "freeze", "until": 1.1, "motes": [0, 1, 2]},
@@ -120,6 +124,7 @@ def test_a_loss_between_the_votes_and_the_seal_is_no_breach(tmp_path: Path, loss
     assert not struck_as_it_seals(tmp_path, loss)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("loss", LOSSES, ids=itemgetter("kind"))
 @pytest.mark.parametrize(("rounds", "hours"), [(1, 0), (0, 0.26)], ids=["another round", "long ago"])
 def test_unless_the_votes_were_in_another_round_or_the_loss_is_old(
@@ -147,6 +152,7 @@ def test_a_vote_for_a_codeword_already_lost(tmp_path: Path, monkeypatch: pytest.
     assert "fewer than 40" in struck_as_it_seals(tmp_path, NEWEST_BLOCK)
 
 
+@pytest.mark.long
 def test_wiped_motes_that_would_pass_for_current(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert not monitored(tmp_path / "sound", **WIPE)
     monkeypatch.setattr(*BUGS["call_a_wiped_mote_current"])
@@ -183,6 +189,7 @@ def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
     return Forgetful
 
 
+@pytest.mark.long
 def test_codewords_let_go_early_in_the_hours_between_two_flights(tmp_path: Path) -> None:
     """By the second flight, the hours that went early have left the window."""
     found = monitored(tmp_path, letting_go(3.5), hours=5.9, flight=[{"at": 3}, {"at": 5.8}])
@@ -196,6 +203,7 @@ def test_codewords_let_go_after_the_window_with_room_to_spare(tmp_path: Path) ->
     assert "could not decode" not in found
 
 
+@pytest.mark.long
 def test_a_full_mote_that_does_not_erase_the_oldest(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("frostline.audit.monitor.checker.is_full", lambda *arguments: True)
     assert not monitored(tmp_path / "oldest", letting_go(2.1), window_hours=1, hours=6)

@@ -150,6 +150,7 @@ def play_and_check(out: Path, season: dict[str, Any]) -> tuple[int, str]:
     return result.exit_code, result.output
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("promise", "bug", "season"), CASES)
 def test_the_check_names_the_broken_promise(tmp_path, monkeypatch, promise, bug, season):
     status, output = play_and_check(tmp_path / "sound", season)

@@ -27,6 +27,8 @@ from frostline.sim.timed_radio import TimedRadio
 from tests.audit.records import judge, roll_call, strip
 from tests.support.small_mesh import breaches, breaches_of, play_mesh, rewrite_rows
 
+pytestmark = pytest.mark.slow
+
 RADIO = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 SEASON = {"radio": RADIO, "hours": 3, "flight": [{"at": 1.3, "motes": list(range(32))}, {"at": 2.9}]}
 IMMEDIATE = RADIO | {"link_layer": "tsch"}  # test_board_rules.py has the twins on timed orders
@@ -56,6 +58,7 @@ def test_a_clock_that_was_set_back_never_shows_its_old_time_again(tmp_path: Path
     assert not [mote for mote, core in mesh.cores.items() if core.clock.hardware_s > 0.3 * HOUR_S + 1]
 
 
+@pytest.mark.long
 def test_a_mote_that_hears_while_off_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     deliver = Air._deliver
 
@@ -69,6 +72,7 @@ def test_a_mote_that_hears_while_off_is_caught(tmp_path: Path, monkeypatch: pyte
     assert f"frames received while not listening: mote {VICTIM} " in breaches_of(tmp_path, "R")
 
 
+@pytest.mark.long
 def test_a_meter_that_forgets_samples_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     meter_samples = Air._meter_samples
 
@@ -82,6 +86,7 @@ def test_a_meter_that_forgets_samples_is_caught(tmp_path: Path, monkeypatch: pyt
     assert "standby is not paid for" in breaches_of(tmp_path, "R")
 
 
+@pytest.mark.long
 def test_the_meter_counts_every_sample_that_the_motes_asked_for(tmp_path: Path, monkeypatch) -> None:
     """The files show only the least that standby takes. Here each sample is counted one by one."""
     asked: Counter[int] = Counter()
@@ -166,6 +171,7 @@ def wakes_between(sampling: Sampling, since_s: float, until_s: float) -> int:
     return count
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("failures", "boots"),
     [({}, 0), ({"unwritable": 1}, 0), ({"unreadable": 0.1}, 0), ({"unreadable": 0.5}, 1)],

@@ -18,6 +18,8 @@ from frostline.audit.torture.play import in_simulator
 from frostline.errors import UserError
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Any]:
@@ -33,6 +35,7 @@ def test_local_cores_do_every_item_once() -> None:
     assert not list(sweep(abs, []))
 
 
+@pytest.mark.long
 def test_a_seed_on_dask_has_the_outcome_that_it_has_here(cluster: Any, tmp_path: Path) -> None:
     def play(drawn: DrawnScenario, folder: Path) -> None:
         (folder / "process").write_text(str(os.getppid()))

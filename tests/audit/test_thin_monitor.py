@@ -18,6 +18,8 @@ from tests.support.commands import frostline
 from tests.support.small_mesh import fail, small_mesh
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 
 def monitored(out, season, meanwhile=lambda _: None):
     simulator = Simulator(resolve_scenario(scenario(**season), protocol="guided"), out, "guided")
@@ -44,6 +46,7 @@ def test_a_sound_run_passes_and_check_judges_its_archive(tmp_path):
     assert archive["figures"]["complete_hours"] == 3  # 0 to 2
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("refills", [True, False])
 def test_check_catches_a_wiped_mote_that_copies_no_shares(tmp_path, monkeypatch, refills):
     if not refills:
@@ -75,6 +78,7 @@ def test_shares_erased_with_room_to_spare(tmp_path):
     assert "was given up by mote 5, which had room" in breach
 
 
+@pytest.mark.long
 def test_a_write_that_failed_and_landed_even_so_may_be_struck_out(tmp_path, monkeypatch):
     def append(stream, *arguments, append=Stream.append):
         """Mote 5's first share is programmed, and its sync fails."""

@@ -34,6 +34,8 @@ from tests.audit.test_planted_bugs import plant
 from tests.support.commands import frostline
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 VALLEY = {"name": "valley", "hours": 2, "motes": 300, "k": 80, "neighbours": 10, "loss": 0.1}
 CAMP = VALLEY | {"motes": 64, "k": 16}
 
@@ -104,6 +106,7 @@ def few_seeds(key, page, mote, coding, weights_of=shares.weights_of):
     return weights_of(key, page, mote % 7, coding)
 
 
+@pytest.mark.long
 def test_only_an_adversary_who_reads_the_weights_catches_motes_that_share_their_seeds(tmp_path, monkeypatch):
     """Three of the seven kinds span nine of the twelve slices, and are far more than a quorum."""
     plant(monkeypatch, shares, "weights_of", few_seeds)
@@ -123,6 +126,7 @@ def test_rows_that_are_too_wide_are_caught(tmp_path, monkeypatch):
     assert "sealed but not decoded" in findings_of(tmp_path / "run")["2"].breaches[-1]
 
 
+@pytest.mark.long
 def test_a_share_of_the_wrong_row_is_left_out_and_its_mote_named(tmp_path, monkeypatch):
     def mislabelled(page, piece, shares_in=mote_page.Page.shares_in):
         row = page._row_of(page._config.mote) + (page._config.mote == 7)

@@ -18,10 +18,13 @@ from frostline.sim.simulator import Simulator
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import Doomed
 
+pytestmark = pytest.mark.slow
+
 PLAY = partial(in_simulator, protocol=DEFAULT_PROTOCOL)
 WEAR = {"unreadable", "unwritable"}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(1, 6))
 def test_a_seed_keeps_every_promise(seed: int, tmp_path: Path) -> None:
     outcome = try_seed(Method(PLAY), tmp_path, False, seed)
@@ -30,6 +33,7 @@ def test_a_seed_keeps_every_promise(seed: int, tmp_path: Path) -> None:
     assert not outcome.folder.exists()
 
 
+@pytest.mark.long
 def test_the_scenario_left_behind_replays_the_run_with_its_ambushes(tmp_path: Path) -> None:
     drawn = draw(3, tmp_path)
     PLAY(drawn, tmp_path)
@@ -78,6 +82,7 @@ def all_dead_from_the_start(drawn: DrawnScenario, folder: Path) -> None:
     PLAY(DrawnScenario(table, [], drawn.healed_at), folder)
 
 
+@pytest.mark.long
 def test_a_seed_that_shows_nothing_does_not_count_and_others_are_drawn(tmp_path: Path) -> None:
     outcomes = list(torture(range(1, 2), Method(all_dead_from_the_start), tmp_path, keep=False, jobs=1))
     assert [outcome.seed for outcome in outcomes] == list(range(1, 12))

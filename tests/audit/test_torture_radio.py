@@ -16,6 +16,7 @@ from frostline.sim.scenario.schema import write_scenario
 from frostline.sim.simulator import Simulator
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("drawing", "shadowed"), [(draw, False), (draw, True), (aimed.draw, False)])
 def test_a_seed_draws_the_same_scenario_and_keeps_its_link_layer(drawing, shadowed, tmp_path: Path) -> None:
     """But for a fault that is aimed at a step of a round, which comes when that step does."""
@@ -26,6 +27,7 @@ def test_a_seed_draws_the_same_scenario_and_keeps_its_link_layer(drawing, shadow
     assert load_scenario(tmp_path / "scenario.toml").link_layer == "csma"
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("link_layer", ["csma", DEFAULT_SLEEPING])
 def test_a_frail_battery_lasts_about_as_long_as_on_the_ideal_radio(link_layer: str, tmp_path: Path) -> None:
     radio = {"neighbours": 10, "loss": 0.1, "link_layer": link_layer}

@@ -16,6 +16,8 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.audit.test_monitor import letting_go
 from tests.support.small_mesh import breaches, breaches_of, play_mesh
 
+pytestmark = pytest.mark.slow
+
 FLIGHTS = [{"at": 2.9}, {"at": 5.9}]
 
 
@@ -27,6 +29,7 @@ def test_wear_is_laid_over_what_a_seed_draws_without_it(tmp_path: Path, drawing:
     assert {"unreadable", "unwritable", "corrupt"} <= {fault["kind"] for fault in added}
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("seed", [1, 10])
 def test_a_season_fills_the_flash_or_lasts_weeks_and_keeps_every_promise(tmp_path: Path, seed: int) -> None:
     play = partial(as_written, protocol=DEFAULT_PROTOCOL)
@@ -37,6 +40,7 @@ def test_a_season_fills_the_flash_or_lasts_weeks_and_keeps_every_promise(tmp_pat
     )
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("pick", [min, max])
 def test_check_notices_an_eviction_out_of_order(tmp_path: Path, pick: Any) -> None:
     """What is erased has left the window, so nothing else is amiss."""
@@ -46,6 +50,7 @@ def test_check_notices_an_eviction_out_of_order(tmp_path: Path, pick: Any) -> No
     assert ["erased out of order" in breach for breach in finding.breaches] == [True] * (pick is max)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", ["unreadable", "unwritable"])
 def test_a_failing_flash_breaks_no_promise(tmp_path: Path, kind: str) -> None:
     failure = {"kind": kind, "at": 1.5, "until": 4, "chance": 1, "motes": [3, 30]}
@@ -61,6 +66,7 @@ def test_a_flash_that_has_failed_excuses_no_later_loss(tmp_path: Path) -> None:
     assert "sealed but not decoded" in breaches_of(tmp_path, "2")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", ["unreadable", "unwritable"])
 def test_flashes_that_fail_now_and_then_delay_no_accepted_reading(tmp_path: Path, kind: str) -> None:
     """`check` counts them as silent, and so many would excuse any delay."""

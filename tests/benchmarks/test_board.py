@@ -14,6 +14,7 @@ from frostline.sim.scenario.resolve import resolve_scenario
 from tests.support.stub_motes import scenario
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("radio", ["ideal", "cc2420"])
 def test_a_relay_replays_alone_on_a_full_flash_and_boots_in_less_heap_than_the_log(radio: str) -> None:
     season = resolve_scenario(scenario(motes=300, k=200, neighbours=10, loss=0.1)).on_radio(radio)

@@ -13,6 +13,8 @@ from benchmarks.reference_run import Run, measure_all
 from frostline.formats.board import Board
 from frostline.sim.scenario.resolve import resolve_scenario
 
+pytestmark = pytest.mark.slow
+
 
 def on_board(name: str) -> Run:
     return Run(64, 1, 2, {"model": "board", "board": BOARDS[name]})
@@ -34,6 +36,7 @@ def test_both_ways_of_keeping_time_meet_the_same_faults(trial: str) -> None:
     assert bool(pair.faults) == (trial != "fair")
 
 
+@pytest.mark.long
 def test_a_run_is_played_once_and_can_be_charted(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     runs, out = [on_board("the board")], tmp_path / "results.jsonl"
     [measured] = measure_all(runs, out, 1)

@@ -18,6 +18,8 @@ from frostline.sim.simulator import Simulator
 from frostline.testbed.cluster.events import Booted, Incarnation, Metered
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 
 def test_the_first_hours_of_a_long_run_give_the_figures_of_a_short_one(tmp_path: Path) -> None:
     case = Case("direct", "rough", 1)

@@ -9,6 +9,7 @@ from benchmarks.scale.trial import Size, run_trial
 from frostline.record.figures import figures_of
 
 
+@pytest.mark.slow
 def test_a_row_agrees_with_the_runs_own_figures_and_can_be_charted(tmp_path: Path) -> None:
     size = Size(100, 60, 2)
     row, figures = run_trial(size, tmp_path / "run"), figures_of(tmp_path / "run")
@@ -19,5 +20,6 @@ def test_a_row_agrees_with_the_runs_own_figures_and_can_be_charted(tmp_path: Pat
     assert (tmp_path / "chart.png").read_bytes().startswith(b"\x89PNG")
 
 
+@pytest.mark.slow
 def test_the_bound_grows_as_the_root_of_a_survey_in_proportion() -> None:
     assert rim_frames(Size(12_000, 3_200, 1)) == pytest.approx(2 * rim_frames(Size(3_000, 800, 1)))

@@ -5,12 +5,16 @@ import sys
 from collections import Counter
 from random import Random
 
+import pytest
+
 from benchmarks.months import Month, death_hours, table_of, uneven_traffic, write_month
 from frostline.csv_files import rows_of
 from frostline.mote.events import RoundDecided
 from frostline.record.mote_events import read_mote_events
 from frostline.sim.scenario.resolve import resolve_scenario
 from tests.support.commands import frostline
+
+pytestmark = pytest.mark.slow
 
 
 def test_k_readings_go_to_living_motes_in_every_hour_and_one_mote_gives_a_third():
@@ -41,6 +45,7 @@ def test_the_figures_count_what_a_dead_source_had_sealed_and_what_it_had_not(tmp
     assert plain.startswith("plain loggers would give 66 of 70 ")
 
 
+@pytest.mark.longest
 def test_no_page_fails_in_the_first_hours_at_full_size(tmp_path):
     """Half of them did, when relays counted on trains that the ideal radio did not share."""
     table = table_of("evenly", 3_000, 240)
@@ -52,6 +57,7 @@ def test_no_page_fails_in_the_first_hours_at_full_size(tmp_path):
     assert all(one.sealed == one.batches > 0 for one in decided)
 
 
+@pytest.mark.longest
 def test_the_survivors_of_the_landslide_clear_their_backlog_at_full_size(tmp_path):
     """They could not, while each relay sent its children the readings that those had lifted."""
     table = table_of("landslide", 3_000, 20)

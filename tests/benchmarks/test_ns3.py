@@ -1,11 +1,14 @@
 """How the benchmark on ns-3 sorts receptions. It needs no ns-3."""
 
+import pytest
+
 from benchmarks.ns3.receptions import Receptions
 
 # Motes 0 and 2 both reach 1, and not each other.
 ROW = [[(1, 1.0)], [(0, 1.0), (2, 1.0)], [(1, 1.0)]]
 
 
+@pytest.mark.slow
 def test_receptions_are_sorted_by_what_else_was_on_the_air() -> None:
     receptions = Receptions(ROW)
     frame = bytes(100)

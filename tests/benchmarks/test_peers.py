@@ -21,6 +21,8 @@ from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.scenario.resolved import Basin
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 MOTES, K = 150, 60  # at this k a full codeword takes two frames
 SEASON = resolve_scenario(scenario(name="tiny", seed=3, hours=3, motes=MOTES, k=K, neighbours=10, loss=0.2))
 PEERS = [name for name, entrant in ENTRANTS.items() if entrant.peer]
@@ -30,6 +32,7 @@ def brief(name: str) -> Entrant:
     return ENTRANTS[name]._replace(hours=2)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", [*PEERS, DEFAULT_PROTOCOL])
 def test_the_motes_said_to_be_needed_give_back_every_payload(name: str, tmp_path: Path) -> None:
     record, holdings, _ = play(name, brief(name), SEASON, tmp_path)

@@ -19,6 +19,8 @@ from frostline.record.mote_events import read_mote_events
 from frostline.sim.scenario.resolve import load_scenario
 from frostline.sim.scenario.resolved import ResolvedScenario
 
+pytestmark = pytest.mark.slow
+
 SITE = Site.of(100)
 DIGESTS = {
     "fair": "9cf91ad9",
@@ -148,6 +150,7 @@ def test_shards_play_each_run_once_and_go_on_where_they_stopped(
     assert len(read_results(files)) == len(everything) + 1
 
 
+@pytest.mark.long
 def test_a_real_weather_and_a_real_torture_give_their_figures() -> None:
     slide = play(None, Trial("landslide", 1, "ideal", None, SITE))
     assert (slide.error, slide.breaches) == ("", {})
@@ -190,6 +193,7 @@ def test_every_offer_counts_towards_the_share_in_time(tmp_path: Path) -> None:
     assert (result.in_time, result.p99_minutes, result.sealed_hourly) == (0.25, 120, 0.5)
 
 
+@pytest.mark.long
 def test_an_owner_dies_in_each_hour_of_the_trouble(tmp_path: Path) -> None:
     result = play(tmp_path, Trial("kill-owner", 1, "ideal", None, Site.of(60), hours=5))
     assert (result.error, result.breaches) == ("", {})

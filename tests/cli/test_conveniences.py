@@ -28,6 +28,7 @@ def test_an_example_runs_where_there_is_no_clone(tmp_path: Path, monkeypatch: py
         frostline("sim", "elsewhere/bench.toml", "--out", "none")
 
 
+@pytest.mark.slow
 def test_a_wheel_has_every_file_that_the_help_names(tmp_path: Path) -> None:
     names = main.frostline.list_commands(click.Context(main.frostline))
     named = {path for name in names for path in re.findall(r"scenarios/\S+", frostline(name, "-h").stdout)}

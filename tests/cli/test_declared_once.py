@@ -121,6 +121,7 @@ def test_the_depths_cannot_be_edited_and_an_older_surveys_file_is_as_it_was(tmp_
             read_survey(path)
 
 
+@pytest.mark.slow
 def test_a_real_mote_takes_a_loggers_file_at_the_surveys_depths(tmp_path: Path) -> None:
     path = tmp_path / "logger.csv"
     with Bench(tmp_path, [*SIX, *DEPTHS]) as bench:

@@ -20,6 +20,8 @@ from tests.drone.overflight import Killed
 from tests.support.commands import assert_one_line, frostline, program, shown_on_a_terminal
 from tests.support.small_mesh import breaches, play_mesh
 
+pytestmark = pytest.mark.slow
+
 # The program itself, which is killed inside a transaction, once its shares amount to a hundred payloads.
 DOOMED = """
 import os, signal
@@ -125,6 +127,7 @@ def test_a_roll_call_that_falls_short_says_so_and_stands_once_the_dead_are_retir
         assert told["complete"] and (told["roster"]["version"], told["retired"]) == (version, 50)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("is_dated", [False, True], ids=["wipe undated", "wipe dated by a visit"])
 def test_a_gap_is_said_aloud_by_the_flight_the_export_and_the_report(tmp_path: Path, is_dated: bool) -> None:
     """Every mote is wiped between two flights that are more than a window apart."""

@@ -59,6 +59,7 @@ def test_a_survey_teams_commands(odd, monkeypatch) -> None:
     assert "2 readings" in frostline("status", odd).stdout
 
 
+@pytest.mark.long
 def test_a_plan_its_survey_and_its_rehearsal(odd) -> None:
     model = write_model(odd.absolute() / "dem.tif", HERE, ridge(250, 20, 45), 900).rename(odd / f"{odd}.tif")
     site = two_rows(odd), "--origin", "10.75,46.8", "-k", 6, "--range-m", 150, "--terrain", model
@@ -77,6 +78,7 @@ def test_a_plan_its_survey_and_its_rehearsal(odd) -> None:
     assert (odd / "decoded/readings.csv").read_text().count("\n") > 1
 
 
+@pytest.mark.long
 def test_real_processes(odd) -> None:
     (scenario := odd / f"{odd}.toml").write_text(
         'name = "t"\nseed = 1\nhours = 1\nreadings_per_hour = 8\nquorum = 3\nholders = 3\n'
@@ -94,6 +96,7 @@ def test_real_processes(odd) -> None:
     assert (odd / "out/readings.csv").read_text().count("\n") == 2
 
 
+@pytest.mark.slow
 def test_a_daemon_and_its_emulated_radios(odd) -> None:
     with SleepingBench(odd) as bench:
         bench.start(0)
@@ -103,6 +106,7 @@ def test_a_daemon_and_its_emulated_radios(odd) -> None:
         assert "pending" in frostline("sensor", "fate", bench.folder(0), reading).stdout
 
 
+@pytest.mark.long
 def test_hosts_their_observer_and_the_merge(odd) -> None:
     with LocalCluster(odd, 2, 2, Mote) as cluster:
         cluster.start(0, 1, OBSERVER)
@@ -112,6 +116,7 @@ def test_hosts_their_observer_and_the_merge(odd) -> None:
     assert (odd / odd / "ledger.csv").exists()
 
 
+@pytest.mark.slow
 def test_a_torture_that_is_kept(odd, monkeypatch) -> None:
     """A drawn scenario takes minutes, so a small one is played in its place."""
     small = {"name": "t", "seed": 1, "hours": 4, "readings_per_hour": 8, "quorum": 3, "holders": 3}

@@ -16,6 +16,8 @@ from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.support.stub_motes import write_toy
 
+pytestmark = pytest.mark.slow
+
 LAYOUT = "name,longitude,latitude,notes\n" + "".join(f"B{n},10.77{n},46.8,drilled\n" for n in range(6))
 SETTINGS = "--readings-per-hour", 6, "--quorum", 3, "--holders", 3
 

@@ -49,6 +49,7 @@ def test_a_file_of_the_users_in_a_runs_folder_is_named_and_kept(toy, name):
     assert_refused(toy, name, "sim")
 
 
+@pytest.mark.slow
 def test_all_that_a_run_of_processes_writes_is_its_own(tmp_path):
     rollback = {"kind": "rollback", "at": 0.4, "until": 0.45, "to": 0.2, "motes": [0]}
     toy = write_toy(tmp_path, hours=0.6, flight=[{"at": 0.5}], fault=[rollback])

@@ -29,6 +29,8 @@ from tests.support.commands import assert_one_line, frostline, program
 from tests.support.process_rig import GIVE_UP_S, descendants, wait_until
 from tests.support.stub_motes import RECORD_BYTES, Beacon, Doomed, rows, write_toy
 
+pytestmark = pytest.mark.slow
+
 FLIGHTS = "frostline.testbed.cluster.flights"
 
 
@@ -41,6 +43,7 @@ def senders(incarnation: Incarnation) -> set[int]:
     return {mote for one in incarnation.of_kind(Metered) for mote, (sent, *_) in one.radio.items() if sent}
 
 
+@pytest.mark.long
 def test_the_observer_has_the_whole_record_whatever_befell_the_hosts(tmp_path: Path) -> None:
     """Four motes that all hear each other, one on each host."""
     with LocalCluster(tmp_path, 4, 2, Beacon) as cluster:
@@ -101,6 +104,7 @@ def test_a_host_that_comes_back_has_had_each_fault_once(tmp_path: Path) -> None:
     assert senders(cluster.incarnations(0)[1]) == {0, 3}
 
 
+@pytest.mark.long
 def test_a_drained_mote_stays_dead_when_its_host_comes_back(tmp_path: Path) -> None:
     (tmp_path / "motes.csv").write_text("id,x,y,battery_j\n0,0,0,0.5\n1,0,1,\n2,1,0,\n3,1,1,\n")
     with LocalCluster(tmp_path, 1, 1, Beacon, basin={"layout": "motes.csv"}) as cluster:
@@ -115,6 +119,7 @@ def test_a_drained_mote_stays_dead_when_its_host_comes_back(tmp_path: Path) -> N
     assert senders(cluster.incarnations(0)[1]) == {1, 2, 3}
 
 
+@pytest.mark.long
 def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhile(tmp_path: Path) -> None:
     def waiting(host: int) -> list[OutboxEntry]:
         [outbox] = (tmp_path / f"hosts/host-{host}").glob("outbox-*")
@@ -145,6 +150,7 @@ def test_no_event_is_lost_when_the_observer_loses_power_and_a_host_dies_meanwhil
         assert {one.event.reading for one in unfetched if isinstance(one.event, Finalised)} <= set(sealed)
 
 
+@pytest.mark.long
 def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp_path: Path) -> None:
     mesh = {"motes": 60, "k": 16, "neighbours": 10, "loss": 0.1}
     loss = [{"at": 0.5, "kind": "destroy", "motes": [0, 1]}]
@@ -173,6 +179,7 @@ def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp
         assert findings["4"].figures["values"]
 
 
+@pytest.mark.long
 def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Path) -> None:
     loss = [{"at": 0.1, "kind": "destroy", "motes": [0]}]
     with LocalCluster(tmp_path, 1, 1, Mote, motes=8, fault=loss, flight=[{"at": 3}, {"at": 5}]) as cluster:
@@ -186,6 +193,7 @@ def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Pat
     assert not cluster.logged(AnswersStored | Landed)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", ["OfferMade", "Finalised"])
 def test_a_record_with_a_hole_is_not_judged(tmp_path: Path, kind: str) -> None:
     with LocalCluster(tmp_path, 1, 5, Beacon, motes=8, k=4, quorum=5, holders=2) as cluster:
@@ -203,6 +211,7 @@ def test_a_record_with_a_hole_is_not_judged(tmp_path: Path, kind: str) -> None:
     assert (tmp_path / "run/report.html").exists()
 
 
+@pytest.mark.long
 def test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run(tmp_path: Path) -> None:
     def merge(log: bytes, out: str, *words: str) -> float:
         cluster.log_path.write_bytes(log)
@@ -239,6 +248,7 @@ def test_a_log_that_lacks_its_end_its_beginning_or_a_sector_is_no_shorter_run(tm
     assert merge(whole + lines[0] + lines[-1], "without those lines") == 3
 
 
+@pytest.mark.long
 def test_a_log_that_lacks_only_its_last_lines_is_not_judged(tmp_path: Path) -> None:
     def merge(log: bytes, out: str, *words: str) -> None:
         cluster.log_path.write_bytes(log)
@@ -268,6 +278,7 @@ def test_a_log_that_lacks_only_its_last_lines_is_not_judged(tmp_path: Path) -> N
     assert len(ledgers) == 1
 
 
+@pytest.mark.long
 def test_a_roll_call_before_any_host_is_up_changes_no_roster(tmp_path: Path) -> None:
     with LocalCluster(tmp_path, 1, 1, Mote, motes=8, flight=[{"at": 1}, {"at": 2}]) as cluster:
         cluster.observe_until_power_cut(f"{FLIGHTS}:FlightOperator.fly", 2)
@@ -304,6 +315,7 @@ def test_hosts_of_one_machine_listen_on_loopback_only(tmp_path: Path) -> None:
             }
 
 
+@pytest.mark.long
 @pytest.mark.skipif(not shutil.which("mpirun"), reason="MPI is not installed")
 def test_the_example_for_mpi(tmp_path: Path) -> None:
     write_toy(tmp_path, hours=1, flight=[{"at": 1}])
@@ -336,6 +348,7 @@ def test_what_a_person_can_mend_gets_one_line(tmp_path: Path, change: dict[str, 
     assert not (tmp_path / "hosts").exists()
 
 
+@pytest.mark.long
 def test_the_drone_sets_no_clock_that_stands_still(tmp_path: Path) -> None:
     """The host's runner waits for its gateway, while its other threads and its motes could still answer."""
     with LocalCluster(tmp_path, 1, 1, Mote, motes=8, flight=[{"at": 1}, {"at": 2}]) as cluster:

@@ -22,6 +22,8 @@ from tests.support.desk import Desk
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import fail
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def desk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
@@ -67,6 +69,7 @@ def test_a_healthy_survey_is_whole_up_to_its_last_flight(desk: Desk) -> None:
     assert column(desk, "silent_sources") == [0, 0, 0, 0, 0, 6] and not any(column(desk, "refusing_sources"))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("then", ["stays up", "restarts", "tells only its counter"])
 def test_refusals_are_named_beside_hours_that_are_complete(desk: Desk, monkeypatch, then: str) -> None:
     desk.until(3.2)

@@ -4,9 +4,12 @@ import pytest
 
 from tests.device.board import CONFIG, Board
 
+pytestmark = pytest.mark.slow
+
 WINDOW_S = CONFIG.window_s
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("rate", "step_s"), [(1, 0), (1, 200), (1.7, 540), (30, 0), (0, 0), (1, -540)])
 @pytest.mark.parametrize("restarts", ["", "the daemon", "the system"])
 def test_no_clock_and_no_restart_erases_a_reading(

@@ -25,7 +25,7 @@ from tests.support.sleeping_bench import SleepingBench
 
 PAGE = Path(__file__).parents[2] / "docs" / "porting.md"
 
-pytestmark = pytest.mark.usefixtures("met_at_once")
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("met_at_once")]
 
 
 def seal(bench: SleepingBench, motes: range | list[int], text: str) -> dict[str, bytes]:
@@ -57,6 +57,7 @@ def exported(folder: Path) -> dict[str, bytes]:
     return {row["reading"]: bytes.fromhex(row["payload"]).rstrip(b"\0") for row in rows}
 
 
+@pytest.mark.long
 def test_six_daemons_go_from_a_new_survey_to_its_export_and_sleep_over_99_percent(tmp_path: Path) -> None:
     with SleepingBench(tmp_path) as bench:
         bench.deploy(*range(6))

@@ -15,6 +15,8 @@ from tests.sites.camp import Killed, table
 from tests.support.commands import frostline
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.long
+
 MOTE = 2
 
 

@@ -14,6 +14,8 @@ from frostline.formats.survey_file import read_survey
 from tests.drone.archives import close_early, told
 from tests.support.desk import Desk
 
+pytestmark = pytest.mark.slow
+
 FILE, LOG = "archive.sqlite", "archive.sqlite-wal"
 PAGE_BYTES = 4096
 Folder = dict[str, bytes]
@@ -59,6 +61,7 @@ def fly_and_watch(desk: Desk, patch: pytest.MonkeyPatch) -> list[Folder]:
     return left
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("share", range(4))
 def test_no_backup_of_a_killed_flight_hides_or_loses_a_reading(tmp_path: Path, monkeypatch, share: int):
     desk, drone = Desk(tmp_path, monkeypatch), tmp_path / "drone"
@@ -120,6 +123,7 @@ def test_a_copy_from_any_moment_of_a_flight_merges_into_what_it_became(tmp_path:
         assert told(copy / FILE) == told(drone / FILE)
 
 
+@pytest.mark.long
 def test_a_killed_flights_log_lends_no_verdict_to_an_older_backup(tmp_path: Path, monkeypatch) -> None:
     desk, drone = Desk(tmp_path, monkeypatch), tmp_path / "drone"
     desk.provision()

@@ -15,6 +15,8 @@ from frostline.formats.survey_file import read_survey
 from tests.support.bench import Bench, blocks_of_stream, wait_until
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 # Runs the program. Reads that touch the block whose number is in the first argument's file fail.
 WITH_A_BAD_BLOCK = f"""
 import os, pathlib, runpy, sys

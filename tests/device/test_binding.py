@@ -43,6 +43,7 @@ def copy_of(folder, name="copy"):
     return shutil.copytree(folder, folder.with_name(name), ignore=shutil.ignore_patterns("*.sock"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_no_copy_acts_as_its_mote_whenever_it_was_made_and_whatever_befalls_it(tmp_path, seed):
     """Half of the folders are a bench's, which are provisioned with no address."""
@@ -201,6 +202,7 @@ def test_a_malformed_address_is_refused_before_anything_is_written(tmp_path):
     assert not (folder / "flash").exists()
 
 
+@pytest.mark.slow
 def test_a_daemon_stops_acting_as_its_mote_when_its_coprocessor_is_another(tmp_path):
     def is_refused():
         return any("board: mote 2" in one for one in bench.sensor(2).status()["troubles"])

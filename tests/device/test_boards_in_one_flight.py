@@ -14,6 +14,8 @@ from tests.support import desk
 from tests.support.boards import FIRST, SECOND, THIRD, started
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 CALLS_AT_A_STOP = 8
 
 

@@ -9,6 +9,7 @@ from tests.support.boards import FIRST, SECOND, started
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("quicker", ["original", "copy"])
 @pytest.mark.parametrize("flights", [1, 2])
 def test_the_readings_of_both_come_home(tmp_path, monkeypatch, quicker, flights):

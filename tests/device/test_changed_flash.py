@@ -21,6 +21,8 @@ from frostline.mote.ports import ReadingEvent
 from tests.support.bench import PATIENCE_S, Bench
 from tests.support.commands import assert_one_line, frostline, program
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def bench(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Bench]:

@@ -90,6 +90,7 @@ def test_no_flipped_bit_changes_the_setting(board: Board, path: Path) -> None:
         assert board.store.clock.correction_s == -18_000
 
 
+@pytest.mark.long
 def test_a_file_with_no_sound_line_is_not_believed(
     board: Board, path: Path, caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -22,6 +22,8 @@ from frostline.formats.visit import OpenRequest
 from tests.support.bench import PATIENCE_S, Bench, wait_until
 from tests.support.commands import assert_one_line, frostline, program
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def bench(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Bench]:
@@ -108,6 +110,7 @@ def test_a_first_image_that_comes_back_does_not_replace_a_used_flash(bench: Benc
     assert bench.sensor(0).fate(reading) == "pending"
 
 
+@pytest.mark.long
 def test_a_mote_among_another_surveys_says_so(bench: Bench, tmp_path_factory: pytest.TempPathFactory) -> None:
     with Bench(tmp_path_factory.mktemp("other"), radio=bench.radio) as other:
         other.start(5)
@@ -158,6 +161,7 @@ def test_a_full_flash_refuses_aloud_and_keeps_what_it_took(bench: Bench) -> None
     assert sensor.fate(accepted[0]) == sensor.fate(accepted[-1]) == "pending"
 
 
+@pytest.mark.long
 def test_a_failing_flash_refuses_aloud_and_seals_once_it_works(bench: Bench) -> None:
     bench.start(0)
     sensor = bench.sensor(0)
@@ -178,6 +182,7 @@ def test_a_failing_flash_refuses_aloud_and_seals_once_it_works(bench: Bench) -> 
     assert sensor.wait(before, PATIENCE_S) == sensor.wait(after, PATIENCE_S) == "sealed"
 
 
+@pytest.mark.long
 def test_readings_wait_for_an_interface_that_is_down(bench: Bench) -> None:
     """The daemons share a network namespace, whose loopback interface the test takes down."""
     isolate = ["unshare", "--map-root-user", "--net"]

@@ -43,6 +43,8 @@ from tests.support.emulated_radios import HandHost, emulated_radios
 from tests.support.sleeping_bench import SleepingBench
 from tests.support.small_mesh import fail
 
+pytestmark = pytest.mark.slow
+
 SUBMIT = json.dumps({"do": "submit", "payload": "00"}).encode() + b"\n"
 
 

@@ -7,6 +7,8 @@ import pytest
 from tests.drone.archives import spoil
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(("window_hours", "due_at"), [(48, 48), (200, 40 + 72)])
 def test_a_flight_that_waits_says_when_its_last_sortie_is_due(tmp_path, monkeypatch, window_hours, due_at):

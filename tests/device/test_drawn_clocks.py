@@ -148,6 +148,7 @@ class History:
         self.met.update(right=len(self.right_s), wrong=len(self.wrong_s))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", [*range(24), 75, 78, 273])  # 17 and the last three found faults
 def test_only_right_clocks_keep_their_dates(tmp_path, monkeypatch, seed: int):
     assert History(tmp_path, monkeypatch, seed).play()["right"] > RECKONINGS

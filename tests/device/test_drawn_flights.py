@@ -142,6 +142,7 @@ class History:
         return as_of_s
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", [*range(12), 17, 35, 58, 68, 161, 206, 329])  # the last ones found faults
 def test_the_archive_says_all_that_it_owes_and_nothing_false(tmp_path, monkeypatch, seed: int):
     met = History(tmp_path, monkeypatch, seed).play()

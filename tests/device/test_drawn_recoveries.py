@@ -23,6 +23,7 @@ def naming(motes):
     return "--trust-clock", "--recover", ",".join(map(str, motes))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(24))
 def test_it_stands_and_gives_its_key_to_just_the_named_or_names_them(tmp_path, monkeypatch, seed):
     rng = random.Random(seed)

@@ -59,6 +59,7 @@ def _break_off():
     raise VisitFailed
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(1, 16, 2))
 def test_no_wrong_clock_leaves_a_false_verdict(tmp_path, monkeypatch, seed: int):
     assert SplitHistory(tmp_path, monkeypatch, seed).play()["not_home"]

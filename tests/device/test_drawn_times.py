@@ -174,6 +174,7 @@ def _has(row, at_s: float) -> bool:
     return float(row["from"]) * HOUR_S - MINUTE_S <= at_s <= float(row["until"] or inf) * HOUR_S + MINUTE_S
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", [*range(12), 108])  # the last found a fault
 def test_each_reading_and_each_loss_lies_within_its_bounds(tmp_path, monkeypatch, seed: int):
     met = History(tmp_path, monkeypatch, seed).play()

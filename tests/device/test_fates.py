@@ -16,6 +16,8 @@ from tests.support.known import known_bug, promised
 from tests.support.small_mesh import fail
 from tests.support.stored import pending_on
 
+pytestmark = pytest.mark.slow
+
 
 def test_a_reading_that_seals_after_a_rollback_is_not_called_erased(board: Board) -> None:
     reading, image = board.first_reading(), board.folder.flash.read_bytes()
@@ -146,6 +148,7 @@ def test_the_status_says_when_it_counts_only_the_latest_fates(board: Board) -> N
         assert status["sealed"] == (status.get("of_latest") or told)
 
 
+@pytest.mark.long
 def test_the_fate_of_an_erased_reading_outlasts_a_disk_that_takes_no_writes(board, monkeypatch):
     with monkeypatch.context() as broken:
         broken.setattr(fates.Fates, "_append", fail)

@@ -13,6 +13,8 @@ from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.watch.watching import Watched
 
+pytestmark = pytest.mark.slow
+
 ALL = range(6)
 
 

@@ -22,6 +22,8 @@ from tests.support.desk import Desk
 from tests.support.seasons_on_a_desk import started
 from tests.watch.watching import Watched
 
+pytestmark = pytest.mark.slow
+
 ALL = range(6)
 
 
@@ -47,6 +49,7 @@ def wipe(desk: Desk, *motes: int) -> None:
     desk.start(*motes)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("killed", [None, 0, -1])
 @pytest.mark.parametrize("slow_hours", [[2], [2, 2], [2, 1], [2, -500]], ids=str)
 def test_a_right_flight_undoes_what_a_slow_clock_dated(tmp_path, monkeypatch, slow_hours, killed) -> None:

@@ -21,7 +21,7 @@ from frostline.formats.survey_file import read_survey
 from tests.support.bench import PATIENCE_S, SIX, Bench, free_radio, wait_until
 from tests.support.commands import assert_one_line, frostline, program, told_in_json
 
-pytestmark = pytest.mark.usefixtures("met_at_once")
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("met_at_once")]
 
 RUNNING = range(5)  # mote 5 is never started
 

@@ -5,6 +5,8 @@ import pytest
 from tests.support.small_mesh import fail
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def field(tmp_path, monkeypatch) -> Field:

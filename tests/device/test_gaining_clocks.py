@@ -5,6 +5,7 @@ import pytest
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("steps", "minutes"), [(1, 2), (1, 12), (4, 30)])
 @pytest.mark.parametrize("boots_slow", [False, True])
 def test_what_a_wipe_took_stays_named(tmp_path, monkeypatch, steps, minutes, boots_slow):
@@ -32,6 +33,7 @@ def test_what_a_wipe_took_stays_named(tmp_path, monkeypatch, steps, minutes, boo
     assert len(field.taken_s.keys() - field.home) == 2 * minutes
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("steps", [1, 3])
 def test_nor_does_it_make_a_wiped_mote_a_second_board(tmp_path, monkeypatch, steps):
     field = Field(tmp_path, monkeypatch)

@@ -10,6 +10,8 @@ from frostline.mote.seal_bound import most_silent
 from frostline.mote.settings import is_enough
 from tests.support.desk import Desk
 
+pytestmark = pytest.mark.slow
+
 THIRTY = "--motes", 30, "--readings-per-hour", 30
 
 

@@ -8,6 +8,8 @@ import re
 import sys
 from pathlib import Path
 
+import pytest
+
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.formats.survey import HOUR_S
@@ -27,10 +29,12 @@ def script_of(page: str) -> str:
     return re.sub(r"udp:\d+\b", free_radio(), script)
 
 
+@pytest.mark.longest
 def test_the_guide_works_as_it_is_written(tmp_path: Path) -> None:
     follow(script_of(GUIDE.read_text()), tmp_path)
 
 
+@pytest.mark.longest
 def test_the_guide_holds_on_emulated_coprocessors(tmp_path: Path) -> None:
     script = re.sub(r"udp:\d+", "socket:radios.sock", script_of(GUIDE.read_text()))
     radios = "frostline radios bench/survey.toml --socket radios.sock &"

@@ -14,6 +14,8 @@ from frostline.errors import UserError
 from tests.support.commands import frostline
 from tests.support.desk import Desk
 
+pytestmark = pytest.mark.slow
+
 SITE = "".join(
     f'[[borehole]]\nname = "B{one}"\nevery = "1h"\ndeployment = [{{ mote = {one}, depths_m = [0.5, 1] }}]\n'
     f"latitude = 68.0{one}\nlongitude = 19.0\n"

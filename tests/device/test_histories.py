@@ -13,6 +13,8 @@ from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import fates, offer_steadily, share_sealed, started
 from tests.support.small_mesh import fail
 
+pytestmark = pytest.mark.slow
+
 ALL = range(6)
 
 
@@ -30,6 +32,7 @@ def flash_of(desk, mote):
     return desk.folder / f"motes/{mote}/flash"
 
 
+@pytest.mark.long
 def test_a_mote_that_returns_with_old_pages_costs_nobody_a_newer_one(begin):
     desk, rng = begin("--readings-per-hour", 28), Random(1)
     offer_steadily(desk, 25, range(1, 30), 0, rng)
@@ -43,6 +46,7 @@ def test_a_mote_that_returns_with_old_pages_costs_nobody_a_newer_one(begin):
     assert len(window) == 25 * 45 and set(window) <= desk.export()[0]
 
 
+@pytest.mark.long
 def test_clocks_that_all_run_fast_erase_nothing_of_the_window(begin):
     """They run three times as fast, so 48 true hours at k look like 144 at a third of it."""
     desk, rng = begin("--readings-per-hour", 27), Random(1)
@@ -104,6 +108,7 @@ def test_boards_that_are_set_up_again_from_copies_confirm_nothing_from_before(be
     assert lost not in readings and hours[1] == "unconfirmed"
 
 
+@pytest.mark.long
 def test_sealing_goes_on_near_k_with_no_flight_though_busy_motes_miss_rounds(begin):
     desk, rng = begin("--readings-per-hour", 26), Random(1)
     for hour in range(1, 130, 4):
@@ -135,6 +140,7 @@ def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(begin):
     assert fates(desk, backlog) == {"sealed": 4 * 28}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("meanwhile", ["nothing", "all restart", "one misses rounds"])
 def test_a_full_flash_keeps_a_dead_motes_pending_readings(begin, meanwhile):
     desk, rng = begin("--motes", 8, "--readings-per-hour", 28, motes=range(8)), Random(1)
@@ -182,6 +188,7 @@ def test_so_it_does_when_the_source_has_restarted_meanwhile(begin):
     assert reading in desk.export()[0]
 
 
+@pytest.mark.long
 def test_a_flight_after_three_weeks_with_a_window_of_one_brings_all_home(begin):
     desk = begin("--window-hours", 168)
     readings = offer_steadily(desk, 6, range(1, 504), 0, Random(1))

@@ -29,6 +29,8 @@ from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.support.known import known_bug, promised
 
+pytestmark = pytest.mark.slow
+
 LIVING = range(24, 30)  # the ids below are of dead motes, under which a stranger can answer
 DEAD = "--retire", "0-22"  # which leaves one for a roll call to write off
 _FRAME_S = 0.002

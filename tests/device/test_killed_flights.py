@@ -12,6 +12,8 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from tests.support.statements import Field, after_each_commit, killed_after_reports, killed_at_commit
 
+pytestmark = pytest.mark.slow
+
 ELEVEN = "--motes", 11, "--readings-per-hour", 6, "--quorum", 3, "--holders", 3
 
 
@@ -67,6 +69,7 @@ def test_no_commit_of_a_landing_brings_back_a_verdict_that_was_withdrawn(tmp_pat
     hold_at_every_commit(field, "--trust-clock", "--retire", "0-4")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("trust", [(), ("--trust-clock",)], ids=["unconfirmed", "confirmed"])
 def test_a_first_sortie_that_is_killed_at_any_commit_costs_no_mote_its_place(tmp_path, monkeypatch, trust):
     orders, has_ended, commit = (*trust, "--sortie", "1/2", "--retire", 5, "--new-key"), False, 0

@@ -5,6 +5,8 @@ import pytest
 from frostline.drone.collector import Collector
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 
 def fly_slowly(field: Field, patch, meanwhile) -> None:
     def pull_slowly(collector, client, *given):

@@ -26,6 +26,7 @@ def seal(bench: Bench, *motes: int) -> set[str]:
     return set(readings)
 
 
+@pytest.mark.longest
 def test_the_hour_of_a_reading_that_went_with_it_is_not_complete(tmp_path: Path, rng) -> None:
     with Bench(tmp_path, [*SIX, "--motes", 7, "--window-hours", 2]) as bench:
         start_unix_s = read_survey(bench.survey).start_unix_s

@@ -25,6 +25,8 @@ from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily
 from tests.support.states import with_fields
 
+pytestmark = pytest.mark.long
+
 WINDOW_HOURS = 3
 
 

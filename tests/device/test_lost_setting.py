@@ -25,6 +25,8 @@ from tests.support.small_mesh import FailingFlash, fail
 from tests.support.stored import blocks_of, registers_of
 from tests.watch.watching import Watched
 
+pytestmark = pytest.mark.slow
+
 MINUTE_HOURS = 1 / 60
 PROFILE = ProbeLayout([0, 1]).pack([-1.5, -3.0], None)
 

@@ -15,7 +15,7 @@ from tests.support.sleeping_bench import SleepingBench
 MONTH = "--window-hours", 720
 CODED = "--motes", 16, "--readings-per-hour", 12, "--quorum", 10, "--holders", 6
 
-pytestmark = pytest.mark.usefixtures("met_at_once")
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("met_at_once")]
 
 
 def exported(bench, out):
@@ -32,6 +32,7 @@ def test_a_window_that_needs_a_larger_flash_says_how_large(tmp_path):
     assert read_survey(tmp_path / "survey.toml").flash_bytes == 524288
 
 
+@pytest.mark.long
 def test_a_quorum_gives_back_all_after_a_restart_and_a_rollback_of_all(tmp_path_factory):
     folder, everyone = tmp_path_factory.mktemp("b"), range(16)
     with Bench(folder, (*CODED, *MONTH, "--flash-bytes", 1 << 20), speed=240) as bench:

@@ -11,6 +11,8 @@ from frostline.formats.survey import HOUR_S
 from tests.drone.archives import spoil
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def field(tmp_path, monkeypatch) -> Field:

@@ -10,6 +10,8 @@ from tests.support.boards import break_off
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_at_commit
 
+pytestmark = pytest.mark.long
+
 
 @pytest.mark.parametrize("seed", [*range(12), 22, 23, 25, 39, 44])
 def test_one_board_never_passes_for_two(tmp_path, monkeypatch, seed):

@@ -17,6 +17,8 @@ from tests.support.boards import FIRST, SECOND, bind, break_off, started
 from tests.support.commands import frostline
 from tests.support.desk import Desk
 
+pytestmark = pytest.mark.slow
+
 
 def fly(bench, air, *options):
     words = "--radio", air, "--wait", 3, "--trust-clock", "--out", bench.motes / "drone"
@@ -28,6 +30,7 @@ def home(bench):
     return [row["reading"] for row in rows_of(bench.motes / "exports/readings.csv")]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("was_met", [False, True])
 def test_the_readings_of_a_dead_board_come_home_from_a_spare(tmp_path, was_met):
     air = free_radio()
@@ -46,6 +49,7 @@ def test_the_readings_of_a_dead_board_come_home_from_a_spare(tmp_path, was_met):
         assert home(bench) == [reading]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("copied", ["before its first start", "once it has voted"])
 def test_a_copy_sends_the_mesh_nothing_and_no_seal_counts_it(tmp_path, copied):
     """A seal takes four votes. Motes 1 to 3 have them with mote 0, and would have them with its copy."""
@@ -107,6 +111,7 @@ def test_a_second_board_that_was_bound_to_an_id_is_stopped_by_the_drone(tmp_path
         assert bench.home() == [bench.reading]
 
 
+@pytest.mark.long
 def test_a_copy_whose_visit_is_cut_short_still_gives_what_it_has(tmp_path, monkeypatch) -> None:
     with BoundTwice(tmp_path) as bench:
         with monkeypatch.context() as short:
@@ -120,6 +125,7 @@ def test_a_copy_whose_visit_is_cut_short_still_gives_what_it_has(tmp_path, monke
         assert "refused" in (bench.motes / "exports/missing.csv").read_text()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("was_stopped", [False, True])
 def test_a_copy_is_met_even_after_its_original(tmp_path, monkeypatch, was_stopped) -> None:
     """One that was stopped is waited for, though every id has been met."""

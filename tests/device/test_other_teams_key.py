@@ -8,6 +8,8 @@ import pytest
 from tests.support.commands import frostline
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def field(tmp_path, monkeypatch) -> Field:

@@ -12,6 +12,8 @@ from tests.device.test_fates import erased_for_room
 from tests.device.test_worn_flash import fail_at
 from tests.support.stored import pending_on
 
+pytestmark = pytest.mark.long
+
 
 @pytest.fixture
 def board(tmp_path, monkeypatch):

@@ -11,6 +11,8 @@ from frostline.csv_files import rows_of
 from tests.support.bench import SIX
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 
 def story(folder, patch, is_cloned):
     """Mote 0 restarts at hour 2. If it is cloned, the original goes on where nothing hears it."""

@@ -108,6 +108,7 @@ class Season:
         self.met.update(given_up=len(self.given_up))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(3))
 def test_verdicts_deadlines_and_accounts_are_true_and_verdicts_last(tmp_path, monkeypatch, seed: int):
     met = Season(tmp_path, monkeypatch, seed).play()

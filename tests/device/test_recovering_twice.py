@@ -9,6 +9,8 @@ from frostline.errors import UserError
 from tests.support.desk import Desk
 from tests.support.statements import killed_after_reports
 
+pytestmark = pytest.mark.slow
+
 
 def recovers(desk, *options):
     try:

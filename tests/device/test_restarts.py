@@ -13,6 +13,8 @@ from tests.support.desk import Desk
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
 
+pytestmark = pytest.mark.slow
+
 ALL = range(6)
 
 
@@ -177,6 +179,7 @@ def test_a_flight_that_takes_all_from_every_mote_puts_the_next_off(tmp_path, mon
         assert facts["awaited"] == ([] if mote_5 == "is met" else [5])
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("fault", ["restart", "wipe", "rollback"])
 def test_a_mote_that_has_lost_pages_is_behind_though_earlier_flights_fetched_them(
     tmp_path, monkeypatch, fault

@@ -11,6 +11,8 @@ from tests.support.boards import FIRST, SECOND, started
 from tests.support.commands import frostline
 from tests.support.statements import Field, killed_at_commit
 
+pytestmark = pytest.mark.slow
+
 
 class Boards(Field):
     """Mote 0 is bound to a second board at hour 1. One of the two is in the mesh and the drone's reach."""

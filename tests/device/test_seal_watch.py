@@ -1,5 +1,7 @@
 """A daemon's status is not well while its readings wait and nothing seals, and counts no dead neighbour."""
 
+import pytest
+
 from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import Bench, wait_until
@@ -49,6 +51,7 @@ def test_a_neighbour_counts_only_while_it_is_heard(board):
     assert board.ask(do="status")["neighbours"] == 1
 
 
+@pytest.mark.long
 def test_on_real_daemons_both_commands_exit_1_once_half_the_motes_are_dead(tmp_path):
     with Bench(tmp_path, speed=300) as bench:
 

@@ -1,11 +1,14 @@
 """A drone's archive knows of its sorties, so its slow clock need not make it pass for their recording."""
 
+import pytest
+
 from frostline.formats.visit import OpenRequest
 from tests.drone.flights import kind_of_request
 from tests.support import desk
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 def test_recordings_of_twenty_sorties_do_not_keep_it_out(tmp_path, monkeypatch):
     def ask(link, mote, frame, real=desk._Link.ask):
         if not mote and kind_of_request(frame) is OpenRequest:

@@ -15,6 +15,8 @@ from tests.drone.overflight import Killed
 from tests.support.desk import Desk
 from tests.support.stages import stage_of
 
+pytestmark = pytest.mark.slow
+
 THIRDS = [0, 1, 2], [3, 4, 5], [6, 7, 8]
 
 

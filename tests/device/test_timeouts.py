@@ -9,6 +9,8 @@ import pytest
 from frostline.device.sensor import NoReply, Sensor
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 UNBOUNDED_S = 50  # a reply may take 60
 
 

@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from frostline.csv_files import rows_of
 from frostline.device.clock import SurveyClock
 from frostline.formats.survey import HOUR_S
@@ -13,6 +15,7 @@ from tests.support.shifted_clock import launcher, shift
 STARTS_WRONG, STEPS_TWICE, STEPS_BACK, RESTARTS_WRONG, SOUND = range(5)
 
 
+@pytest.mark.long
 def test_each_reading_has_its_true_time_or_lies_within_its_bounds(tmp_path):
     def real_s(hours: float) -> float:
         return hours * HOUR_S / SPEED

@@ -32,12 +32,14 @@ def program_at(site: Site) -> tuple[object, ...]:
     return sys.executable, "-c", WITH_A_WRONG_CLOCK, site.lead_s
 
 
+@pytest.mark.longest
 def test_an_upgrade_loses_no_reading(site: Site) -> None:
     new = program_at(site)
     assert (len(site.export(new)), len(site.that_are("sealed")), len(site.that_are("pending"))) == (6, 18, 6)
     assert list(all_at_once(new, site)) == []
 
 
+@pytest.mark.longest
 def test_a_planted_loss_is_noticed(site: Site) -> None:
     """One half loses its flashes. It then lacks all that the drone had not fetched, and its own pending."""
     new = program_at(site)

@@ -13,6 +13,8 @@ from tests.support.commands import assert_one_line, program
 from tests.support.stub_motes import write_toy
 from tests.support.wheel import build_wheel
 
+pytestmark = pytest.mark.slow
+
 CLASSES = [place.partition(":")[2] for place in LINK_LAYERS.rivals.values()]
 
 

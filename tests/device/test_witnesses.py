@@ -17,6 +17,7 @@ def deployed(folder: Path, patch: pytest.MonkeyPatch, motes: int, *options: obje
     return desk
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("then", ["are met", "get their own flash back"])
 def test_copies_that_pass_for_the_first_round_hide_no_seal(tmp_path, monkeypatch, then: str) -> None:
     """Motes 4 and 5 are cut off from the start, so the copies' first round is theirs too."""
@@ -41,6 +42,7 @@ def test_copies_that_pass_for_the_first_round_hide_no_seal(tmp_path, monkeypatch
     assert lost not in readings and hours[1] == "unconfirmed"
 
 
+@pytest.mark.slow
 def test_copies_that_take_a_roster_for_news_hide_no_seal_under_it(tmp_path, monkeypatch) -> None:
     """Motes 5 and 6 answer a roll call, miss its news, and are cut off with the two that it wrote off."""
     options = "--motes", 9, "--readings-per-hour", 6, "--quorum", 4, "--holders", 2

@@ -14,6 +14,8 @@ from tests.support.commands import frostline
 from tests.support.statements import Field, killed_after_reports
 from tests.support.states import with_fields
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def field(tmp_path, monkeypatch) -> Field:

@@ -5,6 +5,8 @@ import pytest
 from tests.drone.teams import Teams
 from tests.support.statements import Field, killed_after_reports
 
+pytestmark = pytest.mark.slow
+
 
 def fly(teams, team, *options, **keys):
     teams.desk.survey.with_name("archives.txt").unlink(missing_ok=True)

@@ -15,6 +15,8 @@ from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
+import pytest
+
 from frostline.errors import UserError
 from frostline.testbed.live import LiveMesh
 from tests.support.live_mesh import kill
@@ -49,6 +51,7 @@ def profiles_in(path: Path) -> list[list[object]]:
     return [[datetime.fromisoformat(time).replace(tzinfo=None), *map(float, cells)] for time, *cells in rows]
 
 
+@pytest.mark.longest
 def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
     text = (ROOT / "docs/tutorial.md").read_text()
     shutil.copytree(ROOT / "scenarios", tmp_path / "scenarios")

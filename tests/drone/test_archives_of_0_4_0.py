@@ -20,6 +20,8 @@ from tests.drone.test_earlier_archives import assert_has, files_in
 from tests.drone.test_merge import in_every_order
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 NAMES = "backup", "paused", "first", "second", "merged"
 
 

@@ -35,6 +35,8 @@ from tests.support.small_mesh import contents
 from tests.support.states import with_fields
 from tests.watch.watching import PROBE, Watched, record_flight, report
 
+pytestmark = pytest.mark.slow
+
 PAGE_BYTES = 4096
 QUORUM = range(SURVEY.quorum)
 
@@ -360,6 +362,7 @@ def damage(raw: bytes, rng: random.Random) -> bytes:
     return bytes(image)
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("seed", range(27))
 def test_any_damage_gives_the_right_data_or_is_named(tmp_path: Path, monkeypatch, seed: int) -> None:
     """A hundred damages a seed. The third flight leaves a gap, which no damage may close."""

@@ -11,6 +11,7 @@ from tests.support.statements import Field, killed_when
 NEAR, FAR, WITNESS = range(4), range(4, 9), 9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_it_falls_back_with_the_verdicts_and_goes_on_once_all_are_met(tmp_path, monkeypatch, is_killed):
     def due_at():

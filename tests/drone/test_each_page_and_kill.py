@@ -15,6 +15,8 @@ from tests.drone.archives import close_early, told
 from tests.drone.teams import Teams, blank, page_of, values_in
 from tests.drone.test_earlier_archives import files_in
 
+pytestmark = pytest.mark.longest
+
 PARTS = 4
 
 

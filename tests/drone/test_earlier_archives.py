@@ -22,6 +22,8 @@ from tests.drone.archives import SURVEY, spoil, stored, told
 from tests.drone.flights import EARLIER
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 
 def unpacked(release, folder):
     with tarfile.open(EARLIER / f"{release}-season.tar.xz") as packed:

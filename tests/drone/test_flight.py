@@ -21,6 +21,8 @@ from frostline.sim.simulator import Simulator
 from tests.drone.flights import Basin, Flown, fly, real
 from tests.support.small_mesh import MOTES, SURVEY, small_mesh
 
+pytestmark = pytest.mark.slow
+
 EVERYONE = range(MOTES)
 
 

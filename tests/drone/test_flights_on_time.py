@@ -15,9 +15,12 @@ from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import offer_steadily, started
 from tests.support.stages import REPORTED, branch_of, is_owner, stage_of
 
+pytestmark = pytest.mark.slow
+
 OTHERS, WIPED = list(range(6)), [6, 7, 8]
 
 
+@pytest.mark.longest
 def test_motes_stay_current_with_no_fault_and_two_flights_a_day(tmp_path, monkeypatch) -> None:
     """`survey new` reckons that the flash spares twelve hours at this rate, and gives no caution."""
     k, behind = 27, []
@@ -30,6 +33,7 @@ def test_motes_stay_current_with_no_fault_and_two_flights_a_day(tmp_path, monkey
     assert not any(behind)
 
 
+@pytest.mark.longest
 def test_covers_join_though_the_flash_holds_less_than_two_intervals(tmp_path, monkeypatch) -> None:
     desk, rng = (
         started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 46),
@@ -106,6 +110,7 @@ def test_a_round_whose_root_dies_during_a_flight_leaves_no_gap(
         assert not lapsed
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("sorties", [[OTHERS], [OTHERS[:3], OTHERS[3:]]])
 def test_covers_join_though_the_first_mote_on_the_route_is_cut_off(tmp_path, monkeypatch, sorties) -> None:
     desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28, "--window-hours", 46)
@@ -141,11 +146,13 @@ def gaps_of_a_full_flash(folder, patch, apart: set[int], sorties, is_in_mid_roun
     return [gap for gap in facts["gaps"] if gap[1] >= 4]
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize(("apart", "is_in_mid_round"), [({0}, True), ({0, 1}, False)])
 def test_covers_join_if_a_sound_mote_is_met_first(tmp_path, monkeypatch, apart, is_in_mid_round) -> None:
     assert not gaps_of_a_full_flash(tmp_path, monkeypatch, apart, [OTHERS[::-1]], is_in_mid_round)
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize(
     ("apart", "sorties", "is_in_mid_round"),
     [({0}, [OTHERS], True), ({0, 1}, [OTHERS], False), ({0}, [[0], OTHERS[1:]], False)],

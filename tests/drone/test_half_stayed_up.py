@@ -7,6 +7,7 @@ import pytest
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_those_that_restarted_may_have_sealed_apart_and_lost_it(tmp_path, monkeypatch, seed):
     rng, motes = random.Random(seed), 9 + seed % 2

@@ -12,6 +12,8 @@ from tests.drone.test_page_flight import CAMP, as_of, fly_at, ids, play
 from tests.support.mote_host import MoteHost
 from tests.support.statements import Field, killed_after_reports
 
+pytestmark = pytest.mark.slow
+
 
 def test_a_backlog_takes_no_verdict_back_once_every_source_has_given_its_hour(tmp_path):
     run = play(tmp_path, 1.5, CAMP, k=40, fault=[{"at": 1.4, "until": 6, "kind": "partition", "motes": [63]}])
@@ -75,6 +77,7 @@ def test_a_page_that_only_its_owner_stored_leaves_no_hour_undecodable(tmp_path, 
     assert "undecodable" not in {one.verdict for one in said["judged"]}
 
 
+@pytest.mark.long
 def test_a_backlog_that_has_all_come_home_takes_no_verdict_back(tmp_path):
     run = play(tmp_path, 1.5, CAMP, k=40, fault=[{"at": 1.4, "until": 6, "kind": "partition", "motes": [63]}])
     run.runner.offer(63, bytes(64))

@@ -20,6 +20,8 @@ from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.support.states import with_fields
 
+pytestmark = pytest.mark.slow
+
 FILE = "archive.sqlite"
 WINDOW_HOURS = 3
 
@@ -274,6 +276,7 @@ def test_a_lost_archive_is_restored_by_the_same_command(desk, tmp_path):
     assert_flies_on(desk, 6)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(4))
 def test_no_merge_in_a_random_season_hides_a_sealed_reading(desk, seed):
     rng, taken, sealed_by_s = random.Random(seed), {}, {}

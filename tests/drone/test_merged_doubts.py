@@ -10,6 +10,8 @@ from tests.drone.teams import Teams, blank, page_of
 from tests.support.commands import frostline
 from tests.upgrade.seasons import unpack
 
+pytestmark = pytest.mark.long
+
 OWN = [0, 1, 2, 7]
 
 

@@ -91,6 +91,7 @@ def play(teams, rng, is_tame):
             teams.copy("all", "a")
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("is_tame", [True, False])
 @pytest.mark.parametrize("seed", range(20))
 def test_a_merge_keeps_all_that_is_sound_and_claims_nothing_false(tmp_path, monkeypatch, seed, is_tame):

@@ -15,6 +15,7 @@ def lasting(as_of_s):
     return {hour for hour, at_s in as_of_s.items() if at_s >= (hour + 4) * HOUR_S}
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("route", [None, [0, 1]], ids=["all", "two"])
 @pytest.mark.parametrize("lead_hours", [0, 2, 30, -2])
 @pytest.mark.parametrize(("trust", "flies_on"), [((), False), ((), True), (("--trust-clock",), True)])

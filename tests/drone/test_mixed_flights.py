@@ -12,6 +12,8 @@ from frostline.drone.archive import open_archive
 from frostline.formats.survey import HOUR_S
 from tests.support.statements import Field, killed_after_reports
 
+pytestmark = pytest.mark.long
+
 WINDOW_HOURS = 12
 KINDS = "whole", "routine", "routine", "short", "sortie", "killed"
 

@@ -106,11 +106,13 @@ class History:
         teams.assert_true("b")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(16))
 def test_no_clock_and_no_copy_gives_a_false_complete(tmp_path, monkeypatch, seed):
     History(tmp_path, monkeypatch, seed).play()
 
 
+@pytest.mark.slow
 def test_but_a_drone_that_believed_every_name_would(tmp_path, monkeypatch):
     monkeypatch.setattr(BackupCheck, "knows_last_visit", lambda *_: True)
     with pytest.raises(AssertionError, match="falsely complete"):

@@ -17,7 +17,7 @@ from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.watch.watching import DEPTHS, PROBE, Watched
 
-pytestmark = pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")
+pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")]
 
 BOOT, OTHER_BOOT = 256 * 1_000_003, 256 * 77
 

@@ -14,6 +14,8 @@ from tests.drone.flights import kind_of_request
 from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger, fly_through_torture, judge
 from tests.support.small_mesh import MOTES, small_mesh
 
+pytestmark = pytest.mark.slow
+
 LOST = [{"at": 0.1, "kind": "destroy", "motes": [1, 2, 3]}]
 
 
@@ -72,6 +74,7 @@ def test_news_that_reached_nobody_is_told_by_the_next_flight_and_another_archive
     )
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("roster_parts", [0, 1, 5])
 def test_a_flight_that_is_killed_at_any_request_breaks_no_promise(tmp_path: Path, roster_parts: int) -> None:
     """One season and one archive take all the kills. The last comes while a new roster is handed out."""
@@ -98,6 +101,7 @@ def test_a_flight_that_is_killed_at_any_request_breaks_no_promise(tmp_path: Path
     assert judge(simulator, Overflight(simulator, 600).fly(tmp_path), tmp_path)["with_a_quorum"]
 
 
+@pytest.mark.long
 def test_promise_4_holds_through_a_season_of_faults(tmp_path: Path) -> None:
     met = fly_through_torture(1, tmp_path)
     assert met["with_a_quorum"] and met["with_a_seal_beneath"] and met["roll_calls_that_stood"]

@@ -13,6 +13,8 @@ from tests.support.boards import FIRST, SECOND, started
 from tests.support.desk import Desk
 from tests.support.stored import blocks_of
 
+pytestmark = pytest.mark.long
+
 
 @pytest.mark.parametrize("is_visited_between", [False, True])
 def test_two_pending_readings_with_one_time_and_one_mac_both_come_home(

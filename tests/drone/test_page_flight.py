@@ -32,6 +32,8 @@ from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger
 from tests.support.commands import frostline
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 BENCH = {"motes": 15, "neighbours": 14, "loss": 0.05, "quorum": 6, "holders": 3, "k": 15, "hours": 400}
 CAMP = {"motes": 64, "neighbours": 10, "loss": 0.1, "k": 16, "hours": 12}
 EVERYONE = range(15)
@@ -201,6 +203,7 @@ def test_a_mote_is_told_only_of_readings_that_are_on_the_archives_disk(tmp_path)
     assert readings.fetched.until == readings.stream.end
 
 
+@pytest.mark.long
 def test_a_later_flight_reads_only_from_the_frontier_and_the_last_notice(tmp_path):
     run = play(tmp_path, 0)
     first = fly_at(run, 60, tmp_path, roll_call=True, loss=0)
@@ -348,6 +351,7 @@ def test_a_flight_of_two_sorties_joins_their_motes_into_one_quorum(tmp_path):
     assert as_of(tmp_path) == dict.fromkeys(range(6), 5.2)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(6))
 def test_no_history_makes_a_verdict_false_or_takes_one_back(tmp_path, seed):
     """The mesh runs on under each flight, and some flights are killed."""
@@ -407,6 +411,7 @@ def test_check_judges_the_archive_of_a_run_with_faults(tmp_path):
     assert finding["figures"]["complete_hours"] == 7 + 6  # hours 0 to 6, and 15 to 20
 
 
+@pytest.mark.long
 def test_a_late_flight_takes_from_their_sources_the_sealed_readings_that_no_page_gives(tmp_path):
     run = play(tmp_path, 0, flight=[{"at": 0.5}, {"at": 260}], hours=260)
     run.run()

@@ -45,6 +45,7 @@ def age(path):
             archive.tables.replace(table, [(text_of(state, saves),)])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("options", [[], ["--roll-call"], ["--new-key"]], ids=str)
 def test_a_visit_writes_as_much_after_ten_years_of_flights(tmp_path, monkeypatch, options):
     def visit(*arguments, real=Flight._visit_for_good):
@@ -63,6 +64,7 @@ def test_a_visit_writes_as_much_after_ten_years_of_flights(tmp_path, monkeypatch
     assert 0 < written[1] <= 1.25 * written[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("table", [None, "rosters", "rosters_copy"])
 def test_a_killed_flights_patches_outlast_damage_to_one_copy(tmp_path, monkeypatch, table):
     teams = Teams(tmp_path, monkeypatch)

@@ -32,6 +32,7 @@ def decodes_despite(polluters, seed):
     return batch.readings == page.batches[0] and batch.polluters == set(motes[:polluters])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("polluters", "seed"), [(16, 0), (16, 1), (50, 2), (50, 3)])
 def test_so_many_of_920_motes_with_related_errors_spoil_no_batch(polluters, seed):
     assert decodes_despite(polluters, seed)

@@ -1,10 +1,13 @@
 """Every share of every mote is offered to some flight, whatever the names of later pages say."""
 
+import pytest
+
 from tests.drone.teams import Teams
 
 EAST = range(5)
 
 
+@pytest.mark.slow
 def test_a_page_that_is_named_a_day_early_hides_no_earlier_one(tmp_path, monkeypatch):
     def log(hours):
         for _ in range(5 * hours):

@@ -40,6 +40,7 @@ class InSorties(overflight.Overflight):
         return flight
 
 
+@pytest.mark.long
 def test_promise_4_holds_through_a_season_of_faults(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(overflight, "Overflight", InSorties)
     met = overflight.fly_through_torture(1, tmp_path)

@@ -21,6 +21,8 @@ from tests.support.statements import (
 )
 from tests.support.states import with_fields
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def teams(tmp_path, monkeypatch):

@@ -18,6 +18,8 @@ from tests.support.bench import blocks_of_stream
 from tests.support.commands import frostline, told_in_json
 from tests.support.statements import killed_after_reports
 
+pytestmark = pytest.mark.slow
+
 NEAR, FAR = range(4), range(4, 7)
 
 

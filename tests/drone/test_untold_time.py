@@ -8,6 +8,7 @@ from frostline.formats.survey import HOUR_S
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 def test_a_flight_that_sets_few_clocks_still_ends_a_restarts_gap(tmp_path, monkeypatch):
     field = Field(tmp_path, monkeypatch, ("--motes", 6, "-k", 6, "--quorum", 4, "--holders", 3))
     field.fly("--trust-clock")
@@ -20,6 +21,7 @@ def test_a_flight_that_sets_few_clocks_still_ends_a_restarts_gap(tmp_path, monke
     assert 3 in field.hold()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_drawn_restarts_and_rollbacks_between_routine_flights(tmp_path, monkeypatch, seed):
     """A mote that is rolled back to the flash that the drone met must not pass for that boot."""

@@ -10,6 +10,8 @@ from frostline.formats.survey_file import read_survey
 from tests.drone.flights import EARLIER
 from tests.drone.teams import Teams
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def teams(tmp_path, monkeypatch):

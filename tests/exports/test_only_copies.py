@@ -16,6 +16,8 @@ from tests.drone.archives import PROBE, SURVEY, add_flight, reading, season, spo
 from tests.exports.test_selections import at, export, files_in
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 DAY = "--from", "2026-01-01", "--until", "2026-01-02"
 SELECTIONS = {"all": (), "a day": DAY, "its borehole": ("--borehole", 1), "another": ("--borehole", 0)}
 LATE = reading(1, 49, payload=PROBE.pack([7.25, None, None], at(5.5)))  # a logger's row of that day

@@ -20,7 +20,7 @@ from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.watch.watching import DEPTHS, PROBE, Watched
 
-pytestmark = pytest.mark.filterwarnings("ignore:GAP")  # most flights here come before any round
+pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:GAP")]
 
 Place = tuple[float, float]
 Values = dict[tuple[datetime, float], float]  # °C by time and depth
@@ -140,6 +140,7 @@ def near(place: Place) -> object:
     return pytest.approx(list(place), abs=1e-6)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(len(SITES)))
 @pytest.mark.parametrize("ids", OWN_IDS)
 def test_every_value_comes_out_under_its_own_name_place_depth_and_time(

@@ -151,6 +151,7 @@ def test_an_export_after_a_flight_works_out_only_the_last_days_rows(path, monkey
     assert files_in(out) == files_in(export(path, "fresh"))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(4))
 def test_whatever_flights_bring_an_export_into_an_earlier_one_is_as_a_fresh_one(path, monkeypatch, seed):
     monkeypatch.setattr(drafts, "_OPEN_HOURS", 6)

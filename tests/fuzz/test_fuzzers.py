@@ -2,11 +2,15 @@
 
 from typing import get_args
 
+import pytest
+
 from frostline.device.coprocessor.messages import Message
 from frostline.formats import hops, visit
 from frostline.formats.frames import KINDS
 from tests.fuzz import answers, archives, coprocessor, csl, flash, former_flash, frames, streams, visits
 from tests.support.stages import STAGES
+
+pytestmark = pytest.mark.slow
 
 
 def test_hostile_files_change_nothing():
@@ -14,6 +18,7 @@ def test_hostile_files_change_nothing():
     assert reached.keys() == {"ignored", "named", "harmless"}
 
 
+@pytest.mark.long
 def test_a_mote_boots_from_hostile_images():
     assert flash.run(seed=1, cases=3_000).keys() == {"random", "truncated", "mutated", "nonsense", "lived on"}
 
@@ -22,11 +27,13 @@ def test_a_mote_notices_lost_blocks_and_lives_on():
     assert flash.run_with_lost_blocks(seed=1, cases=300).keys() == {"lost_blocks", "lived on"}
 
 
+@pytest.mark.long
 def test_a_mote_boots_from_hostile_streams():
     ways = {"random", "truncated", "mutated", "nonsense", "headers", "spliced"}
     assert streams.run_on_images(seed=1, cases=300).keys() == ways | {"accepted"}
 
 
+@pytest.mark.long
 def test_a_full_mote_with_copies_erases_among_hostile_streams():
     reached = +streams.run_on_full_images(seed=1, cases=20)
     assert reached.keys() == {"served a copy", "erased copies", "erased pages", "erased readings"}
@@ -36,12 +43,14 @@ def test_a_mote_boots_from_damaged_images_of_earlier_releases():
     assert former_flash.run(seed=1, cases=60).keys() == {*former_flash.SEASONS, "accepted"}
 
 
+@pytest.mark.long
 def test_spoilt_archives_give_nothing_false():
     reached = archives.run(seed=1, cases=40)
     assert reached.keys() >= {way.__name__[1:] for way in archives.WAYS}
     assert reached.keys() >= {"today's", "0.2.0", "0.3.0", "damage named", "harmless", "merged"}
 
 
+@pytest.mark.long
 def test_hostile_requests_do_no_harm_to_a_long_season():
     reached = streams.run_on_requests(seed=1, cases=3_000)
     assert reached.keys() >= {"LogRequest", "ArchivedNotice", "IdsNotice", "TimeSync", "KeyGrant"}

@@ -20,6 +20,8 @@ from frostline.plan.proposal import Options, read_proposal
 from tests.plan.made_up_terrain import write_model
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 HERE = Origin.at(10.75, 46.8)
 TAKE_OFF_M = -300, 100
 CELL_M = 30

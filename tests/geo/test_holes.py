@@ -15,6 +15,8 @@ from frostline.inputs.outlines import load_outline
 from frostline.plan.proposal import Options, read_proposal
 from frostline.sim.scenario.resolve import resolve_scenario
 
+pytestmark = pytest.mark.slow
+
 HERE = Origin.of_box(10.7, 46.8, 46.809)
 ICE, ROCK, ISLAND = (
     shapely.box(0, 0, 1_000, 1_000),
@@ -119,6 +121,7 @@ def test_neighbours_may_be_of_two_dates(tmp_path: Path) -> None:
     assert load_outline(path).ground.area == pytest.approx(1_020_000, rel=1e-3)
 
 
+@pytest.mark.long
 def test_an_outline_of_very_many_corners_is_simplified(tmp_path: Path) -> None:
     """Noise makes it cross itself all the way round."""
     turns = np.linspace(0, 2 * np.pi, 100_000)

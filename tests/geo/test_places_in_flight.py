@@ -72,6 +72,7 @@ def test_a_real_survey_made_from_a_layout_gives_the_drone_its_places(tmp_path: P
     assert_exported(survey, tmp_path / "out", 6)
 
 
+@pytest.mark.long
 def test_a_real_flight_that_falls_short_is_sent_to_motes_that_it_missed(tmp_path: Path, monkeypatch) -> None:
     """One mote has too little rank of these batches."""
     desk = Desk(tmp_path, monkeypatch, ["--layout", layout(tmp_path, 30), "--readings-per-hour", 30])

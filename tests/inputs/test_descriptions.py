@@ -20,6 +20,8 @@ from frostline.inputs.loggers.zones import zone_named
 from tests.sites.camp import JOINED, ONE, Camp, at
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 DEPTHS = 0, 0.5, 2
 ALASKA = zone_named("UTC-9")
 TITLES = [
@@ -105,6 +107,7 @@ class Logger:
         return own | ({"time_column": self.times} if proposed["time_column"] == ["?"] else {})
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("way", ["by name", "in turn", "pasted"])
 def test_whoever_follows_the_first_message_gets_every_value_right(tmp_path, monkeypatch, way) -> None:
     def submit(*options) -> str:

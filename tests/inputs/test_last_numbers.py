@@ -10,6 +10,8 @@ from frostline.inputs.loggers.profiles import line_of
 from tests.inputs.test_drawn_files import read
 from tests.sites.camp import ONE, Camp, table
 
+pytestmark = pytest.mark.slow
+
 PADDING = {form: f"{{:{form}}}".format for form in (".1f", ".2f", ".3f", ".3E")}
 FORMS = PADDING | {
     "no zeros": lambda value: f"{round(value, 2):g}",

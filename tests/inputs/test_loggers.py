@@ -341,6 +341,7 @@ def test_what_could_be_misread_is_refused_with_its_cause(tmp_path: Path, text, c
         read(tmp_path, text, IN_UTC)
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("long", [False, True])
 def test_what_tsp_writes_is_read(tmp_path: Path, long: bool) -> None:

@@ -10,6 +10,8 @@ from frostline.inputs.loggers.profiles import Told
 from tests.inputs.test_drawn_files import ZONE, read
 from tests.sites.camp import ONE, Camp
 
+pytestmark = pytest.mark.slow
+
 DAYS = range(1, 7)
 TRUE = [f"2025-08-0{day} 03:00" for day in DAYS]
 TOLD = Told(UTC, by_heading={"T": 0})

@@ -141,6 +141,7 @@ def test_misuse(mote: Mote, options: list[str], mend: str) -> None:
         mote.give(lines(0), *options)
 
 
+@pytest.mark.slow
 def test_a_growing_file_is_followed_through_restarts_and_a_new_file(tmp_path: Path) -> None:
     (path := tmp_path / "logger.csv").write_text(f"time,0\n{lines(0)}")
     with Bench(tmp_path, [*SIX, "--depths", "0"]) as bench:
@@ -217,6 +218,7 @@ def test_a_long_file_that_is_edited_or_gains_a_bad_row_is_read_whole(mote: Mote,
     assert mote.hours[3_000:] == [3_000, 4_000, 3_001] and "line 3003: the first column is no time" in said
 
 
+@pytest.mark.long
 def test_a_real_mesh_takes_more_rows_than_a_mote_has_room_for(tmp_path: Path) -> None:
     """The others start only once it waits, so no seal can make room before that."""
     depths, rows = ",".join(map(str, range(18))), lines(*range(2_300)).replace("\n", ",-1.2345" * 17 + "\n")

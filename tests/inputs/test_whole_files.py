@@ -90,6 +90,7 @@ class Whole:
         return read(folder, "".join(separator.join(row + [""] * ends) + "\n" for row in rows), told)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_whole_file_is_taken_with_the_right_values(tmp_path, shape) -> None:
     for seed in *range(400), 433, 522:  # the last two have as many decimal commas as separators
@@ -121,6 +122,7 @@ FILES = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", FILES)
 def test_a_whole_file_has_no_fault(tmp_path, kind):
     found = read(tmp_path, "\n".join(FILES[kind]) + "\n")

@@ -1,5 +1,7 @@
 """What a mote holds in a round, weighed with nothing left out."""
 
+import pytest
+
 from frostline.formats.waves import Offer
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.pages.rounds import PageRounds
@@ -9,6 +11,7 @@ from tests.support.ram_tables import held_by_waves, packed_bytes
 from tests.support.small_mesh import small_mesh
 
 
+@pytest.mark.slow
 @known_bug("K31")
 def test_receipts_and_a_motes_own_offers_fit_in_what_the_other_tables_leave(tmp_path, monkeypatch):
     offers = traffic(tmp_path, [(1, number % 64) for number in range(450)])

@@ -1,10 +1,13 @@
 """A refusal that a retry has made good, but only after another sensor's reading."""
 
+import pytest
+
 from tests.device.test_awaited_readings import offer, refused
 from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 @known_bug("A45")
 def test_no_refusal_stands_once_both_of_two_waiting_rows_are_taken(tmp_path, monkeypatch) -> None:
     field = Field(tmp_path, monkeypatch)

@@ -1,9 +1,12 @@
 """What recordings can still do to an opening."""
 
+import pytest
+
 from tests.mote.test_openings import DAY_S, MANY, Sky
 from tests.support.known import known_bug, promised
 
 
+@pytest.mark.slow
 @known_bug("M40")
 def test_recordings_of_many_sorties_keep_out_no_drone_whose_clock_is_slow(monkeypatch):
     sky = Sky(monkeypatch)

@@ -6,6 +6,8 @@ from tests.device.test_recovering_twice import desk, lose_the_archive, recovers,
 from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 
+pytestmark = pytest.mark.slow
+
 __all__ = ["desk"]
 
 

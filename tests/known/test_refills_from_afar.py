@@ -1,11 +1,14 @@
 """A lone mote should refill, however far away its stripe is."""
 
+import pytest
+
 from tests.mote.test_far_refills import forget_stripes, refills, three_stripes
 from tests.support.known import known_bug, promised
 
 __all__ = ["forget_stripes", "three_stripes"]
 
 
+@pytest.mark.long
 @known_bug("M48")
 def test_a_wiped_mote_refills_from_beyond_nine_hops(tmp_path, monkeypatch):
     has_refilled = refills(tmp_path, monkeypatch, 70, 9)  # in a corner, so that its stripe can seal

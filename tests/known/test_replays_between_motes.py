@@ -2,6 +2,8 @@
 
 from itertools import cycle
 
+import pytest
+
 from frostline.formats.hops import FIRST_KIND, KINDS, is_hop
 from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Wave
@@ -9,6 +11,7 @@ from tests.mote.pages.test_page_links import Seven
 from tests.support.known import known_bug, promised
 
 
+@pytest.mark.slow
 @known_bug("S26")
 def test_five_replays_a_second_stop_no_seal():
     def record(sender, _receiver, frame):
@@ -35,6 +38,7 @@ def test_five_replays_a_second_stop_no_seal():
         assert readings <= mesh.sealed()
 
 
+@pytest.mark.slow
 @known_bug("S26")
 def test_one_replay_in_25_minutes_stops_no_seal_after_a_restart_of_all_motes():
     def record(sender, _receiver, frame):

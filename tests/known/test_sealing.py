@@ -2,9 +2,13 @@
 
 from pathlib import Path
 
+import pytest
+
 from tests.support.known import known_bug, promised
 from tests.support.refill import refill_of_a_full_window
 from tests.support.small_mesh import breaches, play_mesh
+
+pytestmark = pytest.mark.longest
 
 
 @known_bug("S1")

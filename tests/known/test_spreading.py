@@ -6,6 +6,7 @@ from tests.mote import test_offers
 from tests.support.known import known_bug, promised
 
 
+@pytest.mark.slow
 @known_bug("S25")
 @pytest.mark.parametrize(("camps", "radio"), [(39, {}), (20, {"model": "board"})], ids=["star", "sleeping"])
 def test_a_hub_that_joins_still_more_camps_is_in_time(tmp_path, camps, radio):

@@ -2,12 +2,15 @@
 
 from contextlib import suppress
 
+import pytest
+
 from frostline.formats.limits import HOUR_S
 from frostline.mote.store.store import NoRoom
 from tests.store.desk import Desk
 from tests.support.known import known_bug, promised
 
 
+@pytest.mark.slow
 @known_bug("S4")
 def test_a_mote_whose_own_old_readings_fill_its_flash_has_room_to_refill():
     desk = Desk()

@@ -17,6 +17,8 @@ from tests.support.commands import assert_one_line, frostline, program, told_in_
 from tests.support.live_mesh import live_mesh
 from tests.support.stub_motes import rows, write_toy
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture(scope="module")
 def mesh(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LiveMesh]:
@@ -109,6 +111,7 @@ def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
     assert frostline("check", mesh.run, "--jobs", 1).exit_code == 0
 
 
+@pytest.mark.long
 def test_status_names_the_next_flight_and_a_fault_can_be_near_a_point(tmp_path: Path) -> None:
     with live_mesh(tmp_path, hour_seconds=5, readings_per_hour=2, quorum=2, holders=2) as mesh:
         due = datetime.fromtimestamp(mesh.survey().hour_0_unix_s + 48 * 3_600, UTC)

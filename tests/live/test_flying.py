@@ -7,6 +7,8 @@ import sys
 from datetime import datetime, timedelta
 from pathlib import Path
 
+import pytest
+
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.testbed.live import LiveMesh
@@ -14,9 +16,12 @@ from tests.support.commands import assert_one_line, frostline, program, told_in_
 from tests.support.live_mesh import kill, live_mesh
 from tests.support.stub_motes import rows
 
+pytestmark = pytest.mark.slow
+
 EXAMPLE = Path(__file__).parents[2] / "examples" / "ground_temperature.py"
 
 
+@pytest.mark.long
 def test_temperatures_survive_a_landslide_and_come_out_of_tsp_equal(tmp_path: Path) -> None:
     import tsp  # slow to load
 
@@ -40,6 +45,7 @@ def test_temperatures_survive_a_landslide_and_come_out_of_tsp_equal(tmp_path: Pa
     assert_promises_kept(LiveMesh(run))
 
 
+@pytest.mark.long
 def test_an_old_flight_makes_no_second_archive_and_a_card_that_is_out_is_told(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh:
         frostline("fly", mesh.run, "--out", tmp_path / "card")
@@ -55,6 +61,7 @@ def test_an_old_flight_makes_no_second_archive_and_a_card_that_is_out_is_told(tm
         assert_one_line(program("report", mesh.run), "is there no longer")
 
 
+@pytest.mark.long
 def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> None:
     with live_mesh(tmp_path, motes=100, k=30, neighbours=12, loss=0.1) as mesh:
         before = mesh.wait(mesh.submit(0, b"before").id)
@@ -95,6 +102,7 @@ def assert_promises_kept(mesh: LiveMesh) -> None:
     assert [promise["verdict"] for promise in findings["promises"][:4]] == ["kept"] * 4
 
 
+@pytest.mark.long
 def test_a_bench_of_six_seals_and_keeps_its_settings_when_it_comes_up_again(tmp_path: Path) -> None:
     with live_mesh(tmp_path, motes=6, k=6, neighbours=5, loss=0.05, quorum=3, holders=3) as mesh:
         assert mesh.wait(mesh.submit(0, b"before").id).state == "sealed"

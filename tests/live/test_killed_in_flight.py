@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 from frostline.testbed.live.transport import LiveTransport
 from tests.live.test_flying import assert_promises_kept
 from tests.live.test_sleeping_radios import bench
@@ -12,6 +14,7 @@ from tests.support.process_rig import state_of, wait_until
 from tests.support.stub_motes import rows
 
 
+@pytest.mark.slow
 def test_a_mote_that_is_killed_during_a_flight_owes_it_no_answer(tmp_path, monkeypatch):
     with live_mesh(tmp_path, **bench("cc2420")) as mesh:
         assert mesh.wait(mesh.submit(0, b"first").id).state == "sealed"

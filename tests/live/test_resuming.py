@@ -32,7 +32,10 @@ from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
 from tests.support.stub_motes import rows, write_toy
 
+pytestmark = pytest.mark.slow
 
+
+@pytest.mark.long
 @pytest.mark.parametrize("stop", [LiveMesh.down, kill])
 def test_time_flash_faults_and_meters_carry_on(tmp_path: Path, stop: Callable[[LiveMesh], object]) -> None:
     with live_mesh(tmp_path) as mesh:
@@ -78,6 +81,7 @@ def test_a_fault_that_was_recorded_but_not_yet_applied_is_applied_on_resuming(tm
     assert [b"written" in (mesh.run / f"flash/{mote}.bin").read_bytes() for mote in (0, 1)] == [True, False]
 
 
+@pytest.mark.long
 def test_a_battery_is_not_refilled_by_a_restart(tmp_path: Path) -> None:
     """Idling alone would take mote 0's in ten hours."""
     (tmp_path / "motes.csv").write_text("id,x,y,battery_j\n0,0,0,4\n1,0,1,99\n2,1,0,99\n3,1,1,99\n")
@@ -95,6 +99,7 @@ def test_a_battery_is_not_refilled_by_a_restart(tmp_path: Path) -> None:
     assert drained == pytest.approx((4_000 - frames_mj) / 400, abs=0.02)
 
 
+@pytest.mark.long
 def test_the_ledger_and_the_flash_agree_after_kills_under_load(tmp_path: Path) -> None:
     rng, numbers, accepted = random.Random(1), count(), {}
 
@@ -139,6 +144,7 @@ def test_motes_that_are_killed_together_all_boot_again_even_with_no_flash_file(t
     assert faults == [("0", "crash"), ("0", "wipe"), ("1", "crash"), ("2", "crash")]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("stop", [LiveMesh.down, kill])
 def test_flash_that_is_away_is_not_given_up(tmp_path: Path, stop: Callable[[LiveMesh], object]) -> None:
     with live_mesh(tmp_path, hour_seconds=10) as mesh:
@@ -154,6 +160,7 @@ def test_flash_that_is_away_is_not_given_up(tmp_path: Path, stop: Callable[[Live
         assert mesh.up().motes_up == 4 and b"kept" in (mesh.run / "flash/0.bin").read_bytes()
 
 
+@pytest.mark.long
 def test_flash_that_is_lost_is_wiped_on_the_operators_word(tmp_path: Path) -> None:
     with live_mesh(tmp_path, hour_seconds=10) as mesh:
         mesh.submit(0, b"kept")
@@ -184,6 +191,7 @@ def test_a_dying_daemon_whose_socket_still_listens_is_not_taken_for_alive(tmp_pa
         assert mesh.submit(0, b"resumed").id
 
 
+@pytest.mark.long
 def test_a_mote_that_is_killed_boots_again_and_the_death_of_a_shard_is_told(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh:
         before = processes_of(mesh)
@@ -219,6 +227,7 @@ def test_a_client_answers_for_the_mesh_that_is_now_in_its_folder(tmp_path: Path)
         assert old.submit(1, b"new").mote == 1
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("is_from_before_the_first_boot", [False, True])
 def test_a_checkpoint_that_is_older_than_the_log_turns_nothing_back(
     tmp_path: Path, is_from_before_the_first_boot: bool
@@ -240,6 +249,7 @@ def test_a_checkpoint_that_is_older_than_the_log_turns_nothing_back(
     assert [int(row["hour"]) for row in radio if row["mote"] == "0"] == list(range(int(end)))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("radio", ["ideal", "cc2420"])
 def test_a_mote_that_is_paused_from_outside_does_not_fail_the_mesh(tmp_path: Path, radio: str) -> None:
     mesh = LiveMesh(tmp_path / "run")
@@ -263,6 +273,7 @@ def test_a_mesh_that_is_down_accepts_no_reading(tmp_path: Path) -> None:
     assert "is down" in one.output and "took the first 0 of 1 rows" in file.output
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("stop", [LiveMesh.down, kill])
 def test_a_log_with_a_zeroed_sector_is_cut_only_by_its_owner(
     tmp_path: Path, stop: Callable[[LiveMesh], object]
@@ -284,6 +295,7 @@ def test_a_log_with_a_zeroed_sector_is_cut_only_by_its_owner(
         assert b"after" in (mesh.run / "flash/1.bin").read_bytes()
 
 
+@pytest.mark.long
 def test_a_backup_whose_log_lacks_a_roll_call_can_be_recovered(tmp_path: Path) -> None:
     with live_mesh(tmp_path, motes=8, neighbours=7, quorum=4, holders=3) as mesh:
         mesh.inject("destroy", motes=[7])
@@ -311,6 +323,7 @@ def test_a_backup_whose_log_lacks_a_roll_call_can_be_recovered(tmp_path: Path) -
     assert (verdicts[int(before.at)], verdicts[int(after.at)]) == ("unconfirmed", "complete")
 
 
+@pytest.mark.long
 def test_a_mote_that_is_paused_from_outside_is_continued_with_no_command(tmp_path: Path) -> None:
     with live_mesh(tmp_path) as mesh:
         paused = processes_of(mesh)[2]
@@ -373,6 +386,7 @@ def test_no_cut_is_advised_that_would_leave_no_log(tmp_path: Path) -> None:
     assert "truncate" not in str(refusal.value)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("flies_again", [False, True])
 def test_a_recovered_mesh_gets_no_verdict_but_its_archives(tmp_path: Path, flies_again: bool) -> None:
     with live_mesh(tmp_path, motes=8, neighbours=7, quorum=4, holders=3) as mesh:
@@ -395,6 +409,7 @@ def test_a_recovered_mesh_gets_no_verdict_but_its_archives(tmp_path: Path, flies
     assert "Not judged" in (mesh.run / "report.html").read_text()
 
 
+@pytest.mark.long
 def test_a_recovery_leaves_a_gap_though_the_archive_is_away(tmp_path: Path) -> None:
     with live_mesh(tmp_path, motes=8, neighbours=7, quorum=4, holders=3) as mesh:
         mesh.wait(mesh.submit(0, b"before").id, GIVE_UP_S)

@@ -17,6 +17,8 @@ from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import state_of, wait_until
 from tests.support.stub_motes import rows
 
+pytestmark = pytest.mark.slow
+
 
 def bench(model: str) -> dict[str, object]:
     return {
@@ -28,6 +30,7 @@ def bench(model: str) -> dict[str, object]:
     }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("model", ["cc2420", "board"])
 def test_every_command_works_and_the_radios_sleep(tmp_path: Path, model: str) -> None:
     with live_mesh(tmp_path, **bench(model)) as mesh:
@@ -59,6 +62,7 @@ def test_every_command_works_and_the_radios_sleep(tmp_path: Path, model: str) ->
     assert 0 < max(on_s) <= 72
 
 
+@pytest.mark.long
 def test_time_meters_and_wrong_clocks_carry_on_after_a_kill(tmp_path: Path) -> None:
     with live_mesh(tmp_path, **bench("board")) as mesh:
         mesh.inject("skew", motes=[1], hours=1_000)
@@ -95,6 +99,7 @@ def test_a_mote_that_is_stopped_refuses_and_says_why(tmp_path: Path) -> None:
             assert raised.value.refused
 
 
+@pytest.mark.long
 def test_a_mote_that_is_killed_as_its_freeze_ends_only_boots_again(tmp_path: Path) -> None:
     """The freeze is just shorter than a segment, at whose end the death would be acted on."""
     with live_mesh(tmp_path, hour_seconds=60, **bench("cc2420")) as mesh:
@@ -120,6 +125,7 @@ def test_skews_that_no_radio_could_follow_are_refused(tmp_path: Path) -> None:
         assert mesh.up().running
 
 
+@pytest.mark.long
 def test_a_mesh_that_an_earlier_release_let_a_vast_skew_stop_resumes(tmp_path: Path) -> None:
     with live_mesh(tmp_path, **bench("cc2420")) as mesh:
         sealed = mesh.wait(mesh.submit(0, b"frost").id)

@@ -25,6 +25,8 @@ from tests.support.live_mesh import live_mesh
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
 from tests.support.stub_motes import rows, write_toy
 
+pytestmark = pytest.mark.slow
+
 
 def trap(mark: Path) -> bytes:
     """Whoever unpickles it makes that folder."""
@@ -101,6 +103,7 @@ def test_another_users_folder_is_refused_untouched(stopped: LiveMesh, tmp_path: 
     assert contents(stopped.run) == before and not any((tmp_path / "empty").iterdir())
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("part", [".", "live"])
 def test_a_folder_that_is_open_to_others_is_refused_until_it_is_closed(stopped: LiveMesh, part: str) -> None:
     (stopped.run / part).chmod(0o777)
@@ -129,6 +132,7 @@ def test_the_daemon_hangs_up_on_another_user(tmp_path: Path, monkeypatch) -> Non
     server.close()
 
 
+@pytest.mark.long
 def test_a_mesh_of_an_earlier_release_resumes_without_its_pickle(tmp_path: Path) -> None:
     """Idling alone would take the battery of mote 3 in five hours."""
     (tmp_path / "motes.csv").write_text("id,x,y,battery_j\n0,0,0,99\n1,0,1,99\n2,1,0,99\n3,1,1,2\n")

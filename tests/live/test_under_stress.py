@@ -24,6 +24,8 @@ from frostline.testbed.process.run import run_on_processes
 from tests.support.bench import wait_until
 from tests.support.live_mesh import live_mesh
 
+pytestmark = pytest.mark.slow
+
 SUBMIT = control.pack(control.Submit(0, bytes(64)))
 
 

@@ -5,12 +5,17 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
+
 from tests.support.commands import frostline, program
 from tests.support.live_mesh import live_mesh
+
+pytestmark = pytest.mark.slow
 
 PATIENCE_S = 45
 
 
+@pytest.mark.long
 def test_a_wait_ends_once_the_source_has_lost_the_reading(tmp_path: Path) -> None:
     with live_mesh(tmp_path, hour_seconds=60) as mesh:
         before = mesh.snapshot()
@@ -25,6 +30,7 @@ def test_a_wait_ends_once_the_source_has_lost_the_reading(tmp_path: Path) -> Non
         assert not mesh.reading(readings[2]).source_wiped
 
 
+@pytest.mark.long
 def test_a_wait_ends_after_two_windows_if_the_source_never_tells(tmp_path: Path) -> None:
     with live_mesh(tmp_path, window_hours=2) as mesh:
         reading = mesh.submit(0, b"frost")
@@ -33,6 +39,7 @@ def test_a_wait_ends_after_two_windows_if_the_source_never_tells(tmp_path: Path)
         assert done.returncode == 1 and mesh.status().hour >= reading.at + 4
 
 
+@pytest.mark.long
 def test_a_timeout_is_kept_while_the_mesh_is_paused(tmp_path: Path) -> None:
     with live_mesh(tmp_path, hour_seconds=60) as mesh:
         reading, daemon = mesh.submit(0, b"frost").id, mesh.status().process

@@ -22,6 +22,7 @@ def records_of(trace, kind):
         return [record for record in iter(lambda: records.read(file), ()) if record[0] == kind]
 
 
+@pytest.mark.long
 def test_the_store_does_the_same_with_a_full_flash_power_cuts_damage_and_visits(tmp_path):
     faults = [
         {"at": 0.1, "kind": "skew", "fraction": 1, "hours": YEAR_HOURS},

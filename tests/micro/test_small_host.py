@@ -18,6 +18,8 @@ from tests.device.test_asleep import exported, seal
 from tests.support.bench import wait_until
 from tests.support.sleeping_bench import SleepingBench
 
+pytestmark = pytest.mark.long
+
 DAEMONS, BOARDS = range(3), range(3, 9)
 CUT_UP = """
 from micro.host import wire

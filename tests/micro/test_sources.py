@@ -5,6 +5,8 @@ import pytest
 from micro import sources
 from tests.support.known import known_bug, promised
 
+pytestmark = pytest.mark.slow
+
 BYTECODE_BYTES_MAX = 150_000  # what an nRF52840 has room for beside MicroPython
 
 

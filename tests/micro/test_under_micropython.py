@@ -5,7 +5,7 @@ import pytest
 from micro import sources
 from micro.interpreter import Failed, first_difference, under_micropython
 
-pytestmark = pytest.mark.usefixtures("micropython")
+pytestmark = [pytest.mark.long, pytest.mark.usefixtures("micropython")]
 
 
 @pytest.mark.parametrize(

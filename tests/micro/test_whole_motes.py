@@ -17,6 +17,7 @@ from tests.micro.hard_life import YEAR_HOURS, record
 from tests.micro.test_replay import records_of
 
 
+@pytest.mark.long
 def test_a_leaf_a_relay_and_an_owner_do_under_micropython_all_that_they_did(micropython, tmp_path):
     traces, events = record(tmp_path)
     sealed = Counter(mote for mote, event in events if isinstance(event, RoundDecided) and event.sealed)

@@ -59,6 +59,7 @@ def test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones(host, h
     assert [sums[name.pack()] for name in unsealed] == [MANY_BATCHES] * 2
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("boots", [1, 2])
 def test_a_full_flash_keeps_a_fate_until_the_host_has_taken_it(host: MoteHost, boots: int) -> None:
     """The power goes before the call that sealed it returns, and again before the next boot's does."""
@@ -143,6 +144,7 @@ def test_nor_if_it_is_up_for_one_round_at_a_time(host: MoteHost, spread_among, q
     assert 10 < sent <= 20
 
 
+@pytest.mark.longest
 def test_a_full_flash_keeps_a_dead_motes_readings_through_two_days_without_a_seal(tmp_path, monkeypatch):
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 8, "--readings-per-hour", 28, motes=range(8))
     rng = Random(1)

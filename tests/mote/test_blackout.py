@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from tests.support.small_mesh import play_mesh
@@ -11,6 +13,7 @@ BLACKOUT = {"at": 1.5, "kind": "crash", "fraction": 1, "until": 1.52}
 VERDICTS = {1.4: "complete", 3: "unconfirmed", 50.1: "unconfirmed", 51.1: "complete"}
 
 
+@pytest.mark.long
 def test_a_quorum_always_decodes_and_is_sure_again_once_the_blackout_leaves_the_window(
     tmp_path: Path,
 ) -> None:

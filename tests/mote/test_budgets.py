@@ -47,6 +47,7 @@ def test_the_caps_add_up_in_small_surveys_too(link_layer: str, window_hours: int
         assert sum(packed_bytes(config, shape_of(config)).values()) <= 64 * 1024, k
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("radio", [{}, {"model": "cc2420"}], ids=["ideal", "cc2420"])
 def test_every_container_in_a_round_is_in_the_sum_and_within_its_cap(tmp_path: Path, radio: dict) -> None:
     simulator = small_mesh(tmp_path, radio=radio | {"neighbours": 12, "loss": 0.1})
@@ -164,6 +165,7 @@ def test_no_pestering_and_no_reboot_breaks_the_frame_budget(config) -> None:
     assert FRAMES_PER_HOUR // 3 < sent <= FRAMES_PER_HOUR
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("up_s", [0.1, 1.4, 45, 400])
 def test_a_reboot_loop_keeps_the_frame_budget_in_any_sixty_minutes(up_s: float) -> None:
     host, sent_s = MoteHost(), []

@@ -13,6 +13,7 @@ WEAK = 5
 HOURS = 18
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("model", ["ideal", "board"])
 @pytest.mark.parametrize(("seed", "after_s"), [(1, 30), (2, 30), (3, 30), (2, 5), (3, 0)])
 def test_a_mote_that_dies_in_every_round_does_not_hold_up_the_others(

@@ -35,6 +35,7 @@ def held_rounds(simulator: Simulator, mote: int) -> set[RoundName]:
     return pages_on(simulator.mesh.cores[mote])
 
 
+@pytest.mark.long
 def test_a_mote_that_was_down_for_days_makes_no_other_give_up_newer_rounds_for_its_old_ones(
     tmp_path: Path,
 ) -> None:
@@ -50,6 +51,7 @@ def test_a_mote_that_was_down_for_days_makes_no_other_give_up_newer_rounds_for_i
     assert set(recent) <= held_rounds(simulator, 5), "it has copied what it missed"
 
 
+@pytest.mark.long
 def test_fast_clocks_evict_nothing_of_the_window_for_a_backlog_of_motes_that_were_down(
     tmp_path: Path,
 ) -> None:
@@ -95,6 +97,7 @@ def test_copies_leave_room_for_a_window_of_the_rounds_that_a_mote_votes_for() ->
     assert sealed_pages(mote) == own
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("step_s", [200, 500], ids=["steps that pass for time", "gaps"])
 def test_clocks_that_go_to_and_fro_make_a_full_flash_give_up_nothing_of_the_window(
     tmp_path: Path, step_s: int

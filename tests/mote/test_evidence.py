@@ -69,6 +69,7 @@ class Season:
         assert self.taken - self.fetched <= set(self.host.pending())
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("minutes", [1, 7, 18, 200])
 @pytest.mark.parametrize(
     ("rate", "resumes"), [(1, False), (1, True), (1.5, False), (3, False), (20, False), (0.7, False)]
@@ -77,6 +78,7 @@ def test_with_any_restarts_and_clock_the_window_stays_and_logging_goes_on(minute
     play_laps(Season(rate, resumes), minutes)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("minutes", [1, 7, 18, 200])
 @pytest.mark.parametrize(("rate", "resumes"), [(1, False), (1, True), (0.7, False)])
 def test_with_any_restarts_so_it_is_at_15_times_k_unless_the_clock_is_fast(minutes, rate, resumes):
@@ -172,6 +174,7 @@ def test_a_refill_that_has_run_out_of_room_takes_none_of_the_spare(host):
     assert state.store.spare_bytes() == before
 
 
+@pytest.mark.long
 def test_a_page_that_comes_again_to_a_full_flash_counts_its_readings_once(tmp_path, monkeypatch):
     """Its leader floods it again for want of votes."""
     desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28)

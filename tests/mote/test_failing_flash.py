@@ -50,6 +50,7 @@ def mesh_with_failure(folder: Path, sick: Collection[int], operation: str, **cha
     return simulator
 
 
+@pytest.mark.long
 @OPERATIONS
 def test_the_others_seal_as_if_it_were_dead_and_it_seals_once_it_works(
     tmp_path: Path, operation: str

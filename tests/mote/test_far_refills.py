@@ -40,6 +40,7 @@ def refills(tmp_path, monkeypatch, mote, hops):
     return False
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("mote", [0, 150])
 def test_a_wiped_mote_refills_from_beyond_two_hops(tmp_path, monkeypatch, mote):
     assert refills(tmp_path, monkeypatch, mote, 2)

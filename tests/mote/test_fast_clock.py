@@ -2,9 +2,13 @@
 
 from math import inf
 
+import pytest
+
 from frostline.formats.limits import HOUR_S
 from frostline.mote.events import RoundStarted
 from tests.support.small_mesh import breaches, small_mesh
+
+pytestmark = pytest.mark.longest
 
 FAST = [9, 27, 40]
 

@@ -26,6 +26,7 @@ from tests.support.seasons_on_a_desk import share_sealed, started
 K = 800
 
 
+@pytest.mark.long
 def test_motes_that_no_flight_meets_get_back_the_room_of_failed_rounds(tmp_path, monkeypatch):
     desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28)
     for host in desk.awake().values():
@@ -125,6 +126,7 @@ def test_nor_do_rounds_that_fast_clocks_bring_on_age_a_page(rate, load):
     assert (oldest > 0) <= (load == 1)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(30))
 def test_whatever_its_clock_does_a_full_mote_erases_no_page_of_the_window(seed):
     rng, desk = Random(seed), Desk(window_hours=12)

@@ -25,6 +25,8 @@ from tests.support.small_mesh import (
     turns_forgotten,
 )
 
+pytestmark = pytest.mark.long
+
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 SWEEP_MJ = 400
 LONE = {"motes": [27]}

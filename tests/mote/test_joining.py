@@ -4,6 +4,8 @@ import random
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from frostline.formats.survey import MoteConfig
 from frostline.formats.waves import NONCE_BYTES
 from frostline.mote.mote import Mote
@@ -18,6 +20,7 @@ class FewNonces(random.Random):
         return self.randrange(8).to_bytes(size) if size == NONCE_BYTES else super().randbytes(size)
 
 
+@pytest.mark.long
 def test_a_mote_that_draws_a_siblings_nonce_seals_nothing_falsely(tmp_path: Path) -> None:
     """Its parent's answer to the sibling looks like one to it, and the parent may never have heard it."""
 

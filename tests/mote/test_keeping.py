@@ -31,6 +31,7 @@ def hourly(host: MoteHost, hours: int) -> list[str]:
     return readings
 
 
+@pytest.mark.slow
 def test_a_lone_mote_keeps_a_fortnight_of_readings(host: MoteHost) -> None:
     readings = hourly(host, 350)
     assert not host.notices
@@ -77,6 +78,7 @@ def test_only_a_new_reading_erases_fetched_ones_and_only_the_oldest() -> None:
     assert held(host.reboot()) == dict.fromkeys(readings[SEGMENT_READINGS:], False)
 
 
+@pytest.mark.long
 def test_a_reading_that_has_waited_for_several_windows_seals_and_comes_home(tmp_path, monkeypatch) -> None:
     desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 3, motes=[0])
     reading = desk.hosts[0].offer()
@@ -94,6 +96,7 @@ def test_a_batch_whose_age_does_not_fit_its_name_may_hold_any_earlier_hour() -> 
     assert BatchName(tick_of(900 * HOUR_S), 0, 0, AGE_HOURS_MAX).hours()[0] == 0
 
 
+@pytest.mark.longest
 def test_a_light_load_and_a_fixed_route_never_stop_sealing(tmp_path: Path) -> None:
     """Nine motes in a row hear only the next two. The drone meets the first four, once a day."""
     hours = 1_800
@@ -118,6 +121,7 @@ def test_a_light_load_and_a_fixed_route_never_stop_sealing(tmp_path: Path) -> No
     assert [row.at for row in ledger if row.sealed_at > row.at + 3] == []
 
 
+@pytest.mark.slow
 def test_a_lone_mote_erases_no_reading_while_half_of_its_flash_is_free(host: MoteHost) -> None:
     readings = set()
     for _ in range(100):

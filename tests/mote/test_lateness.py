@@ -21,6 +21,8 @@ from frostline.sim.simulator import Simulator
 from tests.mote.test_seasons import BASIN, STORM
 from tests.support.small_mesh import breaches, play_mesh
 
+pytestmark = pytest.mark.long
+
 SPREAD = 1.2  # of a wait's logarithm, as measured on real processes
 LONGEST_IN_MEDIANS = 40
 SETBACKS = [

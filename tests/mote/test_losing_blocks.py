@@ -272,6 +272,7 @@ STEPS = st.one_of(
 )
 
 
+@pytest.mark.slow
 @settings(max_examples=300, deadline=None, derandomize=True, database=None)
 @given(st.sampled_from([0, 3, 88, 94, 140]), st.lists(STEPS, min_size=2, max_size=8))
 def test_any_blocks_lost_at_any_time_are_never_vouched_for(rounds: int, steps: list[tuple]) -> None:

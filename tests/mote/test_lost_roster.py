@@ -113,6 +113,7 @@ def test_no_neighbours_roster_and_no_reboot_ends_the_doubt_and_the_drone_does() 
     assert not is_in_doubt(host) and not is_in_doubt(host.reboot())
 
 
+@pytest.mark.long
 def test_added_motes_help_to_seal_once_flights_have_met_them(tmp_path: Path) -> None:
     """The roll call that takes them in falls before it tells anybody, and most of the others then die."""
     left = [mote for mote in range(64) if mote % 8 < 3]

@@ -18,6 +18,8 @@ from tests.support.scripted_round import CHILD, changed, report_for, tell, told,
 from tests.support.small_mesh import FULL_SIZE, breaches, play_mesh, small_mesh
 from tests.support.stages import branch_of
 
+pytestmark = pytest.mark.slow
+
 SIDE = 7  # of the smaller lobe, which alone cannot seal
 COLUMNS = 18  # with an empty one between the lobes
 HEALS_HOUR = 12  # by when each end of the link has forgotten ever hearing the other
@@ -36,6 +38,7 @@ def write_lobes(folder: Path) -> dict[str, dict[str, str]]:
     return {"basin": {"layout": str(folder / "motes.csv")}, "radio": {"links": str(folder / "links.csv")}}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("seed", "parts_hour"), [(1, 2), (2, 2), (3, 2), (6, 0), (7, 0)])
 def test_lobes_meet_again_across_one_poor_link(tmp_path: Path, seed: int, parts_hour: int) -> None:
     """Each of these breaches promise 7 unless a part that cannot seal repeats its beacons."""
@@ -56,6 +59,7 @@ def breaches_in_two_groups(folder: Path, east: Container[int], pairs: list, faul
     return breaches(folder / "run")
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("width", [1, 3])
 def test_full_tables_keep_the_only_links_between_two_groups_while_they_are_down(tmp_path: Path, width: int):
     """Motes are switched on meanwhile, one for each link in the west, and one in the east."""
@@ -70,6 +74,7 @@ def test_full_tables_keep_the_only_links_between_two_groups_while_they_are_down(
     assert not breaches_in_two_groups(tmp_path, east, pairs, faults, hours=11)
 
 
+@pytest.mark.long
 def test_groups_that_were_parted_when_all_booted_find_each_other(tmp_path: Path) -> None:
     west, east = range(26), range(26, 52)
     neck = list(zip(west[:5], east, strict=False))
@@ -78,6 +83,7 @@ def test_groups_that_were_parted_when_all_booted_find_each_other(tmp_path: Path)
     assert not breaches_in_two_groups(tmp_path, east, pairs, [fault], hours=7)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("reboot_hour", [1.2, 3])
 def test_the_only_link_is_kept_by_ends_that_have_rebooted(tmp_path: Path, reboot_hour: float) -> None:
     """Neither then knows which neighbours the other has."""
@@ -124,6 +130,7 @@ def test_a_backlog_of_any_size_gets_the_room_that_fresh_readings_leave(fresh_pag
     assert (1 - fresh_pages) / 2 < old_pages * forecast.old / CERTAIN < 2 + old_pages / CERTAIN
 
 
+@pytest.mark.longest
 def test_a_shadowed_strip_with_a_neck_seals_in_time_while_clocks_jump(tmp_path: Path) -> None:
     options = "--aimed", "--settings", "--ground", "shadowed", "--radio", "cc2420", "--no-shrink"
     done = program("torture", *options, "--seeds", 903011, "--jobs", 1, "--json", cwd=tmp_path)

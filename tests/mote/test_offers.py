@@ -15,6 +15,8 @@ from tests.store.test_thin_mote import accepted, home
 from tests.support.known import known_bug, promised
 from tests.support.small_mesh import play_mesh
 
+pytestmark = pytest.mark.long
+
 AMPLE = {"flash_bytes": 1 << 22, "loss": 0.0, "holders": 2}
 
 

@@ -16,6 +16,8 @@ from tests.mote.test_replays import open_a_visit
 from tests.support.mote_host import MoteHost, call_on
 from tests.support.small_mesh import SURVEY
 
+pytestmark = pytest.mark.long
+
 CALL = pack_call([])
 DAY_S = 24 * HOUR_S
 FIFTH = FRAMES_PER_HOUR // 5

@@ -12,6 +12,7 @@ from tests.support.known import known_bug, promised
 from tests.support.small_mesh import play_mesh
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("hourly", "hours"), [(1_200, 20), pytest.param(3_000, 14, marks=known_bug("K25"))])
 def test_pending_readings_leave_room_for_pages(tmp_path, hourly, hours):
     offers = traffic(tmp_path, [(number / hourly, number % 9) for number in range(hourly * hours - 1)])
@@ -22,6 +23,7 @@ def test_pending_readings_leave_room_for_pages(tmp_path, hourly, hours):
         assert min(sealed[hour] for hour in range(hours)) >= survey["k"]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", [1, 2, 3, pytest.param(4, marks=known_bug("S27"))])
 def test_a_loaded_neck_seals_a_third_of_its_capacity(tmp_path, seed):
     """Mote 26 joins two files of motes, over links that deliver 60%."""

@@ -11,9 +11,12 @@ from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
 from tests.support.known import known_bug, promised
 from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
+pytestmark = pytest.mark.slow
+
 FOG = {"k": 800, "neighbours": 10, "loss": 0.5}
 
 
+@pytest.mark.longest
 @known_bug("S1")
 def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path) -> None:
     simulator = play_mesh(tmp_path, hours=3.5, motes=1_200, **FOG)
@@ -24,6 +27,7 @@ def test_the_full_rate_seals_in_time_with_half_of_all_frames_lost(tmp_path: Path
         assert len(in_time) >= 0.99 * len(due)
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("loss", [0.4, 0.5])
 def test_a_small_mesh_that_sleeps_seals_in_time_on_lossy_links(tmp_path: Path, loss: float) -> None:
     radio = {"model": "cc2420", "neighbours": 8, "loss": loss}
@@ -31,12 +35,14 @@ def test_a_small_mesh_that_sleeps_seals_in_time_on_lossy_links(tmp_path: Path, l
     assert not breaches(tmp_path)
 
 
+@pytest.mark.longest
 def test_readings_seal_in_time_on_links_that_lose_half_of_all_frames(tmp_path: Path) -> None:
     radio = {"model": "cc2420", "neighbours": 8, "loss": 0.5}
     play_mesh(tmp_path, motes=120, k=60, seed=3, hours=4.5, radio=radio)
     assert not breaches(tmp_path)
 
 
+@pytest.mark.longest
 def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path: Path) -> None:
     """Mote 30 hears only motes 2 and 8."""
     radio = {"model": "cc2420", "neighbours": 8, "loss": 0.4}
@@ -46,6 +52,7 @@ def test_a_mote_on_lossy_links_finds_its_other_neighbour_when_one_dies(tmp_path:
     assert not breaches(tmp_path)
 
 
+@pytest.mark.long
 @known_bug("S1")
 def test_with_half_of_all_frames_lost_asking_again_costs_less_than_the_codewords(tmp_path: Path) -> None:
     sent = KindsSent()
@@ -68,16 +75,19 @@ def outlive_all_it_knew(out: Path, others_boot_at: float, seed: int) -> None:
     play_mesh(out, motes=37, k=8, quorum=8, holders=6, radio=radio, **season)
 
 
+@pytest.mark.long
 def test_a_table_that_is_full_of_the_dead_takes_new_neighbours(tmp_path: Path) -> None:
     outlive_all_it_knew(tmp_path, others_boot_at=4.2, seed=2)
     assert not breaches(tmp_path)
 
 
+@pytest.mark.long
 def test_a_mote_whose_best_neighbours_are_dead_asks_the_living_for_the_next_round(tmp_path: Path) -> None:
     outlive_all_it_knew(tmp_path, others_boot_at=2, seed=2)
     assert not breaches(tmp_path)
 
 
+@pytest.mark.long
 def test_motes_that_are_switched_on_beside_tables_full_of_the_living_join_the_mesh(tmp_path: Path) -> None:
     late = {"at": 0, "kind": "crash", "motes": list(range(28, 38)), "until": 3}
     radio = {"model": "board", "neighbours": 37, "loss": 0}

@@ -30,6 +30,8 @@ from tests.support.mote_host import PAYLOAD, MoteHost, pull
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh, with_dead_flash
 from tests.support.stored import lose
 
+pytestmark = pytest.mark.slow
+
 WATCHED = 5
 CUTS_PER_OPERATION = 3
 
@@ -153,6 +155,7 @@ def watch(out: Path, protocol: str, flakiness: float) -> tuple[WatchedFlash, Mot
     return flash, simulator.survey.config_of(WATCHED)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("flakiness", [0, 0.02, 0.1])
 @pytest.mark.parametrize("protocol", protocol_names())
 def test_no_power_cut_takes_back_a_promise(tmp_path: Path, protocol: str, flakiness: float) -> None:

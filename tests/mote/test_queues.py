@@ -6,6 +6,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from frostline.formats.hops import Fragment
 from frostline.mote.mote import Mote
 from frostline.sim.eavesdropping import kind_of
@@ -56,5 +58,6 @@ def busiest_codewords(out: Path, delay_s: float) -> int:
     return max(sent.values())
 
 
+@pytest.mark.long
 def test_a_burst_that_is_only_late_is_not_sent_again(tmp_path: Path) -> None:
     assert busiest_codewords(tmp_path / "late", 1) < 2 * busiest_codewords(tmp_path / "prompt", 0)

@@ -13,6 +13,8 @@ from tests.support.small_mesh import KindsSent, small_mesh
 from tests.support.stages import SERVING, is_owner, stage_of
 from tests.support.stored import pages_on, sealed_pages
 
+pytestmark = pytest.mark.slow
+
 MOTES = 400
 SEASON = {"name": "rootless", "hours": 4, "motes": MOTES, "k": 250, "neighbours": 10}
 MOST_ASKS_A_PASS = 5  # two donors passed over, a page, the empty page after it, and one request lost
@@ -24,19 +26,23 @@ def assert_refilled(found: dict[str, list[str]]) -> None:
         assert not found
 
 
+@pytest.mark.long
 def test_a_lone_wiped_mote_that_sleeps_refills_a_full_window(tmp_path: Path) -> None:
     assert not refill_of_a_full_window(tmp_path, loss=0.1)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("delivery", [1, pytest.param(0.8, marks=known_bug("S4"))])
 def test_a_wiped_mote_with_one_neighbour_refills_within_three_hours(tmp_path: Path, delivery: float) -> None:
     assert_refilled(refill_from_one_neighbour(tmp_path, delivery))
 
 
+@pytest.mark.long
 def test_a_mote_that_was_down_for_most_of_a_window_refills_within_three_hours(tmp_path: Path) -> None:
     assert not refill_after_an_outage(tmp_path, back_at=80)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("kind", "back_at"), [pytest.param("crash", 104, marks=known_bug("S4")), ("freeze", 80)]
 )
@@ -46,11 +52,13 @@ def test_a_mote_that_was_down_for_over_a_window_or_frozen_refills_too(
     assert_refilled(refill_after_an_outage(tmp_path, back_at, kind))
 
 
+@pytest.mark.long
 @known_bug("S4")
 def test_a_mote_that_no_flight_had_met_refills_after_over_a_window_within_three_hours(tmp_path: Path) -> None:
     assert_refilled(refill_after_an_outage(tmp_path, back_at=104, first_flight=54))
 
 
+@pytest.mark.long
 def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilling(tmp_path: Path) -> None:
     sent = KindsSent()
     simulator = small_mesh(tmp_path, tap=sent.count, **SEASON)

@@ -24,6 +24,8 @@ from tests.support.scripted_round import (
 from tests.support.small_mesh import SURVEY, FailingFlash, fail
 from tests.support.stored import pages_on, store_page
 
+pytestmark = pytest.mark.slow
+
 PEERS = 1, 2, 3
 ENTRY = RoundName(1, 0)
 

@@ -13,6 +13,7 @@ from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("then", [1, 2], ids=["a peer with another history", "a carrier's next peer"])
 def test_shares_that_have_the_same_name_and_position_are_not_spliced(then):
     host, true = repairing(), []

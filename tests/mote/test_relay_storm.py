@@ -10,6 +10,7 @@ from tests.mote.relay_storm import play_storm
 SEED = 4
 
 
+@pytest.mark.long
 def test_no_count_is_too_high_and_no_seal_is_false(tmp_path: Path) -> None:
     """Most cuts are mended within their wave, so it plays on until it has met one that is not."""
     for seed in range(SEED, SEED + 12):
@@ -20,6 +21,7 @@ def test_no_count_is_too_high_and_no_seal_is_false(tmp_path: Path) -> None:
     assert met["pages that took another wave"]
 
 
+@pytest.mark.long
 def test_a_vote_that_is_counted_twice_is_seen(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     voters = Tally.voters
     monkeypatch.setattr(Tally, "voters", lambda tally: voters(tally) + 1)

@@ -141,6 +141,7 @@ def test_calls_that_never_cease_are_answered_every_few_seconds_for_two_minutes(h
     assert max(later - earlier for earlier, later in pairwise([*answered_s, host.clock_s - 5])) < 3
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("up_s", [2, 600, HOUR_S], ids=["a crash loop", "reboots", "no reboot"])
 @pytest.mark.parametrize("is_busy", [False, True])
 def test_answers_to_calls_and_to_old_openings_are_within_the_budget(up_s: int, is_busy: bool) -> None:
@@ -183,6 +184,7 @@ def end_order(host: MoteHost, on_s: float) -> None:
     host.call("handle_radio", outcome)
 
 
+@pytest.mark.long
 def test_an_opening_that_was_jammed_stays_within_the_budget_though_each_boot_takes_it_for_new() -> None:
     host, jammed, frames = MoteHost(clock_s=60), [], 0
     assert not call_on(traced(lambda _: [], jammed), host.config, host.clock_s)

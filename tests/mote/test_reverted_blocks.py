@@ -48,6 +48,7 @@ def history() -> list[Snapshot]:
     return images
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("way", ["one block", "some blocks", "the start", "the end"])
 def test_no_mixture_of_two_ages_of_a_flash_is_vouched_for_or_stops_the_log(way: str) -> None:
     images = history()

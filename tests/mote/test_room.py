@@ -35,6 +35,7 @@ from tests.support.stored import SUM, pending_on, store_page
 ALL = range(6)
 
 
+@pytest.mark.longest
 def test_sealing_goes_on_with_a_long_window_and_every_flight_on_time(tmp_path, monkeypatch) -> None:
     desk = Desk(tmp_path, monkeypatch, (*SIX, "--readings-per-hour", 8, "--window-hours", 168))
     desk.provision()
@@ -43,6 +44,7 @@ def test_sealing_goes_on_with_a_long_window_and_every_flight_on_time(tmp_path, m
     assert share >= 0.99
 
 
+@pytest.mark.longest
 def test_sealing_goes_on_for_sixteen_days_with_no_flight_and_all_comes_home(tmp_path, monkeypatch) -> None:
     desk = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28)
     readings = offer_steadily(desk, 2, range(1, 384))
@@ -55,6 +57,7 @@ def test_sealing_goes_on_for_sixteen_days_with_no_flight_and_all_comes_home(tmp_
     assert desk.export()[0] == set(readings)
 
 
+@pytest.mark.longest
 def test_an_upload_does_not_take_the_place_of_the_usual_readings(tmp_path, monkeypatch) -> None:
     desk = Desk(tmp_path, monkeypatch, ("--motes", 12, "--readings-per-hour", 12))
     desk.provision()
@@ -66,6 +69,7 @@ def test_an_upload_does_not_take_the_place_of_the_usual_readings(tmp_path, monke
     assert share >= 0.99
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("uploading", [[0], [0, 1, 2], list(ALL)], ids=["one", "half", "all"])
 def test_an_upload_to_a_full_window_is_cut_short_at_once(tmp_path, monkeypatch, uploading: list[int]) -> None:
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 24), Random(1)
@@ -78,6 +82,7 @@ def test_an_upload_to_a_full_window_is_cut_short_at_once(tmp_path, monkeypatch, 
     assert share_sealed(desk, 24, range(56, 110), 12, rng) >= 0.99
 
 
+@pytest.mark.longest
 def test_a_backlog_does_not_take_the_place_of_the_usual_readings(tmp_path, monkeypatch) -> None:
     options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 46), Random(1)
     desk = started(tmp_path, monkeypatch, *options, motes=range(3))
@@ -86,6 +91,7 @@ def test_a_backlog_does_not_take_the_place_of_the_usual_readings(tmp_path, monke
     assert share_sealed(desk, 28, range(30, 82), 12, rng) >= 0.99
 
 
+@pytest.mark.longest
 def test_a_source_that_browns_out_before_each_decision_does_not_fill_the_others_flash(tmp_path, monkeypatch):
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 26), Random(1)
     decide, until, browned_out = Stakes.take_outcome, desk.until, set()
@@ -154,6 +160,7 @@ def test_a_boot_counts_the_readings_since_the_last_vote_and_no_others(
     assert count_in_next_vote(host.reboot(), 7) == 1
 
 
+@pytest.mark.longest
 def test_a_backlog_gets_the_room_that_quiet_hours_leave(tmp_path, monkeypatch) -> None:
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 27, motes=range(3)), Random(1)
     backlog = offer_steadily(desk, 26, range(1, 20), 12, rng)
@@ -171,6 +178,7 @@ def test_a_root_that_has_the_window_only_as_copies_finds_no_more_room_than_the_o
     assert copier.state.store.spare_bytes() <= voter.state.store.spare_bytes()
 
 
+@pytest.mark.longest
 def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(tmp_path, monkeypatch) -> None:
     longest = room_of(Survey("", 6, 28, "", b"", 48, 3, 3).config_of(0)).longest_window_hours()
     options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", longest), Random(1)
@@ -181,6 +189,7 @@ def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(tmp_pat
     assert fates(desk, backlog) == {"sealed": 4 * 28}
 
 
+@pytest.mark.longest
 def test_sealing_goes_on_after_a_restart_of_all_on_full_flashes_that_one_flight_has_met(
     tmp_path, monkeypatch
 ):
@@ -191,6 +200,7 @@ def test_sealing_goes_on_after_a_restart_of_all_on_full_flashes_that_one_flight_
     assert share_sealed(desk, 26, range(66, 84), flies_every=40) >= 0.99
 
 
+@pytest.mark.longest
 def test_sealing_goes_on_after_full_flashes_were_off_for_over_a_window(tmp_path, monkeypatch):
     desk, rng = started(tmp_path, monkeypatch, *SIX, "--readings-per-hour", 28), Random(1)
     assert share_sealed(desk, 28, range(1, 80), 0, rng) >= 0.99
@@ -223,6 +233,7 @@ def test_a_source_that_is_full_of_a_backlog_logs_again_though_nothing_is_to_spar
     assert not offer_for(3)
 
 
+@pytest.mark.longest
 @known_bug("S10")
 def test_a_backlog_that_is_larger_than_the_spare_room_seals_within_twice_its_wait(tmp_path):
     longest = room_of(Survey("", 24, 90, "", b"", 48, 16, 4).config_of(0)).longest_window_hours()

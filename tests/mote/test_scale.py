@@ -20,6 +20,8 @@ from tests.support.ram_tables import assert_small_tables_are_small, assert_withi
 from tests.support.small_mesh import CORNER, breaches, play_mesh, small_mesh
 from tests.support.stored import pages_on
 
+pytestmark = pytest.mark.slow
+
 STRIPED = {"motes": 300, "k": 135}
 STORM = [
     {"at": 0.45, "kind": "crash", "fraction": 0.03, "until": 0.47},
@@ -44,6 +46,7 @@ def batches_on(simulator: Simulator, mote: int) -> set:
     return pages_on(simulator.mesh.cores[mote])
 
 
+@pytest.mark.long
 def test_stripes_keep_every_promise_through_a_storm_and_a_landslide(tmp_path: Path) -> None:
     slide = [{"at": 2, "kind": "destroy", "disc": CORNER}, {"at": 2, "kind": "destroy", "fraction": 0.15}]
     flights = [{"at": 2.001, "fraction": 1}, {"at": 3}, {"at": 4.5}]
@@ -85,6 +88,7 @@ def test_a_quorum_picked_by_stripe_is_never_called_complete(tmp_path: Path) -> N
     assert decode(survey, files.values()).complete
 
 
+@pytest.mark.long
 def test_a_wiped_mote_refills_through_neighbours_of_other_stripes(tmp_path: Path) -> None:
     plain = small_mesh(tmp_path / "plain", **STRIPED)
     links, stripe_of = plain.scenario.basin.links, plain.survey.stripe_of
@@ -108,6 +112,7 @@ def test_the_checker_catches_a_stripe_that_seals_against_the_whole_quorum(
     assert any("adversary" in breach for breach in breaches(tmp_path)["2"])
 
 
+@pytest.mark.long
 def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path, monkeypatch) -> None:
     monkeypatch.setattr(sizes, "search_shape", cache(partial(best_shape, degree=2)))
     storm = [fault | {"fraction": 0.01} for fault in STORM]
@@ -118,6 +123,7 @@ def test_the_larger_field_keeps_every_promise_through_a_storm(tmp_path: Path, mo
     assert findings["+"].figures["refills"]
 
 
+@pytest.mark.long
 def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path: Path) -> None:
     simulator = small_mesh(tmp_path / "run", **STRIPED, hours=1.2)
     simulator.run_until(1.2)
@@ -129,6 +135,7 @@ def test_a_flight_in_frames_goes_on_until_it_has_enough_of_every_stripe(tmp_path
     assert sealed and sealed <= {reading.reading for reading in flown.readings}
 
 
+@pytest.mark.longest
 def test_a_root_that_has_forgotten_the_last_round_of_another_stripe_breaks_no_promise(tmp_path: Path) -> None:
     """No mote ever knows it, and some are rolled back."""
     play_mesh(tmp_path, **STRIPED, hours=4.5, fault=STORM, flight=[{"at": 3}, {"at": 4.5}])

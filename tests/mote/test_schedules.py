@@ -84,6 +84,7 @@ SCHEDULES = {
 }
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("seed", [1])
 @pytest.mark.parametrize("schedule", SCHEDULES)
 def test_every_reading_of_a_declared_schedule_leaves_its_mote(tmp_path: Path, schedule: str, seed: int):

@@ -19,7 +19,7 @@ STORM = [
     {"at": 1.3, "kind": "echo", "until": 2, "chance": 0.2, "delay": 0.1},
 ]
 
-pytestmark = pytest.mark.parametrize("protocol", protocol_names())
+pytestmark = [pytest.mark.slow, pytest.mark.parametrize("protocol", protocol_names())]
 
 
 def test_a_landslide_takes_nothing_sealed_and_a_roll_call_lets_sealing_resume(tmp_path: Path, protocol: str):
@@ -51,6 +51,7 @@ def test_neither_side_of_a_partition_seals_until_it_heals(tmp_path: Path, protoc
     assert not breaches(tmp_path)
 
 
+@pytest.mark.long
 def test_the_same_seed_gives_the_same_bytes(tmp_path: Path, protocol: str):
     for name, seed in ("first", 1), ("again", 1), ("other", 2):
         play_mesh(tmp_path / name, protocol, seed=seed, fault=STORM, flight=[{"at": 2}])

@@ -74,6 +74,7 @@ def play(tmp_path, monkeypatch):
     return play
 
 
+@pytest.mark.slow
 def test_two_rounds_seal_the_same_readings_and_keep_every_promise(tmp_path, play):
     ledgers = {protocol: play(protocol) for protocol in ("guided", "eager")}
     offers = [[(row["at"], row["mote"]) for row in ledger] for ledger in ledgers.values()]
@@ -87,6 +88,7 @@ def test_two_rounds_seal_the_same_readings_and_keep_every_promise(tmp_path, play
         assert not any(finding.breaches for finding in check_run(tmp_path / protocol).values())
 
 
+@pytest.mark.slow
 def test_a_round_needs_none_of_the_default_ones_code(tmp_path, play):
     """This one seals nothing. The checker says so, and finds that the drone still gets every reading."""
     ledger, findings = play("roll"), check_run(tmp_path / "roll")

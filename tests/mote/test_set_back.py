@@ -102,6 +102,7 @@ def test_nor_does_it_cut_a_wait_short(host: MoteHost) -> None:
     assert fired == [pytest.approx(30, abs=1)]
 
 
+@pytest.mark.long
 def test_nor_does_it_keep_a_sleeping_radio_on_too_long(tmp_path: Path) -> None:
     steps = [
         {"at": 1.2 + step / 1_800, "kind": "skew", "hours": (-1) ** step / 18, "motes": [3, 4, 5, 6]}
@@ -143,6 +144,7 @@ def test_a_wipe_is_never_dated_before_the_last_visit(host: MoteHost, is_sound: b
     assert host.visit(rosters=rosters).horizon_s == pytest.approx(42 * HOUR_S, abs=5)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("set_back_at", "flights"), [(7.2, []), (7, [{"at": 3}])], ids=["awake", "to before a visit"]
 )

@@ -87,11 +87,13 @@ def test_the_large_runs_that_seal_in_time_are_accepted(motes: int, k: int) -> No
     assert is_accepted(survey_of(motes, k))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("k", [1_001, 1_199, 1_800, CARRIED])
 def test_every_k_up_to_the_measured_one_is_accepted_with_no_stripes(k: int) -> None:
     assert is_accepted(survey := survey_of(3_000, k, quorum=920)) and survey.stripes == 1
 
 
+@pytest.mark.slow
 def test_each_command_refuses_a_k_that_the_radio_cannot_carry(tmp_path: Path) -> None:
     (scenario := tmp_path / "full.toml").write_text(
         'name = "full"\nseed = 1\nhours = 1\nreadings_per_hour = 3599\nquorum = 920\n'
@@ -126,6 +128,7 @@ def test_a_scenario_is_refused_by_its_file_before_anything_starts() -> None:
         resolve_scenario(table, Path("few.toml"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("motes", "k"), [(6, 6), (64, 40), (300, 80), (3_000, 800), (8_000, 1_600)])
 def test_every_accepted_setting_fits_and_seals_with_two_thirds_of_a_quorum_silent(motes: int, k: int) -> None:
     quorums = {max(round(share * k), 1) for share in (0.1, 0.2, 0.25, 0.375, 0.5, 0.75, 1.5, 2.5)}
@@ -197,6 +200,7 @@ def test_fewer_motes_than_a_quorum_seal_nothing_and_are_told_so(tmp_path: Path) 
     assert "a quorum is 230 and there are 60 motes, so nothing will seal" in told
 
 
+@pytest.mark.long
 def test_a_low_quorum_decodes_and_the_adversary_catches_motes_that_assume_the_default(tmp_path: Path) -> None:
     season = {"motes": 600, "k": 160, "quorum": 60, "flight": [{"at": 2}]}
     play_mesh(tmp_path / "sound", **season)
@@ -206,6 +210,7 @@ def test_a_low_quorum_decodes_and_the_adversary_catches_motes_that_assume_the_de
     assert "adversary" in " ".join(breaches(tmp_path / "buggy")["2"])
 
 
+@pytest.mark.slow
 def test_more_holders_are_waited_for_and_the_check_catches_motes_that_assume_forty(tmp_path: Path) -> None:
     """Of 120 motes, 25 are down. That leaves enough for the quorum, but not for 100 holders."""
     season = {"motes": 120, "quorum": 80, "holders": 100, "hours": 1.4, "flight": [{"at": 1.4}]}
@@ -216,6 +221,7 @@ def test_more_holders_are_waited_for_and_the_check_catches_motes_that_assume_for
     assert "fewer than 100" in " ".join(breaches(tmp_path / "buggy")["1"])
 
 
+@pytest.mark.long
 def test_a_window_of_a_week_outlasts_five_days_without_a_flight_and_a_landslide(tmp_path: Path) -> None:
     landslide = [
         {"at": 170, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.25}},

@@ -16,6 +16,8 @@ from tests.support.in_step import out_of_step
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh
 
+pytestmark = pytest.mark.slow
+
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 ODD_JUMP_HOURS = 5.4321  # no whole number of standby periods
 
@@ -43,6 +45,7 @@ def waits_hours(out: Path, first_hour: float, last_hour: float) -> list[float]:
     return waits
 
 
+@pytest.mark.long
 def test_a_mesh_keeps_step_through_a_day_of_drift(tmp_path: Path) -> None:
     play(tmp_path, 26)
     assert not breaches(tmp_path)
@@ -57,6 +60,7 @@ def test_every_sleeping_mote_answers_the_drone_even_in_the_middle_of_a_round(tmp
         assert len(rows_of(tmp_path / "flights" / str(number) / "answers.csv")) == MOTES
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "fault",
     [
@@ -77,11 +81,13 @@ def test_motes_regain_step_from_frames_alone(tmp_path: Path, fault: dict[str, An
     assert fmean(energies_mj(tmp_path, 7, 10).values()) < 70
 
 
+@pytest.mark.longest
 def test_a_quarter_that_was_cut_off_for_days_rejoins(tmp_path: Path) -> None:
     play(tmp_path, 66, {"at": 2.3, "until": 60, "kind": "partition", "disc": CORNER})
     assert max(waits_hours(tmp_path, 60, 64.4)) < 1.5
 
 
+@pytest.mark.long
 def test_two_halves_that_heal_out_of_phase_meet_across_one_link(tmp_path: Path) -> None:
     half = MOTES // 2
     places = [(mote % 4 + 4 * (mote // half), mote % half // 4) for mote in range(MOTES)]
@@ -107,6 +113,7 @@ def test_two_halves_that_heal_out_of_phase_meet_across_one_link(tmp_path: Path) 
     assert max(waits_hours(tmp_path / "run", 7, 9.4)) < 1.5
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     "side", [{"motes": [5]}, {"disc": CORNER | {"fraction": 0.15}}], ids=["alone", "island"]
 )
@@ -118,6 +125,7 @@ def test_motes_that_are_cut_off_spend_at_most_twice_the_usual(tmp_path: Path, si
     assert fmean(spent_mj[mote] for mote in cut_off.scenario.faults[0].motes) <= 2 * usual_mj
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("jump_hours", [0, ODD_JUMP_HOURS], ids=["with its hint", "searching each time"])
 def test_a_mote_that_reboots_again_and_again_keeps_to_its_time_on_the_air(
     tmp_path: Path, jump_hours: float
@@ -135,6 +143,7 @@ def test_a_mote_that_reboots_again_and_again_keeps_to_its_time_on_the_air(
     assert (peak_s > ON_S_PER_HOUR / 4) == bool(jump_hours)
 
 
+@pytest.mark.long
 def test_its_tables_stay_within_their_caps_in_a_crowd(tmp_path: Path) -> None:
     simulator = small_mesh(tmp_path, radio=SLEEPING | {"neighbours": 60}, motes=90)
     for second in [*range(0, 400, 2), *range(3_400, 3_800)]:
@@ -145,6 +154,7 @@ def test_its_tables_stay_within_their_caps_in_a_crowd(tmp_path: Path) -> None:
     assert any(entry.sealed_at_s for entry in simulator.ledger)
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize(
     ("every_hours", "side"),
     [(0.03, {"motes": [5]}), (0.03, {"disc": CORNER}), (0.004, {"disc": CORNER}), (0.2, {})],
@@ -160,6 +170,7 @@ def test_sealing_goes_on_while_clocks_keep_jumping(
     assert max(energies_mj(tmp_path, 9, 11).values()) < 200  # nobody still samples densely
 
 
+@pytest.mark.long
 def test_the_part_that_seals_finds_motes_that_have_forgotten_their_neighbours(tmp_path: Path) -> None:
     """They boot, and spend all their sweeps, while they are cut off."""
     side = {"disc": CORNER | {"fraction": 0.05}}
@@ -174,6 +185,7 @@ def test_the_part_that_seals_finds_motes_that_have_forgotten_their_neighbours(tm
     assert max(waits_hours(tmp_path, 15, 18.4)) < 1.5
 
 
+@pytest.mark.long
 def test_a_jump_while_the_radio_is_on_is_not_charged_as_time_on_the_air(tmp_path: Path) -> None:
     """The clock jumps in the middle of the first frame that the mote sends after half an hour."""
     sent_s: list[float] = []
@@ -191,6 +203,7 @@ def test_a_jump_while_the_radio_is_on_is_not_charged_as_time_on_the_air(tmp_path
     assert budget.spent() < spent + 10
 
 
+@pytest.mark.longest
 def test_a_mesh_that_has_been_left_alone_for_days_is_in_step_at_no_more_cost(tmp_path: Path) -> None:
     simulator = small_mesh(tmp_path, hours=40, radio=SLEEPING)
     simulator.run_until(39)
@@ -200,6 +213,7 @@ def test_a_mesh_that_has_been_left_alone_for_days_is_in_step_at_no_more_cost(tmp
     assert late_mj < 1.1 * early_mj
 
 
+@pytest.mark.long
 def test_groups_that_merge_are_in_step_after_a_round(tmp_path: Path) -> None:
     cut = {"at": 0.5, "until": 4.6, "kind": "partition", "disc": CORNER}
     simulator = small_mesh(tmp_path, radio=SLEEPING, hours=7, fault=[cut])
@@ -207,6 +221,7 @@ def test_groups_that_merge_are_in_step_after_a_round(tmp_path: Path) -> None:
     assert not out_of_step(simulator)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("jump_hours", [0, ODD_JUMP_HOURS], ids=["with its hint", "searching each time"])
 def test_on_the_board_too_a_mote_that_keeps_rebooting_keeps_to_its_time_on_the_air(
     tmp_path: Path, jump_hours: float

@@ -10,6 +10,8 @@ from frostline.mote.pages.context import PERIOD_MAX_S
 from tests.support.small_mesh import breaches, play_mesh
 from tests.support.stored import pages_on
 
+pytestmark = pytest.mark.long
+
 
 def test_harsh_ground_takes_one_page_a_period(tmp_path: Path) -> None:
     simulator = play_mesh(tmp_path, motes=600, k=160, radio={"shadowing": "harsh"}, hours=4)
@@ -30,6 +32,7 @@ def test_sealing_goes_on_while_links_fade(tmp_path: Path, radio: dict, chance: f
     assert not breaches(tmp_path)
 
 
+@pytest.mark.longest
 def test_a_hundred_sleeping_motes_seal_in_time_while_links_flicker(tmp_path: Path) -> None:
     radio = {"model": "cc2420", "neighbours": 6, "loss": 0.1}
     flicker = {"at": 1, "kind": "fade", "until": 5, "chance": 0.4, "minutes": 1}

@@ -12,6 +12,8 @@ from tests.support.known import known_bug, promised
 from tests.support.small_mesh import breaches, small_mesh
 from tests.support.stages import is_owner, stage_of
 
+pytestmark = pytest.mark.longest
+
 
 class Stoppable(Mote):
     """Once `stopped_s` is set, its clock shows that for ever."""

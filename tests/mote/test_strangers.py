@@ -25,6 +25,8 @@ from tests.support.scripted_round import (
 from tests.support.small_mesh import MOTES, SURVEY, breaches, play_mesh
 from tests.support.states import state_of
 
+pytestmark = pytest.mark.slow
+
 WITHOUT_MOTE_0 = Roster.of(1, range(1, MOTES), MOTES)
 
 
@@ -58,6 +60,7 @@ def test_all_that_was_ever_heard_played_again_seals_nothing(protocol: str) -> No
         assert not host.notices
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("protocol", protocol_names())
 @pytest.mark.parametrize("delay", [0.001, 0.05, 1])
 def test_echoes_of_every_frame_break_no_promise(tmp_path: Path, protocol: str, delay: float) -> None:

@@ -14,9 +14,12 @@ from frostline.mote.settings import check_settings
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY, breaches, play_mesh, small_mesh
 
+pytestmark = pytest.mark.slow
+
 MESH = {"motes": 240, "k": 40, "holders": 10, "hours": 3}
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(("seed", "left"), [(1, 68), (1, 72), (2, 72)])
 def test_survivors_that_fill_little_more_than_a_quarter_seal_nothing_falsely(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int, left: int

@@ -30,6 +30,8 @@ from tests.support.scripted_round import (
 from tests.support.small_mesh import fail
 from tests.support.stages import branch_of
 
+pytestmark = pytest.mark.slow
+
 SURVEY = Survey("six", 6, 6, DEFAULT_PROTOCOL, bytes(32), chosen_quorum=3, holders=3)
 ONE, OTHER = 3, 4
 

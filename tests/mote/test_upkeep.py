@@ -32,6 +32,8 @@ from tests.support.scripted_round import (
 from tests.support.small_mesh import MOTES, breaches, play_mesh, small_mesh
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 UPKEEP = Path(__file__).parents[2] / "scenarios" / "upkeep.toml"
 STOLEN = 9
 CHANGE_AT = 3
@@ -86,6 +88,7 @@ def fake_seals(thief: Thief, way: list[int], offer: Offer) -> None:
     thief.send(way, Outcome(thief.page, 1, MOTES))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("epoch", [0, 1], ids=["the first key", "a key from the drone"])
 @pytest.mark.parametrize("attack", [pollute, fake_seals])
 def test_the_holder_of_the_key_in_use_makes_sources_seal_what_no_quorum_decodes(
@@ -97,6 +100,7 @@ def test_the_holder_of_the_key_in_use_makes_sources_seal_what_no_quorum_decodes(
     assert "sealed but not decoded" in "".join(breaches(tmp_path)["2"])
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("epoch", [0, 1], ids=["the first key", "a key from the drone"])
 @pytest.mark.parametrize("attack", [pollute, fake_seals])
 def test_the_holder_of_an_old_key_can_neither_spoil_a_batch_nor_fake_a_seal(
@@ -125,6 +129,7 @@ def test_a_false_roster_given_to_a_wiped_mote_spreads_only_if_the_key_was_never_
     assert versions == ({0} if new_key else {60_000})
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("radio", ["ideal", "cc2420"])
 def test_a_missing_mote_that_still_runs_is_shut_out(tmp_path: Path, radio: str) -> None:
     flights = [{"at": 1, "retire": [STOLEN], "new_key": True, "briefs": [0]}, {"at": 3}, {"at": 5}]
@@ -151,6 +156,7 @@ def test_a_roll_call_that_falls_short_leaves_the_change_to_the_next(tmp_path: Pa
     assert not breaches(tmp_path)
 
 
+@pytest.mark.longest
 @pytest.mark.parametrize("radio", ["ideal", "cc2420"])
 def test_replaced_motes_and_those_that_missed_a_key_end_up_current(tmp_path: Path, radio: str) -> None:
     Simulator(load_scenario(UPKEEP).on_radio(radio), tmp_path, DEFAULT_PROTOCOL).run()
@@ -189,6 +195,7 @@ def test_wrong_upkeep_is_refused_with_its_mend(keys: dict, mend: str) -> None:
         resolve_scenario(scenario(**keys))
 
 
+@pytest.mark.long
 def test_a_sleeping_mote_that_nobody_knows_learns_by_its_search_that_the_next_key_is_in_use(
     tmp_path: Path,
 ) -> None:

@@ -11,10 +11,13 @@ from frostline.formats.waves import Offer, Report
 from tests.support.in_step import links_of, out_of_step, undelivered
 from tests.support.small_mesh import MOTES, play_mesh, small_mesh
 
+pytestmark = pytest.mark.slow
+
 SLEEPING = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}
 STANDBY_S = 7.5
 
 
+@pytest.mark.long
 def test_a_mote_that_was_alone_wakes_as_seldom_as_before_once_it_is_back(tmp_path: Path) -> None:
     cut = {"at": 1.5, "until": 6, "kind": "partition", "motes": [5]}
     play_mesh(tmp_path, hours=10, radio=SLEEPING, fault=[cut])
@@ -22,6 +25,7 @@ def test_a_mote_that_was_alone_wakes_as_seldom_as_before_once_it_is_back(tmp_pat
     assert wakes[9] < 2 * HOUR_S / STANDBY_S
 
 
+@pytest.mark.long
 def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: Path) -> None:
     """While it is cut off its clock jumps, and it makes its own searches in vain."""
     added = [{"at": 0.5, "motes": [20, 30, 40]}]
@@ -41,6 +45,7 @@ def test_a_missing_mote_is_searched_for_though_others_have_been_added(tmp_path: 
     assert not out_of_step(simulator, [5])
 
 
+@pytest.mark.longest
 def test_the_search_for_a_mote_that_stays_silent_costs_less_and_less(tmp_path: Path) -> None:
     """No drone comes to write it off. The cost is what the mesh spends on finding and keeping neighbours."""
     spent_mj = []
@@ -68,6 +73,7 @@ def test_two_callers_that_cannot_hear_each_other_do_not_meet_at_every_sample(tmp
     assert not lost
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("kind", [Report, Offer])
 def test_a_message_outlasts_a_call_that_fails(tmp_path: Path, kind: type) -> None:
     cut = {"at": 0.5, "until": 0.5 + 1.1 * STANDBY_S / HOUR_S, "kind": "partition", "motes": [5]}

@@ -9,6 +9,7 @@ from frostline.mote.ports import Refused
 from tests.support.seasons_on_a_desk import started
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("motes", [2, 6])
 def test_a_mote_that_is_cut_off_with_neighbours_logs_for_its_window(tmp_path, monkeypatch, motes):
     options = "--motes", 40, "--boreholes", 1, "--every", "90s", "--record-bytes", 64

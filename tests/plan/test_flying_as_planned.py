@@ -4,11 +4,14 @@ from pathlib import Path
 from statistics import fmean
 from unittest.mock import patch
 
+import pytest
+
 from benchmarks.planned_flight import fly_roll_call
 from frostline.plan.visits import longest_visit_s
 from tests.support.small_mesh import play_mesh
 
 
+@pytest.mark.long
 def test_the_plan_allows_for_the_waits_of_a_visit_with_a_tenth_of_frames_lost(tmp_path: Path) -> None:
     """The motes hold a whole window. The first visits are the longest, and motes are in reach all through."""
     simulator = play_mesh(tmp_path, hours=25, window_hours=24, flight=[{"at": 24.9}])

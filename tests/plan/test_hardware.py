@@ -25,6 +25,8 @@ from frostline.routes.paths import met_along, sweep
 from frostline.sim.scenario.resolve import load_scenario
 from tests.support.commands import frostline, told_in_json
 
+pytestmark = pytest.mark.slow
+
 OUTLINE = Path(__file__).parents[2] / "scenarios" / "long-tongue.geojson"
 RANGE_M = 120
 QUICKLY = "--radio", "ideal", "--hours", 3, "--jobs", 1
@@ -101,6 +103,7 @@ def test_motes_that_only_cover_it_are_not_said_to_keep_a_quorum_that_was_fitted_
     assert "quorum" not in proposal.describe_motes_needed()
 
 
+@pytest.mark.long
 def test_sixty_motes_at_five_readings_an_hour_stop_sealing_after_the_loss(tmp_path: Path) -> None:
     result = frostline(*arguments(tmp_path, 60, "-k", 5))
     assert result.exit_code == 1
@@ -228,6 +231,7 @@ def test_a_site_in_metres_is_put_on_the_earth_by_its_origin(tmp_path: Path) -> N
     assert gdal.read_features(tmp_path / "plan/plan.gpkg", gdal.POINTS, "")[0].shape.coords[0] == (-145.5, 65)
 
 
+@pytest.mark.longest
 def test_what_it_proposes_holds_where_a_landslide_splits_the_survivors(tmp_path: Path) -> None:
     """The landslide cuts the end off a strip of ground: too many motes for another quorum to mend it."""
     write_rows(tmp_path / "strip.csv", "id,x,y", [(n, 30 * (n // 5), 30 * (n % 5)) for n in range(150)])

@@ -13,6 +13,8 @@ from frostline.plan.visits import longest_visit_s
 from frostline.routes.missions import write_mission
 from tests.plan.made_up_terrain import ridge, write_model
 
+pytestmark = pytest.mark.slow
+
 HERE = Origin.at(10.76, 46.8)
 
 

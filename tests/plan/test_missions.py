@@ -16,6 +16,8 @@ from frostline.routes.mission_files import Command
 from frostline.routes.missions import Mission, write_mission
 from tests.plan.made_up_terrain import ridge, write_model
 
+pytestmark = pytest.mark.slow
+
 MAV = mavutil.mavlink
 HERE = Origin.at(10.76, 46.8)
 HOME, A, B, C = (10.76, 46.8), (10.761, 46.801), (10.77, 46.806), (10.762, 46.802)

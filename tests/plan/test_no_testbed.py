@@ -4,6 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from tests.support.desk import Desk
 
 WITHOUT_THE_TESTBED = """
@@ -28,6 +30,7 @@ assert watcher.view().archived == 1
 """
 
 
+@pytest.mark.slow
 def test_a_real_survey_is_made_exported_and_watched_without_it(tmp_path: Path, monkeypatch) -> None:
     desk = Desk(tmp_path, monkeypatch)
     desk.provision()

@@ -13,6 +13,8 @@ from tests.plan.made_up_terrain import write_model
 from tests.plan.test_terrain import BOUNDS_M, HERE, terrain_of
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize(
     "unit", ["m a.s.l.", "masl", "meters above sea level", "m (AMSL)", "ft a.s.l.", "mm"]

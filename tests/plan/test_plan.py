@@ -28,6 +28,8 @@ from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline
 from tests.support.stub_motes import scenario, write_toy
 
+pytestmark = pytest.mark.slow
+
 RANGE_M, QUORUM = 45, 46
 LOBE = [(30.0 * column, 30.0 * row) for column in range(7) for row in range(12)]
 LOBES = [*LOBE, *((x + 280, y) for x, y in LOBE)]
@@ -100,6 +102,7 @@ def test_the_map_in_a_browser(made: dict) -> None:
         assert page.overflow_px() == 0
 
 
+@pytest.mark.long
 def test_by_default_the_radio_sleeps_and_batteries_pay_a_sleep_current(tmp_path: Path) -> None:
     options = "-k", 30, "--hours", 3, "--battery-j", 100, "--sleep-ua", 20, "--tries", 0, "--json"
     told = json.loads(plan(tmp_path, LOBE, *options, radio=None).output)
@@ -157,6 +160,7 @@ def test_the_flash_needed_is_not_lowered_by_hours_that_have_expired(tmp_path: Pa
     assert "take 212 of the 199" in flash.detail
 
 
+@pytest.mark.long
 def test_hours_past_the_end_of_a_scenarios_readings_are_refused(tmp_path: Path) -> None:
     proposal = read_proposal(OUTLINE, Options(motes=50, readings_per_hour=9, range_m=600))
     traffic = {hour: proposal.scenario.offers_in(hour) for hour in range(2)}

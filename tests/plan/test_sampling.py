@@ -24,6 +24,8 @@ from tests.support.commands import frostline, told_in_json
 from tests.support.desk import Desk
 from tests.support.small_mesh import breaches, play_mesh
 
+pytestmark = pytest.mark.slow
+
 MB = 2**20
 DOZEN = "--boreholes", 12, "--every", "10min", "--visited", "monthly"
 SITE = """
@@ -72,6 +74,7 @@ def test_twenty_motes_seal_ten_minute_readings_with_two_thirds_of_a_quorum_dead(
     assert early and all(row["sealed_at"] for row in early)
 
 
+@pytest.mark.long
 def test_a_flash_that_is_sized_by_short_records_holds_its_window_once_it_is_full(tmp_path: Path) -> None:
     played = season(motes=6, minutes=10, record_bytes=13, visit_hours=60, windows=2.4)
     assert (played.window_hours, played.flash_bytes) == (

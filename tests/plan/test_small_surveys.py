@@ -14,6 +14,8 @@ from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.sizing import settled, survivors_of
 from tests.support.commands import frostline, told_in_json
 
+pytestmark = pytest.mark.slow
+
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
 TWELVE_PLACES = [(n, 30 * (n % 4), 30 * (n // 4)) for n in range(12)]
 QUICKLY = "-k", 12, "--range-m", 150, "--radio", "ideal", "--hours", 2, "--jobs", 1

@@ -17,6 +17,8 @@ from frostline.routes.paths import met_along
 from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import MOTES, play_mesh
 
+pytestmark = pytest.mark.slow
+
 OUTLINE = Path(__file__).parents[2] / "scenarios" / "long-tongue.geojson"
 ENDURANCE_S = 25 * 60
 

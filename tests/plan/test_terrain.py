@@ -25,6 +25,8 @@ from tests.plan.made_up_terrain import heights_in, ridge, write_model
 from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline, told_in_json
 
+pytestmark = pytest.mark.slow
+
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
 HERE = Origin.at(10.75, 46.8)
 BOUNDS_M = -500, -500, 500, 500
@@ -206,6 +208,7 @@ def test_the_wait_lasts_until_the_first_mote_comes_out_from_behind_a_ridge(tmp_p
         assert flight.wait_s > 200
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("steepness", [2, 3, 4])
 def test_a_radio_that_sleeps_in_a_trench_is_heard_for_two_calls(tmp_path: Path, steepness: int) -> None:
     write_rows(tmp_path / "site.csv", "id,x,y", [(n, 160 * (n % 2), 100 * (n // 2)) for n in range(30)])

@@ -14,6 +14,8 @@ from frostline.plan import landslides
 from frostline.plan.landslides import Landslide, LandslideRun
 from tests.support.commands import frostline, told_in_json
 
+pytestmark = pytest.mark.slow
+
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
 QUICKLY = "--radio", "ideal", "--hours", 2, "--jobs", 1
 PASSES = "The plan passes: every budget holds."
@@ -89,6 +91,7 @@ def test_the_range_that_it_proposes_passes(severed, tmp_path: Path) -> None:
     assert frostline(*arguments, *proposal, "--out", tmp_path / "again").exit_code == 0
 
 
+@pytest.mark.long
 def test_the_motes_that_it_proposes_pass(tmp_path: Path) -> None:
     """Sixty leave too few holders, whatever their range."""
     arguments = "plan", CIRQUE, "-k", 5, "--range-m", 300, "--motes", 60, *QUICKLY
@@ -100,6 +103,7 @@ def test_the_motes_that_it_proposes_pass(tmp_path: Path) -> None:
     assert frostline(*arguments, *proposal, "--out", tmp_path / "again").exit_code == 0
 
 
+@pytest.mark.long
 def test_the_settings_that_it_names_seal_though_a_landslide_splits_the_survivors(tmp_path: Path) -> None:
     """Under a tenth are cut off, but that is more silent motes than a small quorum allows."""
     arguments = strip(tmp_path, 90, "--range-m", 70)
@@ -145,6 +149,7 @@ def test_it_says_what_a_range_asks_of_the_radio_that_it_prices(bench) -> None:
     assert said in result.output and said in page_of(out)
 
 
+@pytest.mark.long
 def test_a_long_narrow_site_is_told_what_it_does_withstand(tmp_path: Path) -> None:
     """A quarter of its length is more than four ranges."""
     corners = [(10.75, 46.8), (10.77, 46.8), (10.77, 46.8009), (10.75, 46.8009), (10.75, 46.8)]
@@ -159,6 +164,7 @@ def test_a_long_narrow_site_is_told_what_it_does_withstand(tmp_path: Path) -> No
     assert f"passes, but only if no landslide buries over {weaker[-1]}% of the motes" in again.output
 
 
+@pytest.mark.long
 def test_a_failure_that_the_simulated_landslides_miss_fails_the_plan(tmp_path: Path) -> None:
     """None of the first 32 is among the 26 in 1,000 that cut off a side of the cirque."""
     site = CIRQUE, "-k", 40, "--range-m", 140, *QUICKLY

@@ -9,6 +9,8 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.sizes import room_of
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 SITE = "--thermistors", 5, "--every", "10min"
 
 

@@ -26,6 +26,8 @@ from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.survey_plan import SurveyPlan
 from tests.support.commands import frostline, told_in_json
 
+pytestmark = pytest.mark.slow
+
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
 WEST, EAST = shapely.box(10.75, 46.8, 10.756, 46.804), shapely.box(10.756, 46.8, 10.762, 46.804)
 EARTH = Geod(ellps="WGS84")
@@ -112,6 +114,7 @@ def test_far_north_no_sortie_outlasts_the_endurance(tmp_path: Path) -> None:
     assert 2_300 < max(times_s) <= 2_400
 
 
+@pytest.mark.long
 def test_the_flash_budget_does_not_depend_on_how_many_hours_are_simulated(tmp_path: Path) -> None:
     """Flash is metered in whole blocks, so a few hours of it cannot be scaled up."""
     proposal = read_proposal(CIRQUE, Options(122, 488, range_m=140), "ideal")

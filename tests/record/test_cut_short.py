@@ -13,6 +13,8 @@ from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh
 from tests.support.small_mesh import contents, play_mesh
 
+pytestmark = pytest.mark.slow
+
 VIEWS = "ledger.csv", "faults.csv", "flights.csv", "radio.csv", "kinds.csv"
 
 

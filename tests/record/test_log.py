@@ -42,6 +42,7 @@ def test_every_view_comes_back_from_the_log_alone_and_has_each_hour_once(tmp_pat
     assert [path.read_text() for path in paths] == views
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("command", ["sim", "run"])
 def test_the_motes_events_are_logged_and_those_that_matter_are_filed(tmp_path: Path, command: str) -> None:
     done = program(command, write_toy(tmp_path, hours=1.5), "--out", tmp_path / "run", "-vv", check=True)

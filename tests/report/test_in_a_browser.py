@@ -12,6 +12,8 @@ from tests.report.runs import FROZEN, MOTES, SLID, simulate
 from tests.support.commands import frostline
 from tests.support.stub_motes import write_toy
 
+pytestmark = pytest.mark.slow
+
 
 def drag_slider(page: Page, start: float, end: float) -> None:
     """From one share of its length to another."""

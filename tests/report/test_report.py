@@ -23,6 +23,8 @@ from tests.report.runs import simulate
 from tests.support.commands import assert_one_line, frostline, program, told_in_json
 from tests.support.small_mesh import play_mesh, rewrite_rows
 
+pytestmark = pytest.mark.slow
+
 
 def words_of(report: RunReport) -> str:
     page = report.write().read_text()

@@ -326,6 +326,7 @@ def test_a_survey_that_began_without_a_site_file_keeps_its_calls_and_gains_a_joi
     assert "UNREAD: 1 readings of mote 0" in camp.export()
 
 
+@pytest.mark.long
 def test_a_real_command_that_is_killed_again_and_again_leaves_only_whole_records(tmp_path):
     rows = {hour: [round(one + hour / 100, 4) for one in PROFILES[0]] for hour in range(150)}
     (file := tmp_path / "logger.csv").write_text(

@@ -56,6 +56,7 @@ def test_an_export_goes_in_again_as_a_loggers_file(camp, exported, name):
     np.testing.assert_array_equal(camp.load().borehole("Ridge"), CORRECTED)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("standard", "criteria"), [("cf:1.8", "strict"), ("acdd:1.3", "strict")])
 def test_netcdf_passes_the_compliance_checker(exported, standard, criteria):
     checker = [PROGRAM.with_name("compliance-checker"), f"--test={standard}", f"--criteria={criteria}"]

@@ -13,6 +13,8 @@ from frostline.formats.reading import IN_DOUBT
 from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 EARLIER = Path(__file__).parents[1] / "upgrade/earlier"
 LEADS = [0, 2, 240]
 

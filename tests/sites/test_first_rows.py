@@ -10,6 +10,7 @@ from tests.sites.camp import ONE
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")
 @pytest.mark.parametrize("fate", ["sound", "wiped before", "dead after", "started late"])
 def test_only_a_mote_that_broke_off_before_the_first_row_leaves_a_gap_there(tmp_path, monkeypatch, fate):

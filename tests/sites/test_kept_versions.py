@@ -20,6 +20,8 @@ from tests.sites.camp import ONE, Camp, table
 from tests.support.commands import frostline, told_in_json
 from tests.support.desk import Desk
 
+pytestmark = pytest.mark.slow
+
 FIRST = f"# Température du sol\n{ONE}"
 SECOND = FIRST + '[[borehole.correction]]\nname = "ice bath"\noffset = 0.5\n'
 

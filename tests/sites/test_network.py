@@ -68,6 +68,7 @@ def assert_all_came_home(folder: Path) -> None:
     assert [row["mote"] for row in rows_of(out / "raw/TH-11.csv")] == ["10"] * 59 + ["12"] * 61
 
 
+@pytest.mark.long
 def test_the_guide_works_as_it_is_written(tmp_path):
     shutil.copytree(ROOT / "examples", tmp_path / "examples")
     said = run_script(script_of(GUIDE), tmp_path, 3 * PATIENCE_S)
@@ -82,6 +83,7 @@ def test_the_manuals_own_site_file_is_sound(tmp_path):
     assert read_site(tmp_path / "site.toml").describe() == "1 borehole and 1 sensor"
 
 
+@pytest.mark.long
 def test_a_whole_month_passes_between_two_flights(tmp_path, monkeypatch):
     """The guide's survey takes each row in its own hour. Mote 10 dies on the 16th, long before the flight."""
     monkeypatch.chdir(ROOT)

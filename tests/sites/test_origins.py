@@ -10,6 +10,8 @@ from frostline.sites.site_file import read_site
 from tests.sites.camp import ONE, Camp, Killed, at, iso, table
 from tests.support.commands import frostline
 
+pytestmark = pytest.mark.slow
+
 IN_CAMP = 18
 SWAP = f"until = {iso(24)}\n[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\nfrom = {iso(24)}\n"
 SWAPPED = f'{ONE}logger = "old"\n{SWAP}logger = "new"\n'

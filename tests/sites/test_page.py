@@ -1,5 +1,6 @@
 """A site's stations on the live page."""
 
+import pytest
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
 
@@ -76,6 +77,7 @@ def test_a_long_record_is_drawn_as_means_that_bridge_no_long_gap(camp):
     assert "Each point is a mean" in page.words("site")
 
 
+@pytest.mark.slow
 def test_in_a_browser_the_keyboard_reads_a_sensor_and_its_words_stay_text(camp):
     flown(camp)
     with serving(camp.folder) as (address, _), visiting(address, PHONE_PX) as page:

@@ -6,6 +6,8 @@ import pytest
 
 from tests.sites.camp import Camp, iso, table
 
+pytestmark = pytest.mark.slow
+
 HEAD = '[[borehole]]\nname = "A"\nevery = "1h"\n'
 
 

@@ -10,6 +10,8 @@ from tests.sites.camp import ONE, START, Camp, at, iso
 from tests.support.commands import frostline
 from tests.watch.watching import PROBE, Watched
 
+pytestmark = pytest.mark.slow
+
 CRACK = """
 [[sensor]]
 name = "Crack"

@@ -60,6 +60,7 @@ def bring_about(camp: Camp, risk: str, has_a_site: bool) -> None:
         camp.site.write_text(ONE + more)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("risk", "has_a_site"), STATES)
 def test_in_a_browser_each_state_has_one_answer(camp, browser, risk, has_a_site):
     bring_about(camp, risk, has_a_site)
@@ -74,6 +75,7 @@ def test_in_a_browser_each_state_has_one_answer(camp, browser, risk, has_a_site)
     assert f"What is at risk {headline}" in Watched(camp.folder).words("header")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("risk", "has_a_site"), STATES)
 def test_in_a_browser_the_live_page_has_that_answer_too(camp, browser, risk, has_a_site):
     bring_about(camp, risk, has_a_site)
@@ -90,6 +92,7 @@ def test_in_a_browser_the_live_page_has_that_answer_too(camp, browser, risk, has
             server.shutdown()
 
 
+@pytest.mark.slow
 def test_in_a_browser_on_a_phone_gaps_read_as_gaps(camp):
     camp.site.write_text(ONE)
     camp.submit(0, table("0", ROWS))
@@ -145,6 +148,7 @@ def test_beside_the_others_none_is_passed_over_or_passes_for_another(camp):
     assert "Mote 0" in page.words("station", mote=0) and "Mote 1" in page.words("station", mote=1)
 
 
+@pytest.mark.slow
 def test_in_a_browser_the_keyboard_reads_every_depth(camp):
     depths = list(range(12))
     camp.site.write_text(ONE.replace("[0, 0.5, 2]", str(depths)))

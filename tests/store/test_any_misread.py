@@ -20,6 +20,8 @@ from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 from tests.support.stored import address_of, blocks_of, pending_on, registers_of
 
+pytestmark = pytest.mark.long
+
 SECTOR_BYTES = 512
 WAYS = "ones", "zeros", "inverted", "noise", "flips", "stale", "error", "dead"
 

@@ -73,6 +73,7 @@ def seal_all(logger):
         logger.store.save_marks()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize(("times", "size"), [(1, BLOCK_BYTES), (1, SECTOR_BYTES), (5, BLOCK_BYTES)])
 def test_each_block_and_each_sector_in_turn(times, size, fault):

@@ -12,6 +12,8 @@ from tests.store.chips import Logger
 from tests.support.stored import address_of, held, overwrite
 from tests.upgrade.test_full_flashes import boot
 
+pytestmark = pytest.mark.slow
+
 MARK_BYTES = 7  # with the length and the minute, which lie within it
 
 

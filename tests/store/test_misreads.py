@@ -10,6 +10,8 @@ from frostline.sim.flash import blank
 from tests.store.chips import Logger, id_of
 from tests.support.stored import address_of, blocks_of, lose
 
+pytestmark = pytest.mark.slow
+
 SECTOR_BYTES = 512
 WRONG = {"noise": lambda byte: byte ^ 0x55, "zeros": lambda _: 0, "ones": lambda _: 0xFF}
 

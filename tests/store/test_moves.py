@@ -11,6 +11,8 @@ from frostline.mote.store import registers
 from frostline.sim.flash import PowerCut, blank
 from tests.store.chips import Logger, id_of
 
+pytestmark = pytest.mark.long
+
 
 @cache
 def about_to_move(flash_bytes, payload_bytes):

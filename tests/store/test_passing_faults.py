@@ -32,6 +32,7 @@ def begin_a_fault(host, patch, rng):
         patch.setattr(host.flash, kind, rng.choice([whole, range(start, start + SECTOR_BYTES)]))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(20))
 def test_every_reading_is_pending_or_was_told_its_fate(monkeypatch, seed):
     rng, host = random.Random(seed), MoteHost(BadFlash(deployed()))

@@ -21,6 +21,8 @@ from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import breaches
 from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page
 
+pytestmark = pytest.mark.slow
+
 KEYS = {"k": 12, "window_hours": 96}
 WIPE = {"at": 8, "kind": "wipe", "motes": [3], "until": 8.1}
 
@@ -68,6 +70,7 @@ def test_it_does_so_on_radios_that_sleep(tmp_path):
     assert own_pages(run, 0) <= held_pages(run, 3)
 
 
+@pytest.mark.long
 def test_of_a_longer_window_it_takes_the_newest_two_days(tmp_path):
     wipe = WIPE | {"at": 70, "until": 70.1}
     run = played(tmp_path, **KEYS, loss=0.3, hours=73.2, fault=[wipe], flight=[{"at": 73.1}])

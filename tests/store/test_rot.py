@@ -12,6 +12,8 @@ from frostline.sim.flash import PowerCut, blank, snapshot_of
 from tests.store.chips import Logger
 from tests.support.stored import address_of
 
+pytestmark = pytest.mark.slow
+
 
 def logged(count, seed, snapshot=None):
     logger, rng = Logger(snapshot or blank(FLASH_BYTES)), random.Random(seed)

@@ -202,6 +202,7 @@ def test_one_mote_with_its_pages_out_of_order_spoils_nothing():
     assert field.fly().horizon_s == 0
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("seeds", [range(first, first + 50) for first in range(0, 200, 50)], ids=str)
 def test_no_history_makes_a_horizon_false(seeds):
     """Rounds overlap, and any motes boot, are rolled back, are wiped or lose blocks."""

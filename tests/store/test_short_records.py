@@ -7,6 +7,7 @@ from frostline.mote.store.store import NoRoom
 from tests.store.desk import Desk, reading
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("size", [0, 8, 30])
 def test_a_lone_mote_takes_between_flights_as_many_as_may_be_pending(size):
     desk, between = Desk(), Desk().room.pending_max

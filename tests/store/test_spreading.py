@@ -249,6 +249,7 @@ def test_a_reading_goes_again_when_only_distant_holders_are_replaced(tmp_path) -
     assert home(run) == accepted(run) and len(accepted(run)) == 1
 
 
+@pytest.mark.long
 def test_new_readings_are_spread_while_days_of_old_ones_go_again(tmp_path, monkeypatch) -> None:
     options = *SIX, "--motes", 16, "--quorum", 5, "--readings-per-hour", 28, "--flash-bytes", 1 << 20
     desk, rng = started(tmp_path, monkeypatch, *options, "--window-hours", 168, motes=range(4)), Random(1)

@@ -132,6 +132,7 @@ def step(desk, number, owed):
     owed["state"] = owed["state"][-1:]
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("first", [0, 1_700], ids=["young", "full"])
 def test_a_power_cut_at_every_write_loses_nothing_that_was_confirmed(first):
     desk, owed = Desk(), {"pages": [], "sealed": [], "pending": [], "state": [b""]}
@@ -230,6 +231,7 @@ def test_a_value_that_was_copied_again_outlasts_the_loss_of_a_block_at_once(lost
     assert desk.boot().registers.get(registers.STATE) == b"the setting"
 
 
+@pytest.mark.long
 def test_a_boot_reads_and_keeps_no_more_for_a_year_than_for_a_month():
     def boot_of(flash_bytes, hours):
         desk = Desk(hours, CountingFlash(flash_bytes), flash_bytes)

@@ -22,6 +22,8 @@ from frostline.sim.simulator import Simulator
 from tests.support.mote_host import fetch_from
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 BENCH = {"motes": 15, "neighbours": 8, "loss": 0.05, "quorum": 6, "holders": 3}
 
 
@@ -58,6 +60,7 @@ def stored_bytes(run, mote):
     return len(parse_answer(run.survey, files_of(run)[mote]).page_items)
 
 
+@pytest.mark.longest
 def test_a_flight_after_six_months_brings_home_every_reading(tmp_path):
     flights = [{"at": 0.5}, {"at": 4_380}]
     run = played(tmp_path, motes=12, k=2, holders=4, hours=4_380, window_hours=168, flight=flights)
@@ -67,6 +70,7 @@ def test_a_flight_after_six_months_brings_home_every_reading(tmp_path):
 STALL = {"at": 3.1, "kind": "destroy", "motes": list(range(7, 15))}
 
 
+@pytest.mark.long
 def test_while_nothing_can_seal_readings_are_stored_once_and_outlive_their_sources(tmp_path):
     restarts = [{"at": hour + 0.5, "kind": "crash", "until": hour + 0.6} for hour in range(8, 60, 7)]
     death = {"at": 66, "kind": "destroy", "motes": [0]}
@@ -99,6 +103,7 @@ def test_a_backlog_seals_in_time_with_the_longest_window_that_is_allowed(tmp_pat
     assert Counter(run.ledger.find(one).state for one in accepted(run, 5)).keys() == {"sealed"}
 
 
+@pytest.mark.long
 def test_a_full_flash_goes_on_sealing_with_no_flight_and_keeps_the_window(tmp_path):
     keys = {"k": 15, "hours": 700, "window_hours": 48, "flight": [{"at": 700}]}
     run = played(tmp_path, **keys)
@@ -171,6 +176,7 @@ def test_numbers_are_consecutive_within_a_boot_and_tell_of_refusals():
     assert [numbers.surely_before(numbers.number_in(salt)) for salt in salts] == [0, 1, 2, 3, 0]
 
 
+@pytest.mark.long
 def test_a_reading_is_erased_only_if_fetched_and_never_untold_whenever_the_power_fails():
     lone = Lone()
     readings = [lone.offer(after_s=HOUR_S / 8) for _ in range(2_300)]

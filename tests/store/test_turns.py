@@ -16,6 +16,8 @@ from tests.support.mote_host import MoteHost
 from tests.support.stored import blocks_of
 from tests.support.unsealed_rounds import UnsealedRounds
 
+pytestmark = pytest.mark.slow
+
 TWENTY = Survey("twenty", 20, 12, "guided", bytes(32), 48, 9, 4).config_of(0)
 
 

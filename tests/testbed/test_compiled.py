@@ -16,6 +16,8 @@ from frostline.sim.scenario.schema import write_scenario
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import write_toy
 
+pytestmark = pytest.mark.longest
+
 _RUN_AND_TELL = """
 import atexit, sys
 from frostline.cli.main import main

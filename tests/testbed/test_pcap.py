@@ -20,6 +20,8 @@ from tests.support.commands import program
 from tests.support.small_mesh import play_mesh
 from tests.support.stub_motes import rows, write_toy
 
+pytestmark = pytest.mark.slow
+
 KEY = bytes(32)
 needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
 
@@ -30,6 +32,7 @@ def dissect(pcap: Path, *fields: str, flags: tuple[str, ...] = ()) -> list[tuple
     return [tuple(line.split("\t")) for line in lines]
 
 
+@pytest.mark.long
 @needs_tshark
 @pytest.mark.parametrize("runner", ["sim", "run"])
 def test_a_capture_holds_every_metered_frame_and_its_dissector_names_them(

@@ -21,6 +21,8 @@ from frostline.testbed.process.worker import RunFailed
 from tests.support.process_rig import RATE, Rig, puppet_rig, state_of, wait_until
 from tests.support.stub_motes import rows
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.fixture
 def rig(tmp_path: Path) -> Iterator[Rig]:

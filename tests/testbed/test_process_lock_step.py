@@ -45,6 +45,8 @@ from tests.support.process_rig import RATE, Puppet, state_of, wait_until
 from tests.support.stub_motes import rows, scenario
 from tests.support.timed_motes import Caller
 
+pytestmark = pytest.mark.slow
+
 CC2420 = {"neighbours": 3, "loss": 0.0, "model": "cc2420"}
 # All but `crash`, whose torn write the process draws from the system's randomness.
 REPEATABLE_FAULTS = [
@@ -104,6 +106,7 @@ def test_timed_orders_on_the_board_meet_faults_as_in_the_simulator(tmp_path: Pat
     assert (tmp_path / "run/radio.csv").read_text() == (tmp_path / "sim/radio.csv").read_text()
 
 
+@pytest.mark.long
 def test_readings_seal_as_in_the_simulator(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     mesh = {"basin": {"motes": 60}, "radio": {"neighbours": 10, "loss": 0.1}, "readings_per_hour": 16}
     play_both(tmp_path, monkeypatch, DEFAULT_SLEEPING, hours=1.5, **mesh)

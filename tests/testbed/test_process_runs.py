@@ -15,6 +15,8 @@ from frostline.testbed.process.worker import RunFailed
 from tests.support.small_mesh import contents
 from tests.support.stub_motes import Beacon, Doomed, rows, scenario, traffic
 
+pytestmark = pytest.mark.slow
+
 READING = b"r" * 64
 
 

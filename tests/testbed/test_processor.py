@@ -27,6 +27,8 @@ from frostline.testbed.processor_meter import (
 )
 from tests.support.stub_motes import scenario
 
+pytestmark = pytest.mark.slow
+
 
 def on_board(motes=8, hours=2, **board):
     radio = {"neighbours": 4, "loss": 0.1, "model": "board", "board": board}
@@ -57,6 +59,7 @@ def test_the_sample_has_the_busiest_by_radio_and_by_processor():
     assert len({*others} - {*busy}) == 24 and min(others) < 50 and max(others) > 930
 
 
+@pytest.mark.long
 def test_the_meter_gives_what_counting_the_whole_run_does_and_the_estimate_is_near(tmp_path):
     season, run = on_board(), tmp_path / "run"
     counted = Bytecodes()

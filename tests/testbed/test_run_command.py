@@ -17,6 +17,8 @@ from tests.support.commands import PROGRAM, assert_one_line, program
 from tests.support.process_rig import GIVE_UP_S, descendants, state_of, wait_until
 from tests.support.stub_motes import rows, write_toy
 
+pytestmark = pytest.mark.slow
+
 MESH = {"motes": 100, "k": 27, "neighbours": 10, "loss": 0.1}  # large enough to seal
 
 
@@ -63,6 +65,7 @@ def test_no_process_outlives_the_command(
     assert "Traceback" not in run.communicate()[1]
 
 
+@pytest.mark.long
 def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
     def sealed() -> set[tuple[str, str, str]]:
         has_begun = (tmp_path / "run/flash").exists()
@@ -80,6 +83,7 @@ def test_the_ledger_outlives_a_kill(tmp_path: Path) -> None:
     assert seen and seen <= sealed()
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("radio", "victim"),
     [("ideal", 0), ("ideal", 1), ("ideal", 5), ("cc2420", 0), ("cc2420", 1), ("cc2420", 4)],
@@ -122,6 +126,7 @@ def test_what_a_person_can_mend_gets_one_line(
     assert_one_line(program(*words, preexec_fn=set_limit), mend)
 
 
+@pytest.mark.long
 def test_sealed_readings_survive_faults_and_come_back_from_a_bare_quorum(tmp_path: Path) -> None:
     faults = [
         {"at": 0.7, "kind": "crash", "fraction": 0.1, "until": 0.9},

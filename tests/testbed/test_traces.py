@@ -34,6 +34,7 @@ def records_of(trace):
         return list(iter(lambda: records.read(file), ()))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("radio", ["ideal", "board"])
 def test_recording_changes_nothing_and_each_mote_replays_through_faults_and_a_visit(tmp_path, radio):
     table = scenario(8, 5, 4, hours=2, fault=FAULTS, flight=[{"at": 1.9}])

@@ -103,6 +103,7 @@ def cut_files(patch: pytest.MonkeyPatch, power: Power) -> None:
         patch.setattr(os, name, cutting(name))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_mtd", [True, False], ids=["mtd", "file"])
 @pytest.mark.parametrize(
     ("name", "mote"),

@@ -67,6 +67,7 @@ def test_a_run_is_checked_and_lost_answers_show(tmp_path: Path, release, name) -
     assert frostline("check", run).exit_code == 1
 
 
+@pytest.mark.long
 @every_release
 def test_a_live_mesh_comes_up_with_every_reading(tmp_path_factory, release) -> None:
     folder = unpack(f"{release}-live", tmp_path_factory.mktemp("up"))  # a socket's path must be short

@@ -24,6 +24,8 @@ from tests.support.mote_host import MoteHost
 from tests.support.stored import held
 from tests.upgrade.test_power_cuts import Power, PowerCut, cut_files, mote_of
 
+pytestmark = pytest.mark.long
+
 
 @contextmanager
 def started(folder, blocks=(), first_byte=0):

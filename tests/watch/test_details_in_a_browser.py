@@ -17,6 +17,8 @@ from tests.support.live_page import LivePage, visiting
 from tests.support.small_mesh import play_mesh
 from tests.watch.watching import PROBE, record_flight, report, serving
 
+pytestmark = pytest.mark.slow
+
 RECORDS = {hour: hour % 24 - 12 for hour in range(1_952)}
 # The points of the first curve that are in view, as pairs of milliseconds since 1970 and a value.
 _IN_VIEW = """

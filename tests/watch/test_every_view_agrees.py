@@ -25,6 +25,8 @@ from tests.support.live_page import LivePage, visiting
 from tests.support.small_mesh import play_mesh
 from tests.watch.watching import DEPTHS, samples_in, serving
 
+pytestmark = pytest.mark.long
+
 MESH = {"hour_seconds": 4, "motes": 12, "k": 12, "neighbours": 11, "quorum": 4, "holders": 3}
 VALLEY = ONE.replace("Ridge", "Valley").replace("mote = 0", "mote = 7")
 AUGUST = datetime(2026, 8, 1, tzinfo=UTC)

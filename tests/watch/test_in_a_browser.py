@@ -23,10 +23,13 @@ from tests.support.live_page import DATE, PLACE_OF_MOTE, LivePage, visiting
 from tests.support.stub_motes import play_toys
 from tests.watch.watching import DEPTHS, PROBE, record_flight, report, serving
 
+pytestmark = pytest.mark.slow
+
 # Where on its axis of dates the library has put the first curve's points, in milliseconds since 1970.
 _DRAWN_TIMES = "return document.getElementById(arguments[0]).calcdata[0].map(point => point.x)"
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("width_px", [DESK_PX, PHONE_PX])
 def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, width_px: int) -> None:
     """It takes a quarter of 64 motes. A seal needs more than 40 holders, so a smaller mesh would stop."""
@@ -83,6 +86,7 @@ def test_a_landslide_on_a_live_mesh_is_seen_without_a_reload(tmp_path: Path, wid
         assert page.overflow_px() == 0
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("width_px", [DESK_PX, PHONE_PX])
 def test_one_of_3000_motes_can_be_found_and_picked(tmp_path: Path, width_px: int) -> None:
     slide = {"at": 0.001, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.25}}
@@ -121,6 +125,7 @@ def test_one_of_3000_motes_can_be_found_and_picked(tmp_path: Path, width_px: int
         assert page.overflow_px() == 0
 
 
+@pytest.mark.long
 def test_a_page_whose_server_has_gone_says_so_and_then_recovers(tmp_path: Path) -> None:
     survey, path = Survey("basin", 6, 10, "guided", bytes(32)), tmp_path / "archive.sqlite"
     record_flight(path, survey, 1, {0: report(0, Battery())})

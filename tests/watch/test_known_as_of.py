@@ -18,6 +18,8 @@ from tests.support.commands import frostline
 from tests.support.desk import Desk
 from tests.watch.watching import SURVEY, Watched, record_flight, report
 
+pytestmark = pytest.mark.slow
+
 
 def clock_at(now_s):
     return SimpleNamespace(of=lambda _: SimpleNamespace(now_s=now_s))

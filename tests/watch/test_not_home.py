@@ -16,7 +16,10 @@ from tests.support.live_mesh import live_mesh
 from tests.support.small_mesh import play_mesh
 from tests.watch.watching import PROBE, Watched, real_survey, record_flight, report, short_of_room
 
+pytestmark = pytest.mark.slow
 
+
+@pytest.mark.long
 def test_readings_that_are_lost_or_still_on_their_mote_are_counted_and_on_no_line(tmp_path: Path) -> None:
     """Mote 0 seals two, loses the three between them to a wipe, and takes one after the flight."""
     start = datetime(2026, 8, 1, tzinfo=UTC)

@@ -2,9 +2,13 @@
 
 from pathlib import Path
 
+import pytest
+
 from tests.support.commands import frostline, told_in_json
 from tests.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
 from tests.watch.watching import PROBE, Watched
+
+pytestmark = pytest.mark.slow
 
 
 def test_after_a_landslide_all_call_for_a_flight_now(tmp_path: Path) -> None:
@@ -25,6 +29,7 @@ def test_a_lost_row_is_not_pending_and_is_no_risk_once_it_is_home_again(tmp_path
     )
 
 
+@pytest.mark.long
 def test_the_report_counts_as_home_what_the_archive_has(tmp_path: Path) -> None:
     frostline("sim", "scenarios/small.toml", "--out", tmp_path)
     frostline("fly", tmp_path)

@@ -22,6 +22,8 @@ from tests.sites.camp import ONE
 from tests.support.bench import wait_until
 from tests.watch.watching import DEPTHS, PROBE, Series, Watched, record_flight, report, samples_in, serving
 
+pytestmark = pytest.mark.slow
+
 GUIDE = (Path(__file__).parents[2] / "docs" / "data.md").read_text()
 Query = Callable[[str], dict[Series, float]]
 

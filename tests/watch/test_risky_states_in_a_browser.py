@@ -13,6 +13,8 @@ from tests.support.live_page import visiting
 from tests.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
 from tests.watch.watching import DEPTHS, Watched, record_flight, serving
 
+pytestmark = pytest.mark.long
+
 
 @pytest.fixture
 def camp(tmp_path, monkeypatch) -> Camp:

@@ -20,6 +20,8 @@ from tests.support.commands import frostline, told_in_json
 from tests.support.small_mesh import contents, play_mesh, small_mesh, uncount_lines
 from tests.watch.watching import Watched, samples_in, short_of_room
 
+pytestmark = pytest.mark.slow
+
 
 def destroyed_in(run: Path) -> set[int]:
     return {int(row["mote"]) for row in rows_of(run / "faults.csv") if row["kind"] == "destroy"}

@@ -83,6 +83,7 @@ def test_nothing_of_the_survey_is_served_without_the_token(path: Path) -> None:
         assert client.get(route, headers={"Authorization": f"Bearer {token}"}).status_code == 200
 
 
+@pytest.mark.slow
 def test_the_token_is_new_each_time_unless_a_file_keeps_it(path: Path, tmp_path: Path) -> None:
     def token_of(*options: object) -> str:
         with serving(path, *options) as (address, _), urlopen(address) as page:

@@ -34,7 +34,7 @@ from tests.support.stages import (
     stage_of,
 )
 
-pytestmark = pytest.mark.parametrize("model", ["cc2420", "board"])
+pytestmark = [pytest.mark.long, pytest.mark.parametrize("model", ["cc2420", "board"])]
 
 OPENED_HOURS = 0.5  # by when the opening round is over, and the next has not begun
 

@@ -12,7 +12,7 @@ YEAR_S = 365 * 24 * HOUR_S
 ODD_S = 1_234.5678  # no whole number of any period
 SWEEP_MJ = 300  # at least
 
-pytestmark = pytest.mark.parametrize("board", RADIOS.values(), ids=list(RADIOS))
+pytestmark = [pytest.mark.slow, pytest.mark.parametrize("board", RADIOS.values(), ids=list(RADIOS))]
 
 
 def unreached(field: Field, links: dict[tuple[int, int], float]) -> list[tuple[int, int]]:

@@ -53,6 +53,7 @@ def behind_a_line(simulator: Simulator, patch: pytest.MonkeyPatch) -> Counter[tu
     return trains
 
 
+@pytest.mark.longest
 def test_no_long_train_is_missed_on_a_line_of_the_documented_speed(tmp_path: Path, monkeypatch) -> None:
     simulator = small_mesh(tmp_path, motes=120, k=100, quorum=74, hours=1.5, radio=RADIO)
     trains = behind_a_line(simulator, monkeypatch)
@@ -61,6 +62,7 @@ def test_no_long_train_is_missed_on_a_line_of_the_documented_speed(tmp_path: Pat
     assert all(entry.sealed_at_s for entry in simulator.ledger if entry.offer.at_s < 0.5 * HOUR_S)
 
 
+@pytest.mark.longest
 def test_a_train_fits_beside_what_the_waves_hold(tmp_path: Path, monkeypatch) -> None:
     """With a quarter of the room, a small mesh is as crowded as a full one at its worst."""
     room, handle_radio, held = 10_000, Mote.handle_radio, []

@@ -13,6 +13,8 @@ from frostline.mote.link.timed_orders import WAKE_UP_TICKS, TimedOrder, Transmit
 from frostline.mote.link_layers.csl.timing import CYCLE, GAP, STANDBY, STANDBY_PERIOD
 from tests.support.csl_field import KEY, RADIOS, Field, bulk, clique, note, settled
 
+pytestmark = pytest.mark.slow
+
 NOBODY = 63
 WHOLE_PERIOD = STANDBY_PERIOD // WAKE_UP_TICKS + 2  # wake-up frames
 on_both = pytest.mark.parametrize("board", RADIOS.values(), ids=list(RADIOS))

@@ -2,10 +2,13 @@
 
 from collections import Counter
 
+import pytest
+
 from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
 from tests.support.small_mesh import play_mesh
 
 
+@pytest.mark.long
 def test_five_echoes_of_every_frame_leave_each_mote_a_third_of_its_frames(tmp_path):
     def tap(at_s, sender, _frame, _receivers):
         sent[sender, at_s // HOUR_S] += 1

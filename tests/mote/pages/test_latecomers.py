@@ -1,5 +1,7 @@
 """Motes whose reports are slow get into a page, and nothing but slow answers makes a mote slow."""
 
+import pytest
+
 from frostline.formats import hops
 from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Report
@@ -9,6 +11,8 @@ from tests.mote.pages.test_page_links import Seven
 from tests.support.scripted_round import joined
 from tests.support.small_mesh import play_mesh
 from tests.support.stages import branch_of
+
+pytestmark = pytest.mark.slow
 
 
 def test_motes_that_come_back_and_report_after_each_closing_are_waited_for():

@@ -51,6 +51,7 @@ def leader_can_seal(context, roster: list[int], present: list[int], has_failed: 
     return Closing(context, branch, tally, has_failed).can_seal
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("motes", "k", "quorum", "holders"),
     [(6, 6, 3, 3), (12, 72, 6, 4), (20, 120, 10, 7), (30, 180, 15, 10), (45, 270, 23, 15), (56, 800, 40, 8)],
@@ -93,6 +94,7 @@ def test_gaps_that_do_not_lie_among_the_ids_are_refused(runs):
         places_for(10 if len(runs) < 3 else 1_000, 1, pack_integers(runs))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("added", [300, 30_000])
 def test_a_small_survey_seals_with_a_mote_of_a_high_id_and_any_quorum_decodes(tmp_path, monkeypatch, added):
     site = "--boreholes", 12, "--every", "10min", "--thermistors", 8

@@ -15,6 +15,7 @@ def sealed_by(bench, *motes):
     return set(readings)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("sleeps", [False, True], ids=["udp", "coprocessor"])
 def test_readings_seal_across_a_restart_and_come_home_without_their_sources(tmp_path, sleeps):
     protocol = "--protocol", DEFAULT_PROTOCOL

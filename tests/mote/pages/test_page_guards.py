@@ -109,6 +109,7 @@ def test_a_helper_keeps_the_last_of_its_frames_for_itself(host, spent, helps):
     assert any(one.helpers for one in host.mote.rounds._courier.transfers) == helps
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("stage", [GATHERING, SERVING, VOTED])
 def test_a_page_outlives_a_relay_on_the_bare_link(tmp_path, stage):
     def is_ripe(core):
@@ -127,6 +128,7 @@ def test_a_page_outlives_a_relay_on_the_bare_link(tmp_path, stage):
     assert not breaches(tmp_path)
 
 
+@pytest.mark.long
 def test_branches_beyond_detours_listen_when_the_next_turn_begins(tmp_path):
     fade = {"at": 0.5, "until": 5, "kind": "fade", "chance": 0.2, "minutes": 10}
     radio, periods = {"neighbours": 8, "loss": 0.1, "model": "cc2420"}, SamplingPeriods()

@@ -11,6 +11,8 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.eavesdropping import kind_of
 from tests.support.small_mesh import KindsSent, breaches, play_mesh
 
+pytestmark = pytest.mark.slow
+
 TURN_MINUTES = PERIOD_MAX_S / 60 + 5
 BENCH = {"motes": 15, "k": 30, "quorum": 10, "holders": 4, "neighbours": 6, "hours": 4}
 
@@ -124,6 +126,7 @@ def test_a_short_reboot_of_every_mote_leaves_the_timetable_as_it_was(tmp_path):
     assert count(run, RoundStarted) == count(run, RoundDecided) == 2
 
 
+@pytest.mark.long
 def test_a_crowd_that_overfills_every_table_soon_stops_saying_hello(tmp_path):
     sent = KindsSent()
     run = play_mesh(tmp_path, tap=sent.count, motes=60, k=30, neighbours=59, hours=0.4)

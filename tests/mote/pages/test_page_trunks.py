@@ -144,6 +144,7 @@ def waits_of_a_busy_source(delay_s, seed):
     )
 
 
+@pytest.mark.long
 @pytest.mark.parametrize(
     ("delay_s", "seed"),
     [(1, 0), (2.5, 0), (5, 0), (5, 2), (5, 8), pytest.param(5, 1, marks=known_bug("S11"))],

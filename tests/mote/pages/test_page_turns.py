@@ -13,6 +13,8 @@ from tests.mote.pages import test_page_links
 from tests.mote.pages.test_page_links import Seven
 from tests.support.seasons_on_a_desk import started
 
+pytestmark = pytest.mark.long
+
 FEW, MANY = range(6), range(6, 14)
 
 
