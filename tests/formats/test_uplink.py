@@ -10,10 +10,10 @@ from frostline.formats.malformed import Malformed
 from frostline.formats.uplink import Heartbeat, RoundNews, TakenBatch, Upload, pack_upload, parse_upload
 
 _UPLOAD = Upload(
-    Heartbeat(17, 2**62, 5, 900, 3_600),
+    Heartbeat(17, 2**48 - 1, 5, 900, 3_600),
     (
-        RoundNews(40, 2**55, uplink.SEALED, 1, 2, 0, uplink.bitmap_of([0, 9, 2_999])),
-        TakenBatch(30, 2**55, 1, 3, bytes(range(256))),
+        RoundNews(40, 7, 2**31, uplink.SEALED, 1, 2, 0, uplink.bitmap_of([0, 9, 2_999])),
+        TakenBatch(30, 7, 2**31, 1, 3, bytes(range(256))),
     ),
 )
 
@@ -22,7 +22,7 @@ def test_an_upload_reads_back():
     upload = parse_upload(pack_upload(_UPLOAD))
     assert upload == _UPLOAD
     assert upload.news[0].motes() == [0, 9, 2_999]
-    assert upload.batches[0].name.pack() == (2**55).to_bytes(7) + bytes((1, 3))
+    assert upload.batches[0].name == (7, 2**31, 1, 3)
 
 
 def test_an_upload_that_is_cut_or_prolonged_is_refused():
@@ -33,7 +33,7 @@ def test_an_upload_that_is_cut_or_prolonged_is_refused():
 
 
 def test_an_upload_that_inflates_beyond_the_limit_is_refused():
-    huge = Upload(_UPLOAD.heartbeat, (TakenBatch(0, 1, 0, 0, bytes(uplink.UPLOAD_BYTES_MAX)),))
+    huge = Upload(_UPLOAD.heartbeat, (TakenBatch(0, 1, 1, 0, 0, bytes(uplink.UPLOAD_BYTES_MAX)),))
     with pytest.raises(Malformed, match="too long"):
         parse_upload(pack_upload(huge))
 

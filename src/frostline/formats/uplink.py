@@ -26,15 +26,13 @@ SEALED = 1
 NOT_SEALED = 2
 EMPTY = 3  # nobody had a reading to store
 
-_PAGE_NAME_BYTES = 7
-
 
 @named("gateway disk number waiting_bytes oldest_age_s lost_batches is_disk_full")
 class Heartbeat(NamedTuple):
     """Who sends an upload, and how that gateway is."""
 
     gateway: int  # its mote's id
-    disk: int  # drawn at random when the gateway's disk was first used
+    disk: int  # 48 bits, drawn at random when the gateway's disk was first used
     number: int  # rises with each attempt from that disk, so a number that does not rise is a replay
     waiting_bytes: int = 0  # that are on the disk, and are not in this upload
     oldest_age_s: int = 0  # of the oldest of those items
@@ -42,12 +40,13 @@ class Heartbeat(NamedTuple):
     is_disk_full: int = 0
 
 
-@named("age_s page state can_seal batches stripe heard", bytes)
+@named("age_s tick nonce state can_seal batches stripe heard", bytes)
 class RoundNews(NamedTuple):
     """Which motes one round heard, and whether it sealed. Later news of a round adds to earlier news."""
 
     age_s: int  # since the round reached the gateway. The motes in `heard` were alive at about that time
-    page: int  # the round's name, as a big-endian number
+    tick: int  # with `nonce`, the round's name, as in a `BatchName`
+    nonce: int
     state: int
     can_seal: int  # enough motes were present for a seal
     batches: int  # in the round's page
@@ -58,21 +57,20 @@ class RoundNews(NamedTuple):
         return [8 * at + bit for at, byte in enumerate(self.heard) for bit in range(8) if byte >> bit & 1]
 
 
-@named("age_s page number max_age_hours content", bytes)
+@named("age_s tick nonce number max_age_hours content", bytes)
 class TakenBatch(NamedTuple):
     """One batch of a page, sealed or not. `batch_check.unpack_batch(survey, name, content)` checks it."""
 
     age_s: int  # since the gateway took it
-    page: int
+    tick: int
+    nonce: int
     number: int
     max_age_hours: int
     content: bytes
 
     @property
     def name(self) -> BatchName:
-        return BatchName.unpack(
-            self.page.to_bytes(_PAGE_NAME_BYTES) + bytes((self.number, self.max_age_hours))
-        )
+        return BatchName(self.tick, self.nonce, self.number, self.max_age_hours)
 
 
 Item = RoundNews | TakenBatch
@@ -110,7 +108,7 @@ def parse_item(raw: bytes) -> Item:
     item = _CODEC.unpack(raw)
     if isinstance(item, Heartbeat):
         raise Malformed("an upload has a second heartbeat")
-    is_named = item.page < 1 << 8 * _PAGE_NAME_BYTES
+    is_named = item.tick < 1 << 24 and item.nonce < 1 << 32
     if isinstance(item, TakenBatch):
         is_possible = max(item.number, item.max_age_hours) < 256
     else:
