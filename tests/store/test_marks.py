@@ -89,7 +89,7 @@ def test_every_reading_of_a_source_takes_a_mark_whatever_its_salt():
     for source in 0, 1, SOURCES_MAX - 1:
         logger = Logger(blank(FLASH_BYTES))
         for _ in range(100):
-            raw = sign_reading(bytes(32), source, rng.randrange(2 * SALTS), 0, rng.randbytes(64))
+            raw = sign_reading(bytes(32), source, rng.randrange(4 * SALTS), 0, rng.randbytes(64))
             position = logger.store.add_reading(raw, 0)
             logger.flash.overwrite(address_of(logger.store.readings.stream, position), FLAG_SET)
         assert logger.boot().readings.pending_count == 100

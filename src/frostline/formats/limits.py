@@ -16,7 +16,7 @@ WINDOW_S = DEFAULT_WINDOW_HOURS * HOUR_S
 DIRECT = "direct"  # the link layer of a radio that is always listening, such as the ideal one
 DEFAULT_HOLDERS = 40  # the fewest other motes behind a seal (promise 1)
 MOTES_MAX = 1 << 20  # a mote's id has 20 bits
-SOURCES_MAX = MOTES_MAX // 2  # in a reading, the first of them is a flag (reading.py)
+SOURCES_MAX = MOTES_MAX // 4  # in a reading, the first two of those bits are flags (reading.py)
 MESH_KEY_BYTES = 32
 _ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose index must fit a mote's RAM
 

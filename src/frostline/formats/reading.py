@@ -3,7 +3,8 @@
 The MAC is under the source's own key, so other motes carry a reading without being able to check or
 forge it. Only the drone checks it.
 
-Its first bit says that the source's clock was in doubt. Here and in an id, that is the highest of the salt.
+Its first bit says that the source's clock was in doubt, and its second that the sensor marked it as urgent.
+Here and in an id, those two flags are the highest bits of the salt.
 """
 
 from struct import pack, unpack
@@ -19,7 +20,10 @@ TICK_S = 20  # fine enough for a time good to a minute, and three bytes of it la
 LAST_TICK = (1 << 24) - 1
 SALT_BITS = 36
 SALTS = IN_DOUBT = 1 << SALT_BITS
-_HEAD_BYTES = 7  # that bit, source and salt
+URGENT = 2 * IN_DOUBT
+URGENT_BIT = 0x40  # of a reading's first byte
+_FLAGS = 0, URGENT, IN_DOUBT, IN_DOUBT | URGENT  # by a reading's first two bits
+_HEAD_BYTES = 7  # the flags, source and salt
 _PAYLOAD_START = _HEAD_BYTES + 3
 MAC_BYTES = 4
 BODY_BYTES = _PAYLOAD_START + PAYLOAD_BYTES
@@ -38,14 +42,16 @@ def is_clamped(at_s: float) -> bool:
 
 
 def sign_reading(own_key: bytes, source: int, salt: int, at_s: float, payload: bytes) -> bytes:
-    if len(payload) != PAYLOAD_BYTES or not 0 <= source < SOURCES_MAX or not 0 <= salt < 2 * SALTS:
+    """`salt` may include `IN_DOUBT` and `URGENT`."""
+    if len(payload) != PAYLOAD_BYTES or not 0 <= source < SOURCES_MAX or not 0 <= salt < 4 * SALTS:
         raise ValueError("a reading's source, salt or payload does not fit its field")
     body = _head_of(source, salt) + tick_of(at_s).to_bytes(3) + payload
     return body + _source_mac(own_key, body)
 
 
 def _head_of(source: int, salt: int) -> bytes:
-    return ((salt // IN_DOUBT * SOURCES_MAX + source) * SALTS + salt % SALTS).to_bytes(_HEAD_BYTES)
+    flags = _FLAGS.index(salt - salt % SALTS)
+    return ((flags * SOURCES_MAX + source) * SALTS + salt % SALTS).to_bytes(_HEAD_BYTES)
 
 
 def reading_id(raw: bytes) -> str:
@@ -60,7 +66,7 @@ def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
     head, tick, payload, source_mac = unpack(_FIELDS, raw)
     source, salt = divmod(int.from_bytes(head), SALTS)
     if source >= SOURCES_MAX:
-        source, salt = source - SOURCES_MAX, salt | IN_DOUBT
+        source, salt = source % SOURCES_MAX, salt | _FLAGS[source // SOURCES_MAX]
     name = f"{source}-{tick.hex()}-{salt:x}{source_mac.hex()}"
     return name, source, float(int.from_bytes(tick) * TICK_S), payload
 
@@ -77,7 +83,16 @@ def salt_of(reading: str) -> int:
 
 
 def is_marked_in_doubt(reading: str) -> bool:
-    return len(reading.rpartition("-")[2]) == len(f"{IN_DOUBT:x}") + 2 * MAC_BYTES
+    return salt_of(reading) & IN_DOUBT != 0
+
+
+def is_marked_urgent(reading: str) -> bool:
+    return salt_of(reading) & URGENT != 0
+
+
+def is_urgent(raw: bytes) -> bool:
+    """Whether a reading is marked as urgent. Only its first byte is read, so it may be cut."""
+    return raw[0] & URGENT_BIT != 0
 
 
 def stamp_s_of(reading: str) -> float:

@@ -11,7 +11,7 @@ from frostline.drone.decode import Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Vitals
-from frostline.formats.reading import is_marked_in_doubt
+from frostline.formats.reading import SALTS, is_marked_in_doubt, salt_of
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.time.clock import GAP_S
 
@@ -55,8 +55,8 @@ class Readings(NamedTuple):
         ]
 
     def marked_places(self) -> list[int]:
-        """Those of the readings that their source has marked as in doubt. Their ids are the longest."""
-        if not (self.reading and is_marked_in_doubt(max(self.reading, key=len))):
+        """The readings that their source has marked as in doubt. Ids with a flag are the longest."""
+        if not self.reading or salt_of(max(self.reading, key=len)) < SALTS:
             return []
         return [place for place, one in enumerate(self.reading) if is_marked_in_doubt(one)]
 

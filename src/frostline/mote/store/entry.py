@@ -6,6 +6,7 @@ which is written blank and may be set later, to a value that neither zeros nor o
 
 Noise can, so a reading is sealed by a *mark*: the flag and 19 more bits, all right but one. Those take
 the place of its source's id, which is *common* to its segment, and is in that segment's headers instead.
+The first of those bits is the reading's flag of urgency, which the checksum gives back.
 The checksum is of the record as it was given, and so holds whatever becomes of the mark.
 """
 
@@ -21,6 +22,7 @@ FLAG_PROBED = b"\x7f"  # it still counts as blank, and can still be set
 _KEPT_BIT = FLAG_SET[0]
 NOTHING_COMMON = -1
 _COMMON_BITS = 0x7FFFF0  # of the three bytes from here on, in an entry
+_URGENT = 0x400000  # of those bits
 _COMMON_AT, _COMMON_END = 4, 7
 _MARK_ONES, _MARK_ZEROS = 0x010110, 0x020220  # so that none of its bytes is blank or zero
 
@@ -50,7 +52,9 @@ def is_set(flag: int) -> bool:
 
 
 def common_in(record: bytes) -> int:
-    return _bits_in(bytes(2) + record[:_COMMON_END]) if len(record) >= _COMMON_END else NOTHING_COMMON
+    if len(record) < _COMMON_END:
+        return NOTHING_COMMON
+    return _bits_in(bytes(2) + record[:_COMMON_END]) & ~_URGENT
 
 
 def _bits_in(data: bytes) -> int:
@@ -81,7 +85,8 @@ def has_mark(data: bytes, record: bytes, seed: int) -> bool:
 def unpack(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:
     """The record of the intact entry with which `data` begins."""
     if common != NOTHING_COMMON:
-        return unpack(with_common(data, common), seed) or unpack(data, seed)
+        record = unpack(with_common(data, common), seed) or unpack(with_common(data, common | _URGENT), seed)
+        return record or unpack(data, seed)
     length = data[1]
     end = length + OVERHEAD_BYTES
     if 0 < length <= RECORD_BYTES_MAX and end <= len(data) and crc32(data[1:end], seed) == _RESIDUE:
@@ -92,7 +97,8 @@ def unpack(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None
 def mend(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:
     """The same with one flipped bit put right. Noise passes for that 5 times in 10 million."""
     if common != NOTHING_COMMON:
-        return mend(with_common(data, common), seed) or mend(data, seed)
+        record = mend(with_common(data, common), seed) or mend(with_common(data, common | _URGENT), seed)
+        return record or mend(data, seed)
     length = data[1]
     end = length + OVERHEAD_BYTES
     if 0 < length <= RECORD_BYTES_MAX and end <= len(data):
