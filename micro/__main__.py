@@ -29,8 +29,8 @@ def size() -> None:
     if faults := [f"{name}: {fault}" for name in sources.needed() for fault in sources.faults(name)]:
         raise click.ClickException("\n".join(faults))
     sizes: Counter[str] = Counter()
-    for name in sources.needed():
-        sizes[name.rpartition("/")[0]] += len(sources.bytecode(sources.PACKAGE / name))
+    for name, size in sources.sizes().items():
+        sizes[name.rpartition("/")[0]] += size
     for folder, total in [*sizes.most_common(), ("in all", sizes.total())]:
         click.echo(f"{total / 1_000:6.1f} KB {folder}")
 

@@ -4,19 +4,15 @@ import os
 import shutil
 import subprocess
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from micro.sources import HERE, LIBRARY, PACKAGE, bytecode, needed
+from micro.sources import HERE, image
 
 HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/porting.md)
 WHOLE_HEAP_KB = 720  # a whole mote does not yet fit that
 REPLAY = HERE / "replay.py"
-# Beside the mote's own: a plain twin, and what the replayer and the small host use.
-_OTHERS = (
-    "__init__.py", "coding/integers.py", "device/coprocessor/credit.py", "testbed/traces/records.py",
-    "testbed/traces/replayer.py",
-)  # fmt: skip
 MISSING = "MicroPython is missing: `make micropython` installs it from conda-forge, with micromamba"
 
 
@@ -33,7 +29,7 @@ def under_micropython(script: Path, *arguments: str | Path, heap_kb: int = HEAP_
     if not (micropython := program()):
         raise Failed(MISSING)
     with TemporaryDirectory() as folder:
-        build(Path(folder))
+        build(Path(folder), *_with_neighbours(script, arguments))
         command = [micropython, "-X", f"heapsize={heap_kb}K", script, *arguments]
         return _output_of(command, {"MICROPYPATH": f":{folder}"})
 
@@ -68,13 +64,16 @@ def least_heap_kb(script: Path, *arguments: str | Path, most_kb: int = 4_096) ->
     return runs
 
 
-def build(folder: Path) -> None:
-    sources = {Path("frostline", name): PACKAGE / name for name in (*needed(), *_OTHERS)}
-    sources |= {path.relative_to(HERE.parent): path for path in HERE.glob("host/*.py")}
-    sources |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
-    for name, path in sources.items():
+def build(folder: Path, *programs: Path) -> None:
+    for name, compiled in image(*programs).items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
-        (folder / name).with_suffix(".mpy").write_bytes(bytecode(path))
+        (folder / name).write_bytes(compiled)
+
+
+def _with_neighbours(script: Path, arguments: Iterable[str | Path]) -> list[Path]:
+    """The script, and the files that it may import: those beside it, or in a folder that it is given."""
+    folders = {script.parent, *(each for each in arguments if isinstance(each, Path) and each.is_dir())}
+    return [script, *sorted(path for folder in folders - {HERE} for path in folder.glob("*.py"))]
 
 
 def _output_of(command: list[str | Path], environment: dict[str, str]) -> str:

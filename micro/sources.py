@@ -9,11 +9,18 @@ from tempfile import TemporaryDirectory
 
 import mpy_cross
 
+from micro.linking import linked
+
 HERE = Path(__file__).parent
 LIBRARY = HERE / "lib"
 PACKAGE = HERE.parent / "src" / "frostline"
 # By their twins in the library.
 REPLACED = {"coding/primitives.py", "designs.py", "formats/ordering.py", "mote/shape_search.py"}
+# Beside the mote's own: a plain twin, and what the replayer and the small host use.
+_OTHERS = (
+    "__init__.py", "coding/integers.py", "device/coprocessor/credit.py", "testbed/traces/records.py",
+    "testbed/traces/replayer.py",
+)  # fmt: skip
 _MPY_CROSS = mpy_cross.mpy_cross  # the program itself
 _BUILT_IN = {"array", "heapq", "math", "struct"}
 # Methods of built-in types, and keywords of built-in functions.
@@ -40,19 +47,42 @@ def module_of(name: str) -> str:
 
 
 @cache
-def bytecode(path: Path) -> bytes:
-    """The file as `mpy-cross` compiles it for a board. Raises `SyntaxError` if it will not.
+def bytecode(name: str, source: str) -> bytes:
+    """The source as `mpy-cross` compiles it for a board. Raises `SyntaxError` if it will not.
 
     `-O3` leaves out the tables of line numbers, which take 6% of the room. A traceback still names functions.
     """
     with TemporaryDirectory() as folder:
-        output = Path(folder) / "out.mpy"
+        path, output = Path(folder) / "in.py", Path(folder) / "out.mpy"
+        path.write_text(source)
         done = subprocess.run(
-            [_MPY_CROSS, "-O3", "-s", path.name, "-o", output, path], capture_output=True, text=True
+            [_MPY_CROSS, "-O3", "-s", Path(name).name, "-o", output, path], capture_output=True, text=True
         )
         if done.returncode:
             raise SyntaxError(" ".join(line.strip() for line in done.stderr.splitlines()[1:]))
         return output.read_bytes()
+
+
+@cache
+def image(*programs: Path) -> dict[Path, bytes]:
+    """The compiled files of a board, with all that the small host and these programs can reach."""
+    own = {Path("frostline", name): PACKAGE / name for name in (*needed(), *_OTHERS)}
+    whole = {path.relative_to(HERE.parent): path for path in HERE.glob("host/*.py")}
+    whole |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
+    modules = {name: module_of(str(name.relative_to("frostline"))) for name in own if name not in whole}
+    texts = linked(
+        {module: own[name].read_text() for name, module in modules.items()},
+        constants_of=modules.values(),
+        users=[path.read_text() for path in (*whole.values(), *programs)],
+    )
+    sources = {name: texts[module] for name, module in modules.items()}
+    sources |= {name: path.read_text() for name, path in whole.items()}
+    return {name.with_suffix(".mpy"): bytecode(str(name), source) for name, source in sources.items()}
+
+
+def sizes() -> dict[str, int]:
+    """The bytes of each file of `needed()` on a board."""
+    return {name: len(image()[Path("frostline", name).with_suffix(".mpy")]) for name in needed()}
 
 
 def faults(name: str) -> list[str]:
@@ -64,7 +94,7 @@ def faults(name: str) -> list[str]:
     ]
     found += filter(None, map(_fault_in, ast.walk(ast.parse((PACKAGE / name).read_text()))))
     try:
-        bytecode(PACKAGE / name)
+        bytecode(name, (PACKAGE / name).read_text())
     except SyntaxError as error:
         found.append(f"mpy-cross refuses it: {error}")
     return found

@@ -17,7 +17,7 @@ def test_a_file_suits_a_board(name):
 
 @known_bug("B2")
 def test_what_a_board_needs_fits_its_rom():
-    total = sum(len(sources.bytecode(sources.PACKAGE / name)) for name in sources.needed())
+    total = sum(sources.sizes().values())
     with promised():
         assert 0 < total <= BYTECODE_BYTES_MAX
 
