@@ -9,7 +9,7 @@ PAGES := *.md benchmarks/*.md checks/*.md model/README.md rivals/README.md docs 
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
-	$(PIP) --editable '.[analysis,gis,netcdf,parquet,terrain,watch]'
+	$(PIP) --editable '.[analysis,gis,netcdf,office,parquet,terrain,watch]'
 
 setup: .venv/ready compiled
 

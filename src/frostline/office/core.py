@@ -1,0 +1,232 @@
+"""The office's rules, with no I/O and no clock: an upload in, and checked readings and events out.
+
+`Office.take` judges one upload, and `Office.tick` lets time pass. Call `tick` about once a minute, since a
+silence is named by the clock. All that the office remembers between calls is one `Memory`, which the daemon
+saves together with the readings. Times are survey seconds by the office's own clock.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from math import inf
+from typing import Literal, NamedTuple
+
+import numpy as np
+from msgspec import Struct, field
+from numpy.typing import NDArray
+
+from frostline.errors import Malformed
+from frostline.formats.batch import DIGEST_BYTES
+from frostline.formats.batch_check import unpack_batch
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.uplink import HEARTBEAT_S, Heartbeat, TakenBatch, Upload, parse_upload
+from frostline.office import presence
+from frostline.office.alarms import Event, Kind
+from frostline.office.presence import REGION_MOTES, Mask, State, Witness
+
+UNHEARD_AFTER_S = 2 * HEARTBEAT_S + 300  # so that one call which fails raises no alarm
+# Each false batch is a guess at a MAC, and is slow to check. A captured mote's radio carries about so many.
+FALSE_BATCHES_PER_HOUR = 200
+_DISKS_KEPT = 16  # of a gateway
+
+
+class Refused(Exception):
+    """An upload of which nothing is kept. The message says why."""
+
+
+class Replayed(Refused):
+    """The office has had this upload, or a later one from the same disk."""
+
+    def __init__(self, last_number: int) -> None:
+        super().__init__(f"this gateway's disk has already sent upload {last_number}")
+        self.last_number = last_number
+
+
+class Throttled(Refused):
+    """The gateway has sent too many false batches lately."""
+
+
+class Gateway(Struct):
+    """What the office knows of one gateway."""
+
+    called_s: float  # its last upload that was taken
+    heartbeat: Heartbeat
+    numbers: dict[int, int] = {}  # by disk: of its last upload
+    witness: Witness = field(default_factory=Witness)
+    false_batches: int = 0  # in all the uploads that were taken
+    is_heard: bool = True
+
+
+class Memory(Struct):
+    """All that the office knows, but for the readings."""
+
+    at_s: float = -inf  # when the rest was concluded
+    gateways: dict[int, Gateway] = {}
+    states: bytes = b""  # a `State` for each mote
+    named: bytes = b""  # for each mote: 1 from an event that named it as lost, until it is heard again
+    is_sealing: bool | None = None
+    has_stopped_sealing: bool = False  # from that alarm, until a round seals
+
+
+class Change(NamedTuple):
+    """A change in what the office says of a mote."""
+
+    at_s: float
+    mote: int
+    state: Literal["silent", "heard", "unknown"]
+
+
+class Checked(NamedTuple):
+    """An upload whose readings have been checked, and which has changed nothing yet."""
+
+    upload: Upload
+    readings: list[bytes]
+    false_batches: int
+
+
+class Outcome(NamedTuple):
+    """What follows from an upload, or from the passing of time."""
+
+    readings: list[bytes]  # as formats/reading.py has them, each with a true MAC. Any may have come before
+    changes: list[Change]
+    events: list[Event]
+
+
+class Office:
+    """One survey's office. Every mote is `unknown` at first."""
+
+    def __init__(self, survey: Survey, memory: Memory | None = None) -> None:
+        self.survey = survey
+        self.memory = memory or Memory()
+        self._forgiven_s: dict[int, float] = {}  # by gateway: when its false batches will all be forgotten
+
+    def take(self, gateway: int, raw: bytes, now_s: float) -> Outcome:
+        """Take an upload that came with this gateway's credential, or raise `Refused`."""
+        return self.accept(self.check(gateway, raw, now_s), now_s)
+
+    def check(self, gateway: int, raw: bytes, now_s: float) -> Checked:
+        """The slow half of `take`, which leaves the memory as it is."""
+        if self._forgiven_s.get(gateway, -inf) > now_s + HOUR_S:
+            raise Throttled("this gateway has sent too many false batches in the last hour")
+        try:
+            upload = parse_upload(raw)
+        except Malformed as error:
+            raise Refused(str(error)) from error
+        if upload.heartbeat.gateway != gateway:
+            raise Refused(f"the credential is gateway {gateway}'s, and the upload another's")
+        self._require_new(upload.heartbeat)
+        readings, false_batches = list[bytes](), 0
+        for batch in upload.batches:
+            found = self._readings_in(batch)
+            readings += filter(None, found)
+            if None in found:
+                false_batches += 1
+                owed_s = max(self._forgiven_s.get(gateway, now_s), now_s)
+                self._forgiven_s[gateway] = owed_s + HOUR_S / FALSE_BATCHES_PER_HOUR
+                if self._forgiven_s[gateway] > now_s + HOUR_S:
+                    raise Throttled("this gateway has sent too many false batches in the last hour")
+        return Checked(upload, list(dict.fromkeys(readings)), false_batches)
+
+    def accept(self, checked: Checked, now_s: float) -> Outcome:
+        """The quick half of `take`."""
+        heartbeat, events = checked.upload.heartbeat, []
+        self._require_new(heartbeat)
+        first = Gateway(now_s, Heartbeat(heartbeat.gateway, heartbeat.disk, 0))
+        known = self.memory.gateways.setdefault(heartbeat.gateway, first)
+        if heartbeat.is_disk_full and not known.heartbeat.is_disk_full:
+            events.append(Event("gateway_disk_full", now_s, (heartbeat.gateway,)))
+        if checked.false_batches and not known.false_batches:
+            events.append(Event("false_readings", now_s, (heartbeat.gateway,)))
+        known.numbers.pop(heartbeat.disk, None)
+        known.numbers = dict([*known.numbers.items(), (heartbeat.disk, heartbeat.number)][-_DISKS_KEPT:])
+        known.called_s, known.heartbeat = now_s, heartbeat
+        known.false_batches += checked.false_batches
+        for news in checked.upload.news:
+            known.witness.note(news, now_s, self.survey)
+        later = self.tick(now_s)
+        return Outcome(checked.readings, later.changes, events + later.events)
+
+    def tick(self, now_s: float) -> Outcome:
+        """Conclude anew, as of this time."""
+        memory, motes = self.memory, self.survey.motes
+        memory.at_s = now_s
+        events = list(self._events_of_gateways(now_s))
+        current = [one.witness for one in memory.gateways.values() if one.is_heard]
+        others = [one.witness for one in memory.gateways.values() if not one.is_heard]
+        states, is_cut_off = presence.states(self.survey, current, others, now_s)
+        before = np.frombuffer(memory.states.ljust(motes, b"\0"), np.uint8, motes)
+        changes = [
+            Change(now_s, mote, State(states[mote]).name)  # type: ignore[arg-type]
+            for mote in np.flatnonzero(states != before).tolist()
+        ]
+        memory.states = states.tobytes()
+        events += self._events_of_motes(states == State.silent, is_cut_off, states == State.heard, now_s)
+        memory.is_sealing = presence.is_sealing(current, now_s)
+        if memory.is_sealing is memory.has_stopped_sealing:
+            memory.has_stopped_sealing = not memory.is_sealing
+            kind: Kind = "sealing_again" if memory.is_sealing else "sealing_stopped"
+            events.append(Event(kind, now_s, since_s=None if memory.is_sealing else last_sealed_s(memory)))
+        return Outcome([], changes, events)
+
+    def forget(self, gateway: int) -> None:
+        """Drop all that a gateway has said of the motes, since its credential is withdrawn."""
+        self.memory.gateways.pop(gateway, None)
+
+    def _require_new(self, heartbeat: Heartbeat) -> None:
+        known = self.memory.gateways.get(heartbeat.gateway)
+        if known and heartbeat.number <= (last := known.numbers.get(heartbeat.disk, -1)):
+            raise Replayed(last)
+
+    def _readings_in(self, batch: TakenBatch) -> list[bytes | None]:
+        """With None for each forgery, or for the whole of a false batch.
+
+        An honest gateway may pass on what a captured mote has made, so the rest of its upload still counts.
+        """
+        with suppress(Malformed):
+            if len(batch.content) > DIGEST_BYTES:
+                return unpack_batch(self.survey, batch.name, batch.content)
+        return [None]
+
+    def _events_of_gateways(self, now_s: float) -> Iterator[Event]:
+        for gateway, known in sorted(self.memory.gateways.items()):
+            if known.is_heard != (now_s - known.called_s <= UNHEARD_AFTER_S):
+                known.is_heard = not known.is_heard
+                if known.is_heard:
+                    yield Event("gateway_heard", now_s, (gateway,))
+                else:
+                    yield Event("gateway_unheard", now_s, (gateway,), known.called_s)
+
+    def _events_of_motes(
+        self, is_silent: Mask, is_cut_off: Mask, is_heard: Mask, now_s: float
+    ) -> list[Event]:
+        """A mote is named once when it is lost, however often its gateways come and go meanwhile."""
+        memory, motes, events = self.memory, self.survey.motes, []
+        is_named = np.frombuffer(memory.named.ljust(motes, b"\0"), bool, motes)
+        groups: list[tuple[Mask, Kind, Kind]] = [
+            (is_silent & ~is_named, "silent_region", "silent_motes"),
+            (is_cut_off & ~is_named, "cut_off", "cut_off"),
+            (is_heard & is_named, "region_heard", "motes_heard"),
+        ]
+        for mask, of_many, of_few in groups:
+            if ids := np.flatnonzero(mask).tolist():
+                last_s = float(heard_s(memory, motes)[ids].max())
+                kind = of_many if len(ids) >= region_motes(motes) else of_few
+                is_over = of_many == "region_heard"
+                events.append(Event(kind, now_s, tuple(ids), None if is_over or last_s == -inf else last_s))
+        memory.named = ((is_named | is_silent | is_cut_off) & ~is_heard).tobytes()
+        return events
+
+
+def region_motes(motes: int) -> int:
+    """So many motes that fall silent together raise an alarm. On a small site it is a fifth of them."""
+    return min(REGION_MOTES, max(motes // 5, 1))
+
+
+def heard_s(memory: Memory, motes: int) -> NDArray[np.float64]:
+    """When each mote was last in a round, or minus infinity."""
+    return presence.last_heard_s([one.witness for one in memory.gateways.values()], motes)
+
+
+def last_sealed_s(memory: Memory) -> float | None:
+    """Of the rounds that the memory still has."""
+    rounds = (one for gateway in memory.gateways.values() for one in gateway.witness.rounds)
+    return max((one.at_s for one in rounds if one.has_sealed), default=None)

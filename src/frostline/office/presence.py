@@ -1,0 +1,161 @@
+"""Which motes are heard, silent or unknown, and whether the mesh seals, by the gateways' news of rounds.
+
+Observations are pooled in any order, and `states` concludes from them. A mote is
+
+- *heard* while a recent round had it, by the word of a gateway that the office still hears;
+- *silent* once such a gateway has reported later rounds without it, and those rounds still had most of the
+  motes that were with it;
+- *unknown* otherwise. A gateway that hears under half of its former motes cannot tell whether the others have
+  died or it is itself cut off, so it calls none of them silent.
+
+Times are survey seconds by the office's clock.
+"""
+
+from collections.abc import Collection
+from enum import IntEnum
+from functools import cache
+from math import inf
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from frostline.formats import uplink
+from frostline.formats.survey import HOUR_S, Survey
+
+SILENT_AFTER_S = 59 * 60  # since a mote's last round, so that it is named within the hour
+NEWS_LASTS_S = 90 * 60  # a healthy mesh seals within this time, so an older round says nothing of the present
+REGION_MOTES = 10  # so many are named after one missed round. Fewer must miss two, since a link may fade
+_WITNESS_WITHIN_S = 75 * 60  # of a mote's last round. A gateway may miss a round or two
+_ROUNDS_KEPT = 16  # of each gateway and stripe
+_TIMES = np.dtype("<f8")
+_COUNTS = np.dtype("<i4")
+
+Mask = NDArray[np.bool_]
+
+
+class State(IntEnum):
+    """What the office says of a mote."""
+
+    unknown = 0
+    heard = 1
+    silent = 2
+
+
+class Round(Struct):
+    """One round, as one gateway has reported it."""
+
+    name: tuple[int, int]
+    at_s: float
+    stripe: int
+    state: int = uplink.UNDECIDED
+    can_seal: bool = True
+    heard: bytes = b""
+
+    @property
+    def has_sealed(self) -> bool:
+        """Or would have, if there had been a reading."""
+        return self.state == uplink.SEALED or (self.state == uplink.EMPTY and self.can_seal)
+
+    @property
+    def has_failed(self) -> bool:
+        return not self.has_sealed and (self.state == uplink.NOT_SEALED or not self.can_seal)
+
+
+class Witness(Struct):
+    """All that is kept of one gateway's news. The arrays are by mote."""
+
+    since_s: float = inf  # its first round that had a list of motes
+    rounds: list[Round] = []  # the latest, in order
+    heard_s: bytes = b""  # when each mote was last in a round
+    company: bytes = b""  # how many motes that round had
+
+    def note(self, news: uplink.RoundNews, now_s: float, survey: Survey) -> None:
+        found = next((one for one in self.rounds if one.name == (news.tick, news.nonce)), None)
+        if found is None:
+            found = Round((news.tick, news.nonce), now_s - news.age_s, news.stripe % survey.stripes)
+            self.rounds = sorted([*self.rounds, found], key=lambda one: one.at_s)
+            del self.rounds[: -_ROUNDS_KEPT * survey.stripes]
+        found.can_seal = bool(news.can_seal)
+        if found.state != uplink.SEALED:
+            found.state = news.state or found.state
+        present = _mask_of(found.heard, survey.motes) | _mask_of(news.heard, survey.motes)
+        if present.any():
+            found.heard = np.packbits(present, bitorder="little").tobytes()
+            heard_s, company = self.arrays(survey.motes)
+            is_newest = present & (heard_s <= found.at_s)
+            heard_s[is_newest], company[is_newest] = found.at_s, present.sum()
+            self.heard_s, self.company = heard_s.tobytes(), company.tobytes()
+            self.since_s = min(self.since_s, found.at_s)
+
+    def arrays(self, motes: int) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
+        """Motes may have been added to the survey since they were stored."""
+        heard_s, company = np.full(motes, -inf, _TIMES), np.zeros(motes, _COUNTS)
+        known = min(len(self.heard_s) // _TIMES.itemsize, motes)
+        heard_s[:known] = np.frombuffer(self.heard_s, _TIMES, known)
+        company[:known] = np.frombuffer(self.company, _COUNTS, known)
+        return heard_s, company
+
+
+def last_heard_s(witnesses: Collection[Witness], motes: int) -> NDArray[np.float64]:
+    """By mote. It is minus infinity for one that no round has had."""
+    return np.asarray(np.max([np.full(motes, -inf), *(one.arrays(motes)[0] for one in witnesses)], axis=0))
+
+
+def states(
+    survey: Survey, current: Collection[Witness], others: Collection[Witness], now_s: float
+) -> tuple[NDArray[np.uint8], Mask]:
+    """Each mote's `State`, and which of the unknown motes a current gateway has ceased to hear.
+
+    `current` are the gateways that the office still hears.
+    """
+    motes, lasts_s = survey.motes, NEWS_LASTS_S * survey.stripes
+    last_s = last_heard_s([*current, *others], motes)
+    is_new = last_s == -inf
+    since_s = np.where(is_new, min((one.since_s for one in current), default=inf), last_s)
+    is_watched, is_surely_missed = np.zeros((2, motes), bool)
+    missed: dict[tuple[int, int], Mask] = {}  # by round, since several gateways may report one
+    for witness in current:
+        heard_s, company = witness.arrays(motes)
+        is_its_own = heard_s >= last_s - _WITNESS_WITHIN_S
+        is_watched |= is_its_own & ~is_new
+        company[is_new] = survey.deployed // survey.stripes
+        for one in (one for one in witness.rounds if one.heard):
+            misses = is_its_own & (last_s < one.at_s) & ~(present := _mask_of(one.heard, motes))
+            if survey.stripes > 1:
+                misses &= _stripes_of(survey) == one.stripe
+            missed[one.name] = misses | missed.get(one.name, False)
+            if now_s - one.at_s <= lasts_s:
+                is_surely_missed |= misses & (2 * present.sum() > company)
+    rounds_missed = sum(missed.values(), np.zeros(motes, int))
+    is_overdue = (rounds_missed > 0) & (now_s - since_s >= SILENT_AFTER_S)
+    is_lost = is_overdue & (rounds_missed > 1)
+    # Motes that fell together count as a region even if some of them had missed the round before.
+    if (is_overdue & (now_s - since_s <= lasts_s + HOUR_S)).sum() >= REGION_MOTES:
+        is_lost = is_overdue
+    is_heard = is_watched & ~is_lost & (now_s - last_s <= lasts_s)
+    is_silent = is_lost & is_surely_missed
+    found = np.select([is_silent, is_heard], [State.silent, State.heard], State.unknown).astype(np.uint8)
+    return found, is_watched & ~is_heard & ~is_silent
+
+
+def is_sealing(current: Collection[Witness], now_s: float) -> bool | None:
+    """Whether the motes that these gateways reach are sealing. None if their rounds do not say."""
+    rounds = [one for witness in current for one in witness.rounds]
+    sealed_s = max((one.at_s for one in rounds if one.has_sealed), default=-inf)
+    sealed = {one.name for one in rounds if one.has_sealed}
+    failed_s = {one.name: one.at_s for one in rounds if one.has_failed and one.name not in sealed}
+    later_s = [at_s for at_s in failed_s.values() if at_s > sealed_s]
+    if len(later_s) > 1 and now_s - max(later_s) <= NEWS_LASTS_S:
+        return False
+    return True if now_s - sealed_s <= NEWS_LASTS_S else None
+
+
+def _mask_of(bitmap: bytes, motes: int) -> Mask:
+    bits = np.frombuffer(bitmap.ljust(-(-motes // 8), b"\0"), np.uint8)
+    return np.unpackbits(bits, count=motes, bitorder="little").astype(bool)
+
+
+@cache
+def _stripes_of(survey: Survey) -> NDArray[np.int64]:
+    return np.array([survey.stripe_of(mote) for mote in range(survey.motes)])
