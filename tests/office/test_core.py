@@ -176,4 +176,5 @@ def test_any_upload_that_parses_can_be_taken_and_remembered():
         raw = upload(step % 3, told, taken, disk=number(), waiting_bytes=number())
         assert not office.take(step % 3, raw, 600 * step).readings
         office.memory = msgspec.msgpack.decode(msgspec.msgpack.encode(office.memory), type=Memory)
-    assert len(msgspec.msgpack.encode(office.memory)) < 6_000
+    kept = office.memory.gateways.values()
+    assert [(len(one.numbers), len(one.witness.rounds)) for one in kept] == [(16, 16)] * 3  # their caps
