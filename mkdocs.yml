@@ -41,7 +41,9 @@ nav:
       - docs/deploy.md
       - docs/loggers.md
       - docs/drone.md
+      - docs/archive.md
       - docs/data.md
+      - docs/upgrading.md
       - docs/simulate.md
   - Why to trust it:
       - docs/promises.md

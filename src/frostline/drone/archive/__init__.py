@@ -1,4 +1,4 @@
-"""The drone's archive: one SQLite file with all that its flights have learnt (docs/drone.md).
+"""The drone's archive: one SQLite file with all that its flights have learnt (docs/archive.md).
 
 It holds what is finished (readings, what each flight covers, each mote's health), what is not (the shares of
 pages still short of rank), and the drone's record of rosters. It holds no key. Times are survey seconds.

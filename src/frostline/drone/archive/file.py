@@ -1,4 +1,4 @@
-"""Opening the archive's file, of which nothing is believed unchecked (docs/drone.md).
+"""Opening the archive's file, of which nothing is believed unchecked (docs/archive.md).
 
 Mostly the file is read in place, and only what is read is checked. A reader holds a shared `flock` on it, and
 a flight an exclusive one. So a reader that gets its lock has a file which stands still, and writes nothing.

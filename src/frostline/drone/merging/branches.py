@@ -1,4 +1,4 @@
-"""One record of rosters from those of teams that flew apart (docs/drone.md).
+"""One record of rosters from those of teams that flew apart (docs/archive.md).
 
 A *branch* is what one line of flights has ordered and seen. It is dropped only if another has all its
 flights and every save of its record (saves.py), as with a backup.

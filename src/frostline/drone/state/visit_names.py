@@ -1,4 +1,4 @@
-"""The name of a visit, which a mote keeps until its next visit (docs/drone.md, "Two teams").
+"""The name of a visit, which a mote keeps until its next visit (docs/archive.md, "Two teams").
 
 A name says which save of the survey state the visit came after. An archive remembers every save that it has
 had (archive/saves.py). So if a mote reports a name that the archive lacks, another copy has flown, whatever
