@@ -96,7 +96,7 @@ _CODEC: Codec[Heartbeat | Item] = Codec([Heartbeat, RoundNews, TakenBatch])
 
 def bitmap_of(motes: Iterable[int]) -> bytes:
     """The ids in the form of `RoundNews.heard`."""
-    bits = sum({1 << mote for mote in motes})
+    bits = sum(1 << mote for mote in sorted(set(motes)))
     return bits.to_bytes(-(-bits.bit_length() // 8), "little")
 
 

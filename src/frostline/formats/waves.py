@@ -182,6 +182,10 @@ DETOURED: Final = 12  # motes to which a helper has brought a message since they
 SUDDEN: Final = 13  # motes by whose clocks this turn came too soon. It is left out if there are none
 SUMS: Final = 14
 
+# What a gateway in a branch wants of a round (mote/pages/gateway_rounds.py).
+WANTS_NEWS: Final = 1  # the list of motes that the leader has heard, and the outcome
+WANTS_PAGE: Final = 2  # the whole page too
+
 
 class Report:
     """What is news of my branch. The first, which is empty, makes me your child under that `nonce`.
@@ -199,6 +203,7 @@ class Report:
         self.life = 0  # yours, so that your twin does not take it too
         self.has_more = 1  # so wait for me
         self.has_source = 0  # so tell me the outcome
+        self.gateway = 0  # the most that any gateway in my branch wants
         self.affords = 0  # the readings in a page that the branch's large relays have frames for
         self.visited_s = 0  # the true time of a visit to one of its motes just now (mote/pages/hearsay.py)
         self.sums: list[int] = []  # none once the page is closed, and then no candidates
@@ -209,6 +214,7 @@ class Report:
 
     def pack(self) -> bytes:
         flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
+        flags |= self.gateway << 5
         fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
         if self.sums:
             sums = self.sums if self.sums[SUDDEN] else self.sums[:SUDDEN]
@@ -222,9 +228,9 @@ def parse_report(raw: bytes) -> Report:
     reader = _Reader(raw)
     name, nonce = reader.take(PAGE_NAME_BYTES), reader.take(NONCE_BYTES)
     flags, number, first, batches, life, parts_bytes = reader.integers(6)
-    report = Report(name, flags >> 3, nonce, number)
+    report = Report(name, flags >> 3 & 3, nonce, number)
     report.life, report.has_more, report.has_source = life, flags & 1, flags >> 1 & 1
-    report.first, report.batches = first, batches
+    report.first, report.batches, report.gateway = first, batches, flags >> 5 & 3
     if flags & 4:
         report.affords, counts = reader.integers(2)
         report.sums = (list(reader.integers(SUDDEN + (counts & 1))) + [0])[:SUMS]
@@ -306,10 +312,11 @@ class Offer:
         self.due_in_s = 0  # the next turn, if this is of the newest
         self.batch = 0  # one more than the number of the batch that `data` is, or 0 if it is pieces
         self.is_abridged = 0  # it leaves out readings that you have lifted (mote/pages/lifted.py)
+        self.is_heard = 0  # `data` is for a gateway: the motes that the leader has heard (marks.py)
         self.data = b""
 
     def pack(self) -> bytes:
-        flags = self.is_abridged | self.has_more << 1
+        flags = self.is_abridged | self.has_more << 1 | self.is_heard << 3
         head = self.nonce + pack_integers((self.number, self.echo, flags, self.batch, self.due_in_s))
         return head + self.terms.pack() + self.data
 
@@ -319,8 +326,8 @@ def parse_offer(raw: bytes) -> Offer:
     nonce = reader.take(NONCE_BYTES)
     number, echo, flags, batch, due_in_s = reader.integers(5)
     offer = Offer(nonce, number, echo, _terms_in(reader))
-    offer.has_more, offer.batch, offer.data = flags >> 1, batch, reader.rest
-    offer.due_in_s, offer.is_abridged = due_in_s, flags & 1
+    offer.has_more, offer.batch, offer.data = flags >> 1 & 3, batch, reader.rest
+    offer.due_in_s, offer.is_abridged, offer.is_heard = due_in_s, flags & 1, flags >> 3 & 1
     return offer
 
 

@@ -12,6 +12,7 @@ roster.py      which motes a seal counts
 keys.py        changes of the mesh key
 twins.py       another device under its id
 visit.py       answering the drone
+gateway.py     a mote that also takes every page, for the office
 """
 
 from collections.abc import Callable, Iterator
@@ -40,7 +41,7 @@ from frostline.mote.retry import succeeds
 from frostline.mote.roster import RosterStore
 from frostline.mote.roster_gossip import RosterGossip
 from frostline.mote.round_table import round_of
-from frostline.mote.rounds import RoundParts
+from frostline.mote.rounds import Round, RoundParts
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.source import Source
 from frostline.mote.state import SHORT_OUTAGE_S, State
@@ -114,7 +115,7 @@ class Mote:
             self._discovery.say_hello,
             self._twins.give_up_id,
         )
-        self.rounds = round_of(protocol)(parts)
+        self.rounds = self._round_of(protocol, parts)
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             frames.Hello: self._on_hello,
             frames.RosterRequest: gossip.on_request,
@@ -127,6 +128,9 @@ class Mote:
         self._view = MoteView(state, roster, source, keys, radio, gossip.take_part, telemetry)
         self._visit_server = VisitServer(config.own_key, self._view, rng, state.clock.visited_s)
         self._boot(rng, clock_s)
+
+    def _round_of(self, protocol: str, parts: RoundParts) -> Round:
+        return round_of(protocol)(parts)
 
     def _boot(self, rng: Random, clock_s: float) -> None:
         self._layer.read_clock(clock_s)

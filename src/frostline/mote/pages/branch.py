@@ -25,6 +25,8 @@ from frostline.formats.waves import (
     SUMS,
     TRIES,
     UNHEARD,
+    WANTS_NEWS,
+    WANTS_PAGE,
     WEAR,
     Offer,
     Report,
@@ -87,6 +89,8 @@ class Branch:
         self.is_busy = True  # more of this branch is to come soon
         self.terms: Terms | None = None
         self.page: Page | None = None
+        self.heard = b""  # the leader's list of motes, on its way to a gateway
+        self._asked = 0  # of its parent, for a gateway
         self.is_stopped = False
         self.is_cut_off = False  # a report has been given up
         self._mote = mote
@@ -202,13 +206,26 @@ class Branch:
         return 0 if has_served else min(self.motes(), self._mote.page_readings)
 
     def has_source(self) -> bool:
-        return self._is_source or any(child.has_source for child in self._children)
+        return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
+
+    def _gateway_wants(self) -> int:
+        below = max([0] + [child.gateway for child in self._children])
+        if below == WANTS_PAGE and not self._can_carry():
+            below = WANTS_NEWS
+        return max(below, self._mote.gateway_wants(self.wave.name))
+
+    def _can_carry(self) -> bool:
+        """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it."""
+        mote = self._mote
+        readings = self.terms.batches * mote.shape.readings if self.terms else mote.page_readings
+        return self._spare_frames() > readings + min(self.motes(), readings)
 
     def awaits(self, child: int) -> bool:
         return any(one.id == child and one.next_look_s(self._mote.now_s()) for one in self._children)
 
     def awaits_offer(self) -> bool:
         has_wants = self._wants_piece or any(child.wants and child.is_ready for child in self._children)
+        has_wants |= self._asked == WANTS_PAGE and self.page is not None and not self.page.is_whole
         return not self.is_cut_off and (not self.terms or (self.page is not None and has_wants))
 
     def is_reporting(self) -> bool:
@@ -221,7 +238,7 @@ class Branch:
         return bool(self._stakes.outcome_of(self.wave.name) or (self.terms and not self.page))
 
     def held_bytes(self) -> int:
-        held = self.marks.held_bytes() + CARGO_BYTES * (len(self.cargo) + len(self._lifted))
+        held = len(self.heard) + self.marks.held_bytes() + CARGO_BYTES * (len(self.cargo) + len(self._lifted))
         for child in self._children:
             held += child.held_bytes()
         held += GROUP_BYTES * len(self.terms.census.counts) if self.terms else 0
@@ -272,6 +289,12 @@ class Branch:
             self._transfer.stop()
             self._transfer = None
 
+    def change_parent(self, parent: int, wave: Wave) -> None:
+        """Go over to a neighbour in the same wave, and tell it everything."""
+        self._take_parent(parent, wave)
+        self._say_again()
+        self.step()
+
     def take_seek(self, seek: Seek, wave: Wave | None) -> None:
         """With this `wave` if the target's parent seeks it. Where links fade, silence is no sign of death."""
         if wave and seek.target == self._mote.config.mote and seek.origin == self.parent:
@@ -290,9 +313,7 @@ class Branch:
         if self._guardian and neighbour == self.parent:
             guardian, wave = self._guardian
             self._courier.answer_seek(guardian)
-            self._take_parent(guardian, wave)
-            self._say_again()
-            self.step()
+            self.change_parent(guardian, wave)
         for child in self._children:
             if child.id == neighbour:
                 child.note_unanswered()
@@ -385,7 +406,9 @@ class Branch:
             if self._has_more_offers or self._overtaken_offers
             else 0
         )
-        if self.page and offer.data:
+        if offer.is_heard:
+            self.heard = offer.data
+        elif self.page and offer.data:
             self._is_awaited, self._reported_s, self.is_cut_off = True, now_s, False
             if offer.batch:
                 self._take_batches(self.page, offer)
@@ -460,10 +483,15 @@ class Branch:
     def _serve(self, now_s: int) -> None:
         page, outcome = self.page, self._stakes.outcome_of(self.wave.name)
         due_in_s = self._timetable.due_in_s() if self._timetable.turn == self.wave.turn else 0
+        for child in self._children if self.terms else []:
+            if child.gateway:
+                child.takes_batches |= child.gateway == WANTS_PAGE and self._can_carry()
+                if not self.wave.depth and (outcome or not self.heard):
+                    self.heard = self.marks.pack_known()
         ahead = self._share_batches(page, now_s) if page and page.batches else []
         for child in self._children if self.terms or outcome else []:
             if child not in ahead and (child.takes_batches or now_s >= self._served_until_s):
-                child.serve(self.terms, self._echo, page, outcome, due_in_s)
+                child.serve(self.terms, self._echo, page, outcome, due_in_s, self.heard)
 
     def _shared_percent(self) -> int:
         if not self._courier.shares():
@@ -527,7 +555,8 @@ class Branch:
     def _has_news(self) -> bool:
         """Once the page is decided, news need go only as far as a mote that can serve any want."""
         is_of_use = not self.is_over() or (self.page is not None and not self.page.is_whole)
-        return is_of_use and (bool(self.cargo) or self.marks.has_news())
+        has_news = is_of_use and (bool(self.cargo) or self.marks.has_news())
+        return has_news or self._gateway_wants() > self._asked
 
     def _report_due_s(self) -> int:
         """When the next should go, or -1 if none need."""
@@ -562,6 +591,7 @@ class Branch:
 
     def _fill(self, report: Report) -> None:
         """Readings that the mote has no frames for are dropped, and their sources send them again."""
+        report.gateway = self._asked = self._gateway_wants()
         # Where listening costs nothing, every mote asks for the outcome, and so can witness the seal.
         report.has_source = int(self.has_source() or self._mote.radio.layer.overhears)
         report.batches = len(self.page.batches) if self.page else 0

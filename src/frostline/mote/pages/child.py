@@ -42,6 +42,8 @@ class Child:
         self.batches = 0  # that it has been sent
         self.affords = 0
         self.has_source = False
+        self.gateway = 0  # what a gateway in its branch wants
+        self._heard = b""  # the last list of motes that it has been sent for that gateway
         self.candidates: list[int] = []
         self.wants: list[int] = []  # the motes of its branch that have yet to be sent their pieces
         self.kept: list[bytes] = []  # the keys of the readings that it has lifted, and still has
@@ -149,9 +151,9 @@ class Child:
             if report.first > self.reports:  # so it lacks what it has been sent
                 self.batches, self.wants = min(report.batches, self.batches), []
                 self._overtaken = [one for one in self._overtaken if one >= report.first]
-                self.kept = [] if self._offers else self.kept
+                self.kept, self._heard = [] if self._offers else self.kept, b""
             self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
-            self._has_more = bool(report.has_more)
+            self._has_more, self.gateway = bool(report.has_more), report.gateway
             if report.sums:
                 self.sums, self.groups, self.affords = report.sums, report.groups, report.affords
                 self.candidates = report.candidates[-HEIRS:]
@@ -176,7 +178,13 @@ class Child:
         return page.batches[self.batches : self.batches + _DATA_BYTES_MAX // len(page.batches[0])]
 
     def serve(
-        self, terms: Terms | None, echo: int, page: Page | None, outcome: Outcome | None, due_in_s: int
+        self,
+        terms: Terms | None,
+        echo: int,
+        page: Page | None,
+        outcome: Outcome | None,
+        due_in_s: int,
+        heard: bytes,
     ) -> None:
         """Send what is next, if anything is. `echo` is what the parent's own offer had."""
         if self._transfer or not self.is_ready:
@@ -190,9 +198,11 @@ class Child:
                 self._fill_with_batches(offer, page)
             elif page and self.wants:
                 self._fill_with_pieces(offer, page)
+            if self.gateway and not offer.data and self._heard != heard and len(heard) <= _DATA_BYTES_MAX:
+                offer.is_heard, offer.data, self._heard = 1, heard, heard
             if offer.data or not self._offers:
                 self._offers += 1
-                if offer.data:
+                if offer.data and not offer.is_heard:
                     self._await()
                     self._stalls_s = self._mote.now_s() + _STALLED_S
                 data, offer.data = offer.data, b""

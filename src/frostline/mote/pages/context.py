@@ -1,5 +1,6 @@
 """What every part of the round may use of its mote, and the sizes that follow from the survey."""
 
+from collections.abc import Callable
 from math import sqrt
 from typing import TYPE_CHECKING, Final
 
@@ -57,6 +58,7 @@ class Context:
         self.standstill = Standstill(parts.state.clock, parts.radio.budget)
         self.page_readings = page_readings(config, shape)
         self.period_s = period_s
+        self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
         hurried_s = max(self.period_s * _HURRIED_PERCENT // _USUAL_PERCENT, _HURRIED_MIN_S)
         self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind
         self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin

@@ -77,6 +77,10 @@ class Marks:
     def listed(self, mark: int) -> list[int]:
         return [one for chunk, places in enumerate(self.having[mark]) for one in ids_in(chunk, places)]
 
+    def pack_known(self) -> bytes:
+        """Every place heard of, as parts. It is only for a gateway, and is never merged into any set."""
+        return b"".join([pack_part(0, chunk, places) for chunk, places in enumerate(self.known) if places])
+
     def news(self) -> int:
         """Of how many places it has any."""
         return sum([count(places) for places in self._unsent])

@@ -1,0 +1,24 @@
+"""A gateway's mote: an ordinary mote whose round also takes every page, and the news of who was heard.
+
+It hands those to its host, whose disk and uplink are in `frostline.gateway`. No ordinary mote imports this.
+"""
+
+from frostline.coding.primitives import Random
+from frostline.formats.config import MoteConfig
+from frostline.mote.mote import Mote
+from frostline.mote.pages.gateway_rounds import GatewayRounds, Keep
+from frostline.mote.ports import Flash
+from frostline.mote.rounds import Round, RoundParts
+
+
+class GatewayMote(Mote):
+    """With `keep` bound, this is a `MoteFactory`. `keep` is called within the host's calls to the mote."""
+
+    def __init__(
+        self, keep: Keep, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = ""
+    ) -> None:
+        self._keep = keep
+        super().__init__(config, flash, rng, clock_s, protocol)
+
+    def _round_of(self, protocol: str, parts: RoundParts) -> Round:
+        return GatewayRounds(parts, self._keep)
