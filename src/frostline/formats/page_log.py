@@ -6,6 +6,14 @@ A record's first byte has its kind and its marks. The same bytes are on flash, o
     outcome    the page's name, and the bitmap of its batches that sealed, where a flag cannot say that
     copy       the page's name, another mote's id, and that mote's share. It is no vote
     visit      the latest true time of the drone's visit. The first boot after a deployment writes time 0
+    late vote  the name of a round with a list, the name of the first listed page in the stream, and a CRC-32
+               of the names in all sure share records from that page's first on. So any later loss shows
+
+An *open* page is one that could not seal in its own round. When a list seals it, the flags of its share are
+set (journal/late-seal.md). Two more kinds of record serve only the mote, and the drone gets neither:
+
+    bound      the number with which a leader lists the open pages that follow it in its block
+    receipt    which of the mote's own readings a held page has (mote/store/receipts.py)
 
 An item is a byte of marks, a length, and the record. The drone may ask for less than the records:
 
@@ -25,13 +33,14 @@ from frostline.formats.malformed import Malformed
 from frostline.formats.share import parse_share, row_place
 
 SHARE, OUTCOME, VISIT, SECTION = range(4)  # the last is only in an outline
-COPY = 4
+COPY, LATE_VOTE, RECEIPT, BOUND = range(4, 8)
 KIND_BITS = 0x07
+AWAITS_LATE_VOTE = 0x08  # the page's round had a list, so the share is only a part of the mote's vote
 OPENS_SHARE = (
     0x10  # a mote's share of a page is the records from the one that opens it to the one that closes
 )
 CLOSES_SHARE = 0x20
-CANNOT_SEAL = 0x40  # the page's round only stored
+CANNOT_SEAL = 0x40  # in its own round, which only stored it. A list may seal it later
 AFTER_BOOT = 0x80  # it is the first record of its boot
 PAGE_NAME_BYTES = 7
 NAMED_BYTES = 1 + PAGE_NAME_BYTES
@@ -52,6 +61,8 @@ _POSITION_BYTES = 5
 _DIGEST_BYTES = 8
 _SECTION_BYTES = 2 + _POSITION_BYTES + _DIGEST_BYTES
 _SHORT_ID_BYTES = 6
+_CRC_BYTES = 4
+LATE_VOTE_BYTES = NAMED_BYTES + PAGE_NAME_BYTES + _CRC_BYTES
 
 _READING_HEAD_BYTES = 10  # before its payload (reading.py)
 _PAYLOAD_START = _READING_HEAD_BYTES + 4  # once the MAC has been moved before it
@@ -91,6 +102,15 @@ def outcome_record(name: bytes, sealed: int) -> bytes:
 
 def visit_record(latest_s: int) -> bytes:
     return bytes((VISIT,)) + latest_s.to_bytes(_TIME_BYTES, "big")
+
+
+def late_vote_record(name: bytes, first: bytes, digest: int) -> bytes:
+    return bytes((LATE_VOTE,)) + name + first + digest.to_bytes(_CRC_BYTES, "big")
+
+
+def covered_by(late_vote: bytes) -> tuple[bytes, int]:
+    """The first page and the digest that `late_vote_record` was given."""
+    return late_vote[NAMED_BYTES:-_CRC_BYTES], int.from_bytes(late_vote[-_CRC_BYTES:], "big")
 
 
 def name_in(record: bytes) -> bytes:

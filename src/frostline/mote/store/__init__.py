@@ -5,6 +5,8 @@ chip.py        the flash, cut into 64 segments
 stream.py      a log that only grows, in some of those
 registers.py   small values of which only the newest counts
 marks.py       the register in which the store keeps its place
+pages.py       writing shares, outcomes, late votes and visits
+open_pages.py  finding the pages that were stored and have not sealed
 readings.py    the mote's own readings, and which are pending
 seals.py       recording that one is sealed
 fetched.py     the proof that one is in the drone's archive

@@ -8,11 +8,13 @@ from collections.abc import Iterator
 
 from frostline.formats import page_log
 from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
-from frostline.mote.store.entry import RECORD_BYTES_MAX
-from frostline.mote.store.registers import DISOWNED
+from frostline.mote.store import open_pages
+from frostline.mote.store.entry import OVERHEAD_BYTES, RECORD_BYTES_MAX
+from frostline.mote.store.registers import DISOWNED, LATE
 from frostline.mote.store.store import Store
-from frostline.mote.store.stream import POSITION_BYTES, UNFLAGGED, Entry
+from frostline.mote.store.stream import NOTHING, POSITION_BYTES, UNFLAGGED, Entry
 from frostline.mote.store.watch import Watch
 
 SHARE_BYTES_MAX = RECORD_BYTES_MAX - page_log.COPY_HEAD_BYTES  # so that a copy of it fits too
@@ -31,6 +33,12 @@ class Pages:
         self._has_written = False  # in this boot
         self._dated_s = -1  # the time in the last record, if that is a visit of this boot
         self._dated_at = 0  # its position
+        # A record may leave out what an earlier one says, if both are in one *stretch*: the entries that one
+        # boot has written in one block, with no gap between them.
+        self.stretch = 0  # the position of the last one's first entry
+        self.last_named = b""  # the page of the last share in that stretch
+        self._stretch_end = -1
+        self._bound = -1  # of the last bound record in that stretch
         for one in self._stream.entries(max(self._stream.end // BLOCK_BYTES - 1, 0) * BLOCK_BYTES):
             if one.record and one.record[0] & KIND_BITS == page_log.SHARE:
                 self._note_name(page_log.name_in(one.record))
@@ -43,29 +51,87 @@ class Pages:
     def _add(self, record: bytes, now_s: int) -> int:
         marked = record if self._has_written else bytes((record[0] | AFTER_BOOT,)) + record[1:]
         self._dated_s = -1
-        position = self._store.add_to_pages(marked, now_s)
+        position = self.add_private(marked, now_s)
         self._has_written = True
+        if record[0] & KIND_BITS == page_log.SHARE:
+            self.last_named = page_log.name_in(record)
+        return position
+
+    def add_private(self, record: bytes, now_s: int) -> int:
+        """Add a bound or a receipt. The drone gets neither, so it cannot carry the mark of a boot."""
+        expected, self._stretch_end = self._stretch_end, -1
+        position = self._store.add_to_pages(record, now_s)
+        if position != expected:
+            self.stretch, self.last_named, self._bound = position, b"", -1
+        self._stretch_end = position + len(record) + OVERHEAD_BYTES
         self.watch.note_entry()
         return position
 
+    def _note_bound(self, bound: int, share_bytes: int, now_s: int) -> None:
+        """Write it in the block of the share that comes next, unless the stretch has it already."""
+        record = bytes((page_log.BOUND,)) + pack_integers([bound])
+        self._stream.keep_together(len(record), share_bytes)
+        if bound != self._bound or self._stream.end != self._stretch_end:
+            self.add_private(record, now_s)
+            self._bound = bound
+
     def add_share(
-        self, name: bytes, shares: list[bytes], can_seal: bool, now_s: int, is_vote: bool = True
+        self,
+        name: bytes,
+        shares: list[bytes],
+        can_seal: bool,
+        now_s: int,
+        is_vote: bool = True,
+        bound: int = 0,
+        has_list: bool = False,
     ) -> list[int]:
         """All that the mote will ever store of that page. Once this returns, it may vote for that.
 
         It is no vote if it lacks batches for which no seal will allow, and is then kept only for its sums.
+        The `bound` is kept if the page cannot seal, and 0 says that it is never to be listed.
         """
         self._note_name(name)
         positions = []
         for number, share in enumerate(shares):
             marks = OPENS_SHARE * (number == 0) | CLOSES_SHARE * (is_vote and number == len(shares) - 1)
-            record = page_log.share_record(name, share, marks | CANNOT_SEAL * (not can_seal))
+            marks |= CANNOT_SEAL * (not can_seal) | page_log.AWAITS_LATE_VOTE * has_list
+            record = page_log.share_record(name, share, marks)
             try:
+                if not (can_seal or number):
+                    self._note_bound(bound, len(record), now_s)
                 positions.append(self._add(record, now_s))
             except OSError:
                 self.watch.note_loss()
                 raise
         return positions
+
+    def open_pages(self) -> Iterator[tuple[bytes, int, bool]]:
+        """The name and bound of each page that may be listed, oldest first, and whether it has sealed."""
+        return open_pages.listable(self._stream, self._first_listed())
+
+    def _first_listed(self) -> int:
+        """Shares before this position may be a twin's, or were stored under a key that had been given up."""
+        withheld = unpack_integers(self._store.registers.get(LATE))
+        return max(self._disowned_until(), withheld[0] if withheld else 0)
+
+    def vote_late(self, name: bytes, listed: list[bytes], now_s: int) -> int:
+        """Read the listed shares back, and record a late vote for them in the round of that name.
+
+        Return the bitmap of the pages that the vote covers. With none, nothing is written.
+        """
+        self._store.make_room_for_pages(page_log.LATE_VOTE_BYTES, now_s)  # which may erase a listed share
+        found, oldest, digest = open_pages.read_back(self._stream, self._first_listed(), listed)
+        if found:
+            segments = list(self._stream.segments)
+            position = self._add(page_log.late_vote_record(name, oldest, digest), now_s)
+            if self._stream.segments[: len(segments)] != segments or not self.reads_back([position]):
+                return 0
+        return found
+
+    def note_sealed(self, names: list[bytes]) -> None:
+        """A list has sealed these pages."""
+        for positions in open_pages.unflagged(self._stream, self._first_listed(), names):
+            self.watch.set_flags(positions)
 
     def reads_back(self, positions: list[int]) -> bool:
         """Whether the share that was stored there is still sound."""
@@ -95,10 +161,20 @@ class Pages:
         self._store.registers.put(DISOWNED, self._stream.end.to_bytes(POSITION_BYTES, "big"))
         self._has_written, self._dated_s = False, -1
 
+    def _disowned_until(self) -> int:
+        return int.from_bytes(self._store.registers.get(DISOWNED), "big")
+
     def entries(self, start: int) -> Iterator[Entry]:
-        """For the drone. A boot that has yet to write anything ends the last run too."""
-        disowned = int.from_bytes(self._store.registers.get(DISOWNED), "big")
+        """For the drone. A boot that has yet to write anything ends the last run too.
+
+        Bounds and receipts are left out, so that motes with the same pages have the same sections.
+        """
+        disowned, before = self._disowned_until(), NOTHING
         for one in self._stream.entries(start, skips_unread=True):
+            before = max(before, one.before)
+            if one.record and one.record[0] & KIND_BITS >= page_log.RECEIPT:
+                continue
+            one.before, before = before, NOTHING
             if one.record and one.position < disowned:
                 one.is_sure = False
             if not one.record and not self._has_written:

@@ -15,7 +15,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
-from frostline.formats.page_log import NAMED_BYTES, name_in
+from frostline.formats.page_log import KIND_BITS, NAMED_BYTES, RECEIPT, name_in
 from frostline.mote.ports import BadBlock
 from frostline.mote.retry import succeeds
 from frostline.mote.store import registers
@@ -102,7 +102,7 @@ def _newest_in(stream: Stream, segment: Segment) -> bytes:
     """The name of its newest page. Copies come in no order, so a segment's stamp says nothing of them."""
     start, newest = stream.start_of(segment), b""
     for one in stream.entries(start, start + stream.segment_bytes, True):
-        if len(one.record) > NAMED_BYTES:
+        if len(one.record) > NAMED_BYTES and one.record[0] & KIND_BITS < RECEIPT:
             newest = max(newest, name_in(one.record))
     return newest
 
@@ -273,16 +273,19 @@ class Store:
         return not self.readings.stream.fits([Entry(0, bytes(READING_FOOTPRINT - OVERHEAD_BYTES), False, 0)])
 
     def add_to_pages(self, record: bytes, now_s: int) -> int:
-        self.ages.advance(now_s)
         return past_bad_blocks(lambda: self._add_to_pages(record, now_s))
 
     def _add_to_pages(self, record: bytes, now_s: int) -> int:
-        if self.pages.needs_segment(len(record)):
+        self.make_room_for_pages(len(record), now_s)
+        return self.pages.append(record, now_s)
+
+    def make_room_for_pages(self, record_bytes: int, now_s: int) -> None:
+        self.ages.advance(now_s)
+        if self.pages.needs_segment(record_bytes):
             if self._page_segments_left() <= 0:
                 raise NoRoom
             self.registers.update(registers.VISITS, self.ages.pack())  # it may name lost segments
-        self._make_room(self.pages, len(record), now_s)
-        return self.pages.append(record, now_s)
+        self._make_room(self.pages, record_bytes, now_s)
 
     def add_to_copies(self, record: bytes, now_s: int) -> None:
         """No seal counts on one, so it takes only room that is free, or is held by what is old."""

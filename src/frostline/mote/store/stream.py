@@ -581,6 +581,13 @@ class Stream:
             )
         return blocks >= 0
 
+    def keep_together(self, first_bytes: int, second_bytes: int) -> None:
+        """Close the newest block, unless two records of these sizes both fit in it."""
+        self.prove_end()
+        self.settle()
+        if self._head + first_bytes + second_bytes + 2 * OVERHEAD_BYTES > ROOM_END:
+            self.skip(0)
+
     def needs_segment(self, record_bytes: int) -> bool:
         """Whether such a record will take a free segment."""
         self.prove_end()

@@ -1,0 +1,92 @@
+"""Finding the open pages in the pages stream, for a list and for a late vote (journal/late-seal.md).
+
+RAM has no table of them, however long they wait. Each function reads the stream from the position `first` on,
+and what cannot be read counts as absent. That may put a seal off, and never makes one.
+"""
+
+from collections.abc import Iterator
+
+from frostline.coding.primitives import crc32
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.packing import unpack_integers
+from frostline.formats.page_log import (
+    BOUND,
+    CANNOT_SEAL,
+    CLOSES_SHARE,
+    KIND_BITS,
+    OPENS_SHARE,
+    SHARE,
+    name_in,
+)
+from frostline.mote.store.stream import Entry, Stream
+
+_OLDER_PAGES = 8  # in a row, at which a search backwards ends. Fewer may be of a leader with a slow clock
+_FLAGS_AT_ONCE = 128
+
+
+def _opens_share(record: bytes) -> bool:
+    return record != b"" and record[0] & (KIND_BITS | OPENS_SHARE) == SHARE | OPENS_SHARE
+
+
+def listable(stream: Stream, first: int) -> Iterator[tuple[bytes, int, bool]]:
+    """The name, the bound and the flag of each open page that has a bound.
+
+    A bound holds to the end of its block, or up to bytes that cannot be read, which may be a newer one.
+    """
+    bound = block = 0
+    for one in stream.entries(first, skips_unread=True):
+        if one.before or one.position // BLOCK_BYTES != block:
+            bound, block = 0, one.position // BLOCK_BYTES
+        if one.record and one.is_sure:
+            if one.record[0] == BOUND:
+                bound = sum(unpack_integers(one.record[1:]))
+            elif bound and _opens_share(one.record) and one.record[0] & CANNOT_SEAL:
+                yield name_in(one.record), bound, one.is_flagged
+
+
+def _entries_since(stream: Stream, first: int, oldest: bytes) -> Iterator[Entry]:
+    """From a block before the page of that name, to the end. A large flash is not read whole for it."""
+    older = 0
+    for segment in stream.segments[::-1]:
+        last = min(stream.end_of(segment) - 1, stream.end) // BLOCK_BYTES * BLOCK_BYTES
+        for start in range(last, max(stream.start_of(segment) - 1, first), -BLOCK_BYTES):
+            entries = stream.entries(start, start + BLOCK_BYTES, True)
+            for name in [name_in(one.record) for one in entries if _opens_share(one.record)][::-1]:
+                older = older + 1 if name < oldest else 0
+            if older >= _OLDER_PAGES:
+                return stream.entries(start, skips_unread=True)
+    return stream.entries(first, skips_unread=True)
+
+
+def _page_of(one: Entry) -> bytes:
+    """Its name, or nothing unless the entry is a sure record of a share."""
+    return name_in(one.record) if one.record and one.is_sure and one.record[0] & KIND_BITS == SHARE else b""
+
+
+def read_back(stream: Stream, first: int, names: list[bytes]) -> tuple[int, bytes, int]:
+    """The bitmap of those pages whose shares read back whole, and what a late vote for them records."""
+    found, opened, oldest, digest = 0, b"", b"", 0
+    for one in _entries_since(stream, first, min(names)) if names else ():
+        name = _page_of(one)
+        if not oldest and name in names:
+            oldest = name
+        if oldest:
+            digest = crc32(name, digest)
+        if _opens_share(one.record):
+            opened = name
+        elif one.before or name != opened:
+            opened = b""
+        if opened and one.record[0] & CLOSES_SHARE and opened in names:
+            found, opened = found | 1 << names.index(name), b""
+    return found, oldest, digest
+
+
+def unflagged(stream: Stream, first: int, names: list[bytes]) -> Iterator[list[int]]:
+    """The positions of the records of those pages' shares whose flags are not set, a few at a time."""
+    positions = []
+    for one in _entries_since(stream, first, min(names)) if names else ():
+        if not one.is_flagged and _page_of(one) in names:
+            positions.append(one.position)
+        if positions and (len(positions) == _FLAGS_AT_ONCE or not one.record):
+            yield positions
+            positions = []
