@@ -82,8 +82,8 @@ def _lines(kind: str, seed: int) -> str:
         _fix_chance_and_time(patch, seed)
         printed = _record_output(patch, scratch)
         # The drone draws random numbers as it is imported, so it is imported only now.
-        from tests.device.test_drawn_clocks import History
-        from tests.device.test_drawn_teams import SplitHistory
+        from tests.support.device.drawn_clocks import History
+        from tests.support.device.drawn_teams import SplitHistory
 
         history = (SplitHistory if kind == "teams" else History)(Path(scratch), patch, seed)
         history.play()

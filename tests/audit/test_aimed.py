@@ -16,7 +16,7 @@ from frostline.audit.torture.shrink import fewest_faults
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.time.clock import Clock
 from frostline.sim.scenario.resolve import load_scenario
-from tests.audit.test_planted_bugs import BUGS
+from tests.support.audit.planted_bugs import BUGS
 from tests.support.stub_motes import scenario
 
 pytestmark = pytest.mark.slow

@@ -21,8 +21,8 @@ from frostline.sim import timed_air, timed_radio
 from frostline.sim.air import Air, ImpossibleOrder
 from frostline.sim.board_air import BoardAir
 from frostline.sim.timed_air import TimedAir
-from tests.audit.records import judge, strip
 from tests.support import timed_motes
+from tests.support.audit.records import judge, strip
 from tests.support.small_mesh import play_mesh
 from tests.support.timed_motes import Caller
 

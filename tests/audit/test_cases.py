@@ -10,7 +10,7 @@ from frostline.audit.check import check_run
 from frostline.audit.record import read_record
 from frostline.drone.archive import open_archive
 from frostline.sim.replayed_motes import fly_all_again
-from tests.audit.cases import (
+from tests.support.audit.cases import (
     CASES,
     Table,
     grounded,

@@ -12,7 +12,7 @@ from frostline.audit.record import read_record
 from frostline.audit.share_matrix import ShareMatrix, Sums
 from frostline.formats.answer import BatchState
 from frostline.mote.refill.asking import Refill
-from tests.mote.test_scale import STRIPED
+from tests.support.mote.scale import STRIPED
 from tests.support.small_mesh import CORNER, play_mesh
 
 pytestmark = pytest.mark.slow

@@ -1,7 +1,6 @@
 """The monitor changes nothing, and sees holes that open and close between two flights."""
 
 from collections import defaultdict
-from collections.abc import Callable
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
@@ -16,9 +15,9 @@ from frostline.audit.record import read_record
 from frostline.drone.runs import Coverage
 from frostline.formats.survey import HOUR_S
 from frostline.formats.waves import Wave
-from frostline.mote.mote import Mote
 from frostline.mote.pages.stakes import Stakes
-from tests.audit.test_planted_bugs import BUGS
+from tests.support.audit.monitor import letting_go
+from tests.support.audit.planted_bugs import BUGS
 from tests.support.commands import frostline
 from tests.support.small_mesh import contents, hasty, play_mesh, small_mesh
 from tests.support.stub_motes import scenario, write_toy
@@ -168,25 +167,6 @@ def test_wiped_motes_that_are_behind_and_yet_would_vouch(
     found = monitored(tmp_path, **WIPE)
     assert "would vouch for a sealed reading that it lacks: at hour 2.0100" in found
     assert "current motes lacks" not in found
-
-
-def letting_go(age_hours: float, pick: Callable[..., Any] = min) -> type[Mote]:
-    """Motes that give each page a segment of its own, and erase it at that age."""
-
-    class Forgetful(Mote):
-        def __init__(self, *arguments: Any) -> None:
-            super().__init__(*arguments)
-            stream, add = self.state.store.pages, self.state.pages.add_share
-            self.state.pages.add_share = lambda *share: stream.open_block(self.state.now_s) or add(*share)
-
-        def handle_timer(self, clock_s: float) -> None:
-            super().handle_timer(clock_s)
-            stream, old_s = self.state.store.pages, self.state.now_s - age_hours * HOUR_S
-            old = [one for one in stream.segments[1:-1] if one.stamp_s < old_s]
-            if len(old) > 2 * (pick is max):
-                stream.drop(pick(old, key=lambda one: one.number))
-
-    return Forgetful
 
 
 @pytest.mark.long

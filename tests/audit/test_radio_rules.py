@@ -24,7 +24,7 @@ from frostline.record.events import OnTimeRow, RadioRow
 from frostline.sim.air import Air, Radio, Signal
 from frostline.sim.timed_air import TimedAir, _first_tick
 from frostline.sim.timed_radio import TimedRadio
-from tests.audit.records import judge, roll_call, strip
+from tests.support.audit.records import judge, roll_call, strip
 from tests.support.small_mesh import breaches, breaches_of, play_mesh, rewrite_rows
 
 pytestmark = pytest.mark.slow

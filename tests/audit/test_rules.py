@@ -18,7 +18,7 @@ from frostline.audit.values import ValueCheck
 from frostline.drone.decode import Recovered
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.record.events import RadioRow
-from tests.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
+from tests.support.audit.records import MOTES, SURVEY, fault, judge, record, roll_call
 
 WINDOW = 10
 FULL = [RadioRow(1, 0, 0, 0, 0, 0, 0, FLASH_BYTES, 0)]

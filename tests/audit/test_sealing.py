@@ -12,7 +12,7 @@ from frostline.audit.promises.p7_liveness import Liveness
 from frostline.audit.record import FaultRow, FlightRow, LedgerRow, Record
 from frostline.record.events import RadioRow
 from frostline.sim.fading import Fading
-from tests.audit.records import HOURS, MOTES, SURVEY, K, fault, judge, record, roll_call
+from tests.support.audit.records import HOURS, MOTES, SURVEY, K, fault, judge, record, roll_call
 
 
 @pytest.mark.parametrize(

@@ -12,8 +12,8 @@ from frostline.mote.store.stream import Stream
 from frostline.sim.flash import MemoryFlash
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.simulator import Simulator
-from tests.audit.test_planted_bugs import BUGS, plant
-from tests.audit.test_thin_runs import CAMP, VALLEY, few_seeds
+from tests.support.audit.planted_bugs import BUGS, plant
+from tests.support.audit.thin_runs import CAMP, VALLEY, few_seeds
 from tests.support.commands import frostline
 from tests.support.small_mesh import fail, small_mesh
 from tests.support.stub_motes import scenario

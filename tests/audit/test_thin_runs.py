@@ -30,14 +30,12 @@ from frostline.mote.pages import page as mote_page
 from frostline.mote.settings import _flash_unfit, _window_too_long, check_settings
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.simulator import Simulator
-from tests.audit.test_planted_bugs import plant
+from tests.support.audit.planted_bugs import plant
+from tests.support.audit.thin_runs import CAMP, VALLEY, few_seeds
 from tests.support.commands import frostline
 from tests.support.stub_motes import scenario
 
 pytestmark = pytest.mark.slow
-
-VALLEY = {"name": "valley", "hours": 2, "motes": 300, "k": 80, "neighbours": 10, "loss": 0.1}
-CAMP = VALLEY | {"motes": 64, "k": 16}
 
 
 def blind_by_design(batch, pool) -> int:
@@ -100,10 +98,6 @@ def test_inspect_writes_out_coefficients_whose_rank_says_what_decodes(valley):
     first = [bytes(line["coefficients"]) for line in lines if line["batch"] == lines[0]["batch"]]
     assert (len(first), len(first[0]), lines[0]["state"]) == (45 * 3, 9 * 12, "sealed")
     assert [len(eliminate(b"".join(first[: 3 * motes]), 108, 108)[1]) for motes in (20, 45)] == [60, 108]
-
-
-def few_seeds(key, page, mote, coding, weights_of=shares.weights_of):
-    return weights_of(key, page, mote % 7, coding)
 
 
 @pytest.mark.long

@@ -13,7 +13,7 @@ from frostline.audit.torture.aimed import draw as aimed_draw
 from frostline.audit.torture.campaign import Method, try_seed
 from frostline.audit.torture.play import as_written
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from tests.audit.test_monitor import letting_go
+from tests.support.audit.monitor import letting_go
 from tests.support.small_mesh import breaches, breaches_of, play_mesh
 
 pytestmark = pytest.mark.slow

@@ -12,7 +12,7 @@ from checks.record import Fault, Record
 from checks.rules.archive import gaps_are_said_aloud
 from checks.rules.testbed import at_most_1500_frames
 from frostline.drone.archive import open_archive
-from tests.sites.camp import Camp
+from tests.support.sites.camp import Camp
 
 
 def record_of(radio=(), archives=()) -> Record:

@@ -19,7 +19,7 @@ from frostline.testbed import live
 from tests.support.bench import SIX, Bench
 from tests.support.commands import frostline, told_in_json
 from tests.support.stub_motes import traffic, write_toy
-from tests.watch.watching import DEPTHS, PROBE, Watched
+from tests.support.watch.watching import DEPTHS, PROBE, Watched
 
 START = datetime(2026, 8, 1, 6, tzinfo=UTC)
 OF_RELEASE_0_2_0 = """\

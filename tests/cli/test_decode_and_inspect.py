@@ -17,8 +17,8 @@ from frostline.formats import page_log
 from frostline.formats.answer import pack_answer, parse_answer
 from frostline.formats.reading import describe_reading, reading_id
 from frostline.formats.survey_file import write_survey
-from tests.drone.synthetic import END, SURVEY, answer_file, draw_batch, honest_files, scramble
 from tests.support.commands import assert_one_line, program, shown_on_a_terminal
+from tests.support.drone.synthetic import END, SURVEY, answer_file, draw_batch, honest_files, scramble
 
 BATCHES = [draw_batch(random.Random(hour), hour + 0.25) for hour in range(2)]
 ANSWERS = [f"{mote}.bin" for mote in range(SURVEY.quorum)]

@@ -4,10 +4,10 @@ import json
 
 import pytest
 
-from tests.drone.archives import spoil
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.drone.archives import spoil
 from tests.support.statements import killed_when
 
 

@@ -10,12 +10,12 @@ from frostline.audit.torture import campaign
 from frostline.audit.torture.draw import DrawnScenario
 from frostline.mote.mote import Mote
 from tests.cluster.local_cluster import OBSERVER, LocalCluster
-from tests.plan.made_up_terrain import ridge, write_model
-from tests.plan.test_terrain import HERE, QUICKLY, two_rows
-from tests.sites.camp import ONE, Camp, table
 from tests.support.commands import frostline
+from tests.support.plan.made_up_terrain import ridge, write_model
+from tests.support.plan.terrain import HERE, QUICKLY, two_rows
+from tests.support.sites.camp import ONE, Camp, table
 from tests.support.sleeping_bench import SleepingBench
-from tests.watch.watching import Watched
+from tests.support.watch.watching import Watched
 
 ODD = ["a:b !c#d?e=f%20;é", "!b", "file:b"]
 

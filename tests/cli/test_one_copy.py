@@ -10,10 +10,10 @@ import pytest
 from frostline.device import provision
 from frostline.errors import UserError
 from frostline.formats.probe import ProbeLayout
-from tests.cli.test_conveniences import contents
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.small_mesh import contents
 from tests.support.stub_motes import write_toy
 
 pytestmark = pytest.mark.slow

@@ -12,10 +12,9 @@ from frostline.errors import UserError
 from frostline.formats.board import Board
 from frostline.record.events import Drained
 from frostline.sim.faults import KINDS
-from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.scenario.resolved import Basin, FlightPlan, ResolvedScenario
 from frostline.testbed.cluster import gateway, rpc
-from frostline.testbed.cluster.config import Cluster, ClusterConfig, digest_of, make_secret, read_secret
+from frostline.testbed.cluster.config import digest_of, make_secret, read_secret
 from frostline.testbed.cluster.directory import INDEX_VARIABLES, own_index, read_directory
 from frostline.testbed.cluster.disk import Disk, Stamp
 from frostline.testbed.cluster.events import AnswersStored, Landed
@@ -24,15 +23,8 @@ from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.shared_state import SharedState
 from frostline.testbed.process.worker import Worker
+from tests.support.cluster.parts import KEY, cluster
 from tests.support.process_rig import GIVE_UP_S
-from tests.support.stub_motes import scenario
-
-KEY = bytes(range(32))
-
-
-def cluster(hosts: int, start_unix_s: float = 0.0, **changes: Any) -> Cluster:
-    season = resolve_scenario(scenario(**changes))
-    return Cluster(ClusterConfig(digest_of(season), "toy", hosts, start_unix_s, 3_600.0, 1e12), season, KEY)
 
 
 def test_shares_are_equal_and_a_host_has_few_peers_however_many_hosts_there_are() -> None:

@@ -9,7 +9,7 @@ from frostline.record.events import Drained
 from frostline.testbed.cluster.host import ObserverService
 from frostline.testbed.cluster.observer import LOG_NAME, Observer
 from frostline.testbed.cluster.outbox import Outbox
-from tests.cluster.test_parts import cluster
+from tests.support.cluster.parts import cluster
 
 
 def test_an_observer_on_another_folder_is_refused_and_the_first_may_restart(tmp_path):

@@ -1,7 +1,7 @@
 import pytest
 
 from frostline.device.first_image import first_image
-from tests.device.board import CONFIG, Board
+from tests.support.device.board import CONFIG, Board
 
 
 @pytest.fixture

@@ -26,14 +26,13 @@ from frostline.device.host import Host
 from frostline.device.radio import DRONE, WpanRadio, open_radio, radio_opener
 from frostline.device.settings_file import MoteSettings
 from frostline.errors import UserError
-from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES, Survey
+from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES, FRAME_BYTES
 from frostline.mote.events import ClockGap
 from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent
 from frostline.sim.flash import MemoryFlash
 from tests.support.bench import free_radio
-
-CONFIG = Survey("bench", 6, 6, "guided", b"key", chosen_quorum=3, holders=3).config_of(2)
+from tests.support.device.adapters import CONFIG
 
 
 def test_a_frame_reaches_whom_it_is_for_and_not_its_sender() -> None:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.device.board import CONFIG, Board
+from tests.support.device.board import CONFIG, Board
 
 pytestmark = pytest.mark.slow
 

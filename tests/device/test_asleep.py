@@ -17,23 +17,16 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.device.coprocessor.messages import Burst
 from frostline.device.coprocessor.session import Session
-from tests.device.test_guide import script_of
 from tests.support.bench import PATIENCE_S, wait_until
-from tests.support.commands import frostline, told_in_json
+from tests.support.commands import told_in_json
+from tests.support.device.asleep import exported, seal
+from tests.support.device.guide import script_of
 from tests.support.shell import run_script
 from tests.support.sleeping_bench import SleepingBench
 
 PAGE = Path(__file__).parents[2] / "docs" / "porting.md"
 
 pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("met_at_once")]
-
-
-def seal(bench: SleepingBench, motes: range | list[int], text: str) -> dict[str, bytes]:
-    """The payloads, by the ids that they were given."""
-    payloads = {mote: f"{text} at mote {mote}".encode() for mote in motes}
-    readings = {mote: bench.sensor(mote).submit(payload) for mote, payload in payloads.items()}
-    assert {bench.sensor(mote).wait(reading, PATIENCE_S) for mote, reading in readings.items()} == {"sealed"}
-    return {readings[mote]: payloads[mote] for mote in motes}
 
 
 def in_the_first_round(bench: SleepingBench, count: int) -> list[int]:
@@ -48,13 +41,6 @@ def in_the_first_round(bench: SleepingBench, count: int) -> list[int]:
 
     wait_until(lambda: len(heard()) >= count, "the first round has ended")
     return heard()[:count]
-
-
-def exported(folder: Path) -> dict[str, bytes]:
-    frostline("export", folder / "drone/archive.sqlite", "--out", folder / "exports")
-    rows = list(rows_of(folder / "exports/readings.csv"))
-    assert {row["state"] for row in rows} == {"sealed"}
-    return {row["reading"]: bytes.fromhex(row["payload"]).rstrip(b"\0") for row in rows}
 
 
 @pytest.mark.long

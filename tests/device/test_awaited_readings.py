@@ -1,6 +1,6 @@
 """A refusal with `will_retry` is named unless the retry succeeds, whatever becomes of sensor and mote."""
 
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from random import Random
 from types import SimpleNamespace
 
@@ -8,31 +8,13 @@ import pytest
 
 from frostline.cli import logger_file, logger_follow
 from frostline.device.sensor import Sensor
-from frostline.mote.ports import Refused
-from frostline.mote.store.store import NoRoom, Store
-from tests.device.board import Board
-from tests.sites.camp import Killed, table
 from tests.support.commands import frostline
+from tests.support.device.awaited_readings import MOTE, offer, refused
+from tests.support.device.board import Board
+from tests.support.sites.camp import Killed, table
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.long
-
-MOTE = 2
-
-
-def offer(field: Field, row: int, has_room: bool, will_retry: bool = True) -> None:
-    def no_room(*_):
-        raise NoRoom
-
-    host = field.awake()[MOTE]
-    with pytest.MonkeyPatch.context() as patch, nullcontext() if has_room else pytest.raises(Refused):
-        if not has_room:
-            patch.setattr(Store, "add_reading", no_room)
-        host.mote.submit_reading(bytes([row] * 64), host.clock_s, will_retry=will_retry)
-
-
-def refused(field: Field) -> int:
-    return sum(one.readings for one in field.accounts()[MOTE].refusals)
 
 
 @pytest.fixture

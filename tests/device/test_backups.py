@@ -11,8 +11,8 @@ import pytest
 from frostline.drone.archive import Archive
 from frostline.drone.merging.merge import merge_archives
 from frostline.formats.survey_file import read_survey
-from tests.drone.archives import close_early, told
 from tests.support.desk import Desk
+from tests.support.drone.archives import close_early, told
 
 pytestmark = pytest.mark.slow
 

@@ -13,7 +13,7 @@ from frostline.formats.call import pack_call
 from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.reading import is_marked_in_doubt, stamp_s_of
 from frostline.formats.survey import BLOCK_BYTES, HOUR_S
-from tests.device.board import CONFIG, Board, dated_s
+from tests.support.device.board import CONFIG, Board, dated_s
 from tests.support.mote_host import blank
 from tests.support.small_mesh import fail
 

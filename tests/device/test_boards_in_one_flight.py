@@ -8,10 +8,10 @@ import pytest
 from frostline.drone.archive import open_archive
 from frostline.drone.collector import Collector
 from frostline.drone.visit_client import VisitFailed
-from tests.drone.teams import Teams
-from tests.drone.test_own_readings import misread
 from tests.support import desk
 from tests.support.boards import FIRST, SECOND, THIRD, started
+from tests.support.drone.own_readings import misread
+from tests.support.drone.teams import Teams
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow

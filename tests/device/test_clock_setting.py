@@ -10,7 +10,7 @@ from frostline.mote.retry import succeeds
 from frostline.mote.sizes import room_of
 from frostline.mote.state import State
 from frostline.sim.flash import MemoryFlash, deployed
-from tests.device.board import CONFIG
+from tests.support.device.board import CONFIG
 
 
 class Board(MemoryFlash):

@@ -37,8 +37,8 @@ from frostline.formats.visit import OpenRequest
 from frostline.mote.mote import Mote
 from frostline.mote.time.clock import LAST_S
 from frostline.sim.flash import MemoryFlash, deployed
-from tests.device.test_adapters import CONFIG
 from tests.support.bench import PATIENCE_S, SPEED, Bench, free_radio
+from tests.support.device.adapters import CONFIG
 from tests.support.emulated_radios import HandHost, emulated_radios
 from tests.support.sleeping_bench import SleepingBench
 from tests.support.small_mesh import fail

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tests.drone.archives import spoil
+from tests.support.drone.archives import spoil
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow

@@ -7,7 +7,7 @@ from contextlib import nullcontext, suppress
 import pytest
 
 from frostline.errors import UserError
-from tests.device.test_recovering_twice import lose_the_archive, wipe
+from tests.support.device.recovering_twice import lose_the_archive, wipe
 from tests.support.statements import Field, killed_at_commit
 
 MOTES = range(8)

@@ -13,9 +13,9 @@ from frostline.drone.archive.record import fingerprint_of
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
 from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
-from tests.drone.flights import EARLIER
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.drone.flights import EARLIER
 from tests.support.seasons_on_a_desk import started
 
 HEADER = "user_version", "application_id"

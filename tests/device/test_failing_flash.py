@@ -13,10 +13,10 @@ from frostline.formats.survey import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.store.chip import _TRIES
 from frostline.sim.flash import MemoryFlash, deployed
-from tests.store.test_misreads import WRONG
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
-from tests.upgrade.test_misreads import misreading
+from tests.support.store.misreads import WRONG
+from tests.support.upgrade.misreads import misreading
 
 
 @pytest.mark.parametrize("call", ["fdatasync", "pwrite", "pread"])

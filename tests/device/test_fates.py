@@ -11,7 +11,8 @@ from frostline.formats.reading import reading_id, sign_reading
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import ReadingEvent
 from frostline.mote.store.registers import FATES
-from tests.device.board import CONFIG, Board
+from tests.support.device.board import CONFIG, Board
+from tests.support.device.fates import erased_for_room
 from tests.support.known import known_bug, promised
 from tests.support.small_mesh import fail
 from tests.support.stored import pending_on
@@ -76,16 +77,6 @@ def test_the_flash_alone_gives_the_fates_of_all_that_it_holds(board, monkeypatch
     board.restart()
     assert {board.fate(reading) for reading in readings[::97]} == {"sealed"}
     assert (board.fate(pending), board.fate("0-000000-0")) == ("pending", "unknown")
-
-
-def erased_for_room(board):
-    first = board.offer()
-    for _ in range(15):
-        board.seal()
-        for _ in range(200):
-            board.offer()
-    assert not board.mote.source.is_sealed(first)
-    return first
 
 
 def test_a_fate_outlasts_its_readings_erasure(board):

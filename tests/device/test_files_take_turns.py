@@ -12,9 +12,9 @@ from frostline.cli import logger_file, logger_turns
 from frostline.cli.logger_turns import Turns
 from frostline.device.sensor import NotAccepted, Sensor
 from frostline.mote.store.store import NoRoom, Store
-from tests.device.board import Board
-from tests.sites.camp import table
 from tests.support.commands import frostline
+from tests.support.device.board import Board
+from tests.support.sites.camp import table
 
 
 class Tight(Board):

@@ -10,10 +10,10 @@ from frostline.device.flash import open_flash
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store.stream import LOSS
 from frostline.sim.flash import blank
-from tests.device.board import CONFIG
-from tests.device.test_worn_flash import fail_at
-from tests.store.chips import Logger
+from tests.support.device.board import CONFIG
+from tests.support.device.worn_flash import fail_at
 from tests.support.mote_host import MoteHost
+from tests.support.store.chips import Logger
 from tests.support.stored import address_of
 
 

@@ -11,7 +11,7 @@ from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.watch.watching import Watched
+from tests.support.watch.watching import Watched
 
 pytestmark = pytest.mark.slow
 

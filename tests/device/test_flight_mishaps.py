@@ -20,7 +20,7 @@ from tests.drone.overflight import Killed
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.seasons_on_a_desk import started
-from tests.watch.watching import Watched
+from tests.support.watch.watching import Watched
 
 pytestmark = pytest.mark.slow
 

@@ -5,7 +5,6 @@ machine. The script itself waits for each daemon and each seal, and stops at the
 """
 
 import re
-import sys
 from pathlib import Path
 
 import pytest
@@ -13,20 +12,12 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.formats.survey import HOUR_S
-from tests.support.bench import PATIENCE_S, free_radio
+from tests.support.bench import PATIENCE_S
+from tests.support.device.guide import script_of
 from tests.support.shell import run_script
 
 GUIDE = Path(__file__).parents[2] / "docs" / "deploy.md"
 LEFT = {0, 1, 2, 3, 6}
-
-
-def script_of(page: str) -> str:
-    blocks = re.findall(r"^```(sh|python)\n(.*?)^```$", page, re.MULTILINE | re.DOTALL)
-    script = "".join(
-        code if language == "sh" else f"'{sys.executable}' - <<'END'\n{code}END\n"
-        for language, code in blocks
-    )
-    return re.sub(r"udp:\d+\b", free_radio(), script)
 
 
 @pytest.mark.longest

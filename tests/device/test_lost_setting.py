@@ -23,7 +23,7 @@ from tests.support.desk import Desk
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 from tests.support.stored import blocks_of, registers_of
-from tests.watch.watching import Watched
+from tests.support.watch.watching import Watched
 
 pytestmark = pytest.mark.slow
 

@@ -7,9 +7,9 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.formats.survey_file import read_survey
 from frostline.mote.sizes import shape_of, usual_bytes
-from tests.device.test_asleep import seal
 from tests.support.bench import Bench
 from tests.support.commands import frostline, program
+from tests.support.device.asleep import seal
 from tests.support.sleeping_bench import SleepingBench
 
 MONTH = "--window-hours", 720

@@ -8,7 +8,7 @@ from frostline.drone.numbered import Numbered, boots_of, proof_of_all
 from frostline.drone.visit_client import VisitClient
 from frostline.errors import Malformed
 from frostline.formats.survey import HOUR_S
-from tests.drone.archives import spoil
+from tests.support.drone.archives import spoil
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow

@@ -10,7 +10,7 @@ from frostline.errors import UserError
 from tests.support.bench import SIX
 from tests.support.commands import frostline, told_in_json
 from tests.support.desk import Desk
-from tests.watch.watching import Watched
+from tests.support.watch.watching import Watched
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 from frostline.device.outage import _has_battery
 from frostline.formats.reading import is_marked_in_doubt, stamp_s_of
 from frostline.formats.survey import HOUR_S
-from tests.device.board import dated_s
+from tests.support.device.board import dated_s
 
 # By kind: whether the system starts again, and how much of the outage its clock counts.
 OUTAGES = {

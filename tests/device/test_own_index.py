@@ -7,9 +7,9 @@ import pytest
 
 from frostline.device.own_index import OwnIndex
 from frostline.mote.store.stream import Stream
-from tests.device.board import Board
-from tests.device.test_fates import erased_for_room
-from tests.device.test_worn_flash import fail_at
+from tests.support.device.board import Board
+from tests.support.device.fates import erased_for_room
+from tests.support.device.worn_flash import fail_at
 from tests.support.stored import pending_on
 
 pytestmark = pytest.mark.long

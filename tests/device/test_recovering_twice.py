@@ -1,45 +1,15 @@
 """A recovery that knows nothing of an earlier one must still make the newer key."""
 
-import secrets
 import shutil
 
 import pytest
 
-from frostline.errors import UserError
-from tests.support.desk import Desk
+from tests.support.device.recovering_twice import desk, lose_the_archive, recovers, wipe
 from tests.support.statements import killed_after_reports
 
+__all__ = ["desk"]  # a fixture
+
 pytestmark = pytest.mark.slow
-
-
-def recovers(desk, *options):
-    try:
-        return desk.facts(*options or ("--recover", "0-5"))["roll_call"]["stands"]
-    except UserError as error:
-        if "newer roster or key" not in str(error):
-            raise
-        return False
-
-
-def lose_the_archive(desk):
-    shutil.rmtree(desk.folder / "drone")
-    desk.forget_archives()
-
-
-@pytest.fixture
-def desk(tmp_path, monkeypatch):
-    """The next key's random bits will be lower than the last one's, as they are half of the time."""
-    desk = Desk(tmp_path, monkeypatch)
-    desk.provision()
-    desk.start(*range(6))
-    desk.fly()
-    lose_the_archive(desk)
-    monkeypatch.setattr(secrets, "randbits", lambda bits: (1 << bits) - 1)
-    assert recovers(desk)
-    desk.seal(0)
-    lose_the_archive(desk)
-    monkeypatch.setattr(secrets, "randbits", lambda _: 0)
-    return desk
 
 
 def test_one_flight_recovers(desk):
@@ -51,12 +21,6 @@ def test_two_flights_do_and_bring_all_home(desk):
     desk.seal(1)
     desk.fly()
     assert desk.export()[0] == set(desk.sealed)
-
-
-def wipe(desk, *motes):
-    desk.kill(*motes)
-    desk.wipe(*motes)
-    desk.start(*motes)
 
 
 def keys_in_use(desk, motes):

@@ -6,9 +6,9 @@ import shutil
 import pytest
 
 from frostline.drone.archive import open_archive
-from tests.drone.archives import spoil
 from tests.support.boards import FIRST, SECOND, started
 from tests.support.commands import frostline
+from tests.support.drone.archives import spoil
 from tests.support.statements import Field, killed_at_commit
 
 pytestmark = pytest.mark.slow

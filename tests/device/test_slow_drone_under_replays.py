@@ -3,8 +3,8 @@
 import pytest
 
 from frostline.formats.visit import OpenRequest
-from tests.drone.flights import kind_of_request
 from tests.support import desk
+from tests.support.drone.flights import kind_of_request
 from tests.support.statements import Field
 
 

@@ -12,21 +12,10 @@ from frostline.device.settings_file import read_settings
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id
 from frostline.upgrade.former_mote import PENDING, FormerMote
+from tests.support.device.worn_flash import fail_at
 from tests.support.mote_host import MoteHost, pull
 from tests.support.stored import held
-from tests.upgrade.test_power_cuts import mote_of
-
-
-def fail_at(patch, call, address):
-    real = getattr(os, call)
-
-    def failing(descriptor, what, offset):
-        start, size = (offset, what) if call == "pread" else (offset - offset % BLOCK_BYTES, BLOCK_BYTES)
-        if 0 <= address - start < size:  # a disk writes whole pages
-            raise OSError(errno.EIO, "Input/output error")
-        return real(descriptor, what, offset)
-
-    patch.setattr(os, call, failing)
+from tests.support.upgrade.power_cuts import mote_of
 
 
 def for_the_drone(board):

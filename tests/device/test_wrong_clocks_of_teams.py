@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.drone.teams import Teams
+from tests.support.drone.teams import Teams
 from tests.support.statements import Field, killed_after_reports
 
 pytestmark = pytest.mark.slow

@@ -21,7 +21,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.drone_link import DroneLink
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.simulator import Simulator
-from tests.drone.flights import real
+from tests.support.drone.flights import real
 
 LOSS = 0.2
 _IN_REACH = 8  # motes at a time

@@ -21,9 +21,9 @@ from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.verdicts import window_start_s
 from frostline.errors import UserError
 from frostline.formats.batch import BatchName
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S
+from tests.support.drone.archive import SURVEY
 
-SURVEY = Survey("basin", 2, 10, "guided", b"key")
 PLACES = [(0.0, 0.0), (30.0, 40.0)]
 NAME = BatchName(200, 7, 0, 1)
 READING = Recovered("1-0000b4-abc", 1, 3_600.0, bytes(64), "pending", "")

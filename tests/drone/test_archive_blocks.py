@@ -18,9 +18,9 @@ from frostline.drone.numbered import Numbered, condensed, proof_by
 from frostline.errors import UserError
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.survey import HOUR_S
-from tests.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
 from tests.support.commands import frostline
-from tests.watch.watching import Watched
+from tests.support.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
+from tests.support.watch.watching import Watched
 
 
 @pytest.fixture

@@ -13,12 +13,12 @@ from frostline.drone.archive.file import awaits_upgrade
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
 from frostline.drone.sorties import read_paused
 from frostline.formats.survey_file import read_survey
-from tests.drone.archives import spoil, told
-from tests.drone.flights import EARLIER
-from tests.drone.teams import values_in
-from tests.drone.test_earlier_archives import assert_has, files_in
-from tests.drone.test_merge import in_every_order
 from tests.support.commands import frostline
+from tests.support.drone.archives import spoil, told
+from tests.support.drone.earlier_archives import assert_has, files_in
+from tests.support.drone.flights import EARLIER
+from tests.support.drone.merge import in_every_order
+from tests.support.drone.teams import values_in
 
 pytestmark = pytest.mark.slow
 

@@ -6,12 +6,11 @@ from benchmarks.pages import Page, answer_file
 from frostline.drone.decode import decode
 from frostline.formats import page_log
 from frostline.formats.answer import Answer, FlightId, pack_answer
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import HOUR_S
 from tests.support.bench import SIX
+from tests.support.drone.copies import SURVEY
 from tests.support.seasons_on_a_desk import started
 from tests.support.stored import address_of
-
-SURVEY = Survey("bench", 6, 2, "guided", bytes(32))
 
 
 def test_a_mote_that_has_only_the_first_batch_of_a_page_hides_none_that_copies_have() -> None:

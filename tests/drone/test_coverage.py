@@ -8,7 +8,7 @@ import pytest
 
 from frostline.drone.coverage import Cover, CoverChain, name_spans, quorum_horizon_s, spans_of
 from frostline.formats.survey import HOUR_S
-from tests.drone.synthetic import SURVEY
+from tests.support.drone.synthetic import SURVEY
 
 
 def complete_hours(*flights: tuple[float, float]) -> list[tuple[int, int]]:

@@ -7,7 +7,7 @@ import pytest
 from frostline.drone.archive.tables import PAGE_BYTES
 from frostline.drone.collector import Collector
 from frostline.drone.visit_client import VisitFailed
-from tests.drone.teams import Teams, blank, page_of
+from tests.support.drone.teams import Teams, blank, page_of
 
 
 @pytest.mark.parametrize("before", ["totals", "start", "rosters", "flights", "motes", "health", "landings"])

@@ -27,13 +27,13 @@ from frostline.errors import UserError
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
-from tests.drone.archives import close_early
-from tests.drone.flights import EARLIER, SURVEY, WIDTH, Basin, fly, made_up
-from tests.drone.synthetic import draw_batch
 from tests.support.commands import frostline
+from tests.support.drone.archives import close_early
+from tests.support.drone.flights import EARLIER, SURVEY, WIDTH, Basin, fly, made_up
+from tests.support.drone.synthetic import draw_batch
 from tests.support.small_mesh import contents
 from tests.support.states import with_fields
-from tests.watch.watching import PROBE, Watched, record_flight, report
+from tests.support.watch.watching import PROBE, Watched, record_flight, report
 
 pytestmark = pytest.mark.slow
 

@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.commands import told_in_json
 from tests.support.desk import Desk
-from tests.watch.watching import Watched
+from tests.support.watch.watching import Watched
 
 
 def test_a_mote_that_is_cut_off_has_no_good_link(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

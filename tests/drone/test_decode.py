@@ -7,7 +7,7 @@ import pytest
 from frostline.drone.decode import Decoded, decode
 from frostline.formats.answer import BatchState, SourceReading
 from frostline.formats.reading import describe_reading, reading_id
-from tests.drone.synthetic import (
+from tests.support.drone.synthetic import (
     SURVEY,
     answer_file,
     close_batch,

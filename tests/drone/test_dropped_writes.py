@@ -3,7 +3,7 @@
 import pytest
 
 from frostline.drone.archive.tables import PAGE_BYTES
-from tests.drone.teams import Teams, blank, page_of
+from tests.support.drone.teams import Teams, blank, page_of
 
 TWINS = "rosters", "rosters_copy"
 

@@ -11,9 +11,9 @@ from frostline.drone.archive.file import mend
 from frostline.drone.archive.tables import PAGE_BYTES
 from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
-from tests.drone.archives import close_early, told
-from tests.drone.teams import Teams, blank, page_of, values_in
-from tests.drone.test_earlier_archives import files_in
+from tests.support.drone.archives import close_early, told
+from tests.support.drone.earlier_archives import files_in
+from tests.support.drone.teams import Teams, blank, page_of, values_in
 
 pytestmark = pytest.mark.longest
 

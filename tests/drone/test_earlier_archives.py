@@ -18,9 +18,10 @@ from frostline.drone.archive import Archive, open_for_flight
 from frostline.drone.archive.file import awaits_upgrade
 from frostline.drone.archive.tables import ARCHIVE_FORMAT
 from frostline.drone.merging.merge import merge_archives
-from tests.drone.archives import SURVEY, spoil, stored, told
-from tests.drone.flights import EARLIER
 from tests.support.commands import frostline
+from tests.support.drone.archives import SURVEY, spoil, stored, told
+from tests.support.drone.earlier_archives import assert_has, files_in
+from tests.support.drone.flights import EARLIER
 
 pytestmark = pytest.mark.slow
 
@@ -34,16 +35,6 @@ def unpacked(release, folder):
 @pytest.fixture(params=["0.2.0", "0.3.0"])
 def path(request, tmp_path):
     return unpacked(request.param, tmp_path)
-
-
-def files_in(folder):
-    return {file.name: file.read_bytes() for file in folder.iterdir()}
-
-
-def assert_has(exports, then, *names):
-    for name in names:
-        old, new = rows_of(then / name), rows_of(exports / name)
-        assert sorted([row[key] for key in old[0]] for row in new) == sorted([*row.values()] for row in old)
 
 
 @pytest.mark.parametrize("then", ["with-its-log", "alone"])

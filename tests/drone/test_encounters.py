@@ -15,8 +15,8 @@ from frostline.formats.call import EXCUSED_MAX, is_call, is_excused, pack_call
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.visit import in_pieces
 from frostline.mote.visit import VisitServer
-from tests.drone.flights import SURVEY, WIDTH, is_for_shares, served_by, view_of
-from tests.drone.synthetic import draw_batch
+from tests.support.drone.flights import SURVEY, WIDTH, is_for_shares, served_by, view_of
+from tests.support.drone.synthetic import draw_batch
 
 QUORUM = range(SURVEY.quorum)
 

@@ -18,7 +18,7 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.roster import parts_of
 from frostline.sim.replayed_motes import ReplayedMotes
 from frostline.sim.simulator import Simulator
-from tests.drone.flights import Basin, Flown, fly, real
+from tests.support.drone.flights import Basin, Flown, fly, real
 from tests.support.small_mesh import MOTES, SURVEY, small_mesh
 
 pytestmark = pytest.mark.slow

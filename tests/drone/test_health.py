@@ -15,8 +15,8 @@ from frostline.formats.survey import MOTES_MAX
 from frostline.formats.visit import HealthRequest, pack_data
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
 from frostline.sim.flash import BLOCKS
-from tests.drone.flights import fly, real
 from tests.support.commands import frostline, told_in_json
+from tests.support.drone.flights import fly, real
 from tests.support.small_mesh import MOTES, small_mesh
 
 

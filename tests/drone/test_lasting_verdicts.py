@@ -7,8 +7,8 @@ from frostline.formats import page_log
 from frostline.formats.batch import BatchName
 from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import TICK_S
-from tests.drone.teams import Teams
-from tests.drone.test_page_flight import CAMP, as_of, fly_at, ids, play
+from tests.support.drone.page_flight import CAMP, as_of, fly_at, ids, play
+from tests.support.drone.teams import Teams
 from tests.support.mote_host import MoteHost
 from tests.support.statements import Field, killed_after_reports
 

@@ -10,7 +10,7 @@ from frostline.drone.flight import Flight
 from frostline.formats.answer import BatchState
 from frostline.formats.reading import reading_id
 from frostline.sim.drone_link import DroneLink
-from tests.drone.flights import (
+from tests.support.drone.flights import (
     SURVEY,
     WIDTH,
     Flown,
@@ -18,7 +18,7 @@ from tests.drone.flights import (
     is_for_shares,
     made_up,
 )
-from tests.drone.synthetic import ROWS, Batch, Held, close_batch, draw_batch, scramble, take_reading
+from tests.support.drone.synthetic import ROWS, Batch, Held, close_batch, draw_batch, scramble, take_reading
 from tests.support.known import known_bug, promised
 from tests.support.stored import MANY_BATCHES
 

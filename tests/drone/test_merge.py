@@ -5,7 +5,6 @@ import random
 import shutil
 from contextlib import suppress
 from dataclasses import replace
-from itertools import permutations
 
 import pytest
 
@@ -15,15 +14,20 @@ from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
-from tests.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
+from tests.support.drone.merge import FILE, in_every_order
 from tests.support.states import with_fields
 
 pytestmark = pytest.mark.slow
 
-FILE = "archive.sqlite"
 WINDOW_HOURS = 3
+
+
+@pytest.fixture
+def path(tmp_path):
+    return season(tmp_path / "drone" / FILE, 2)
 
 
 @pytest.fixture(autouse=True)
@@ -33,27 +37,6 @@ def with_blocks(monkeypatch):
 
 def copy_of(path, name):
     return shutil.copyfile(path, path.with_name(name))
-
-
-def in_every_order(paths, survey=SURVEY):
-    """One at a time, and all at once. Returns one of the results."""
-    results, path = [], paths[0].parents[1] / "merged" / FILE
-    for order in permutations(paths):
-        for steps in [[one] for one in order], [order]:
-            shutil.rmtree(path.parent, ignore_errors=True)
-            path.parent.mkdir()
-            for others in steps:
-                merge_archives(path, others, survey)
-            results.append(stored(path))
-    merge_archives(path, paths, survey)
-    for result in results:
-        assert result == stored(path)
-    return path
-
-
-@pytest.fixture
-def path(tmp_path):
-    return season(tmp_path / "drone" / FILE, 2)
 
 
 def test_three_teams_give_what_one_drone_would_have(path):

@@ -6,9 +6,9 @@ import pytest
 
 from frostline.drone.archive import open_archive
 from frostline.drone.archive.tables import PAGE_BYTES
-from tests.drone.teams import Teams, blank, page_of
 from tests.support.commands import frostline
-from tests.upgrade.seasons import unpack
+from tests.support.drone.teams import Teams, blank, page_of
+from tests.support.upgrade.seasons import unpack
 
 pytestmark = pytest.mark.long
 

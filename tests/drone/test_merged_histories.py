@@ -7,8 +7,8 @@ import pytest
 
 from frostline.drone.archive.tables import PAGE_BYTES
 from frostline.errors import UserError
-from tests.drone.archives import close_early
-from tests.drone.teams import Teams, blank, page_of, reports_in, values_in
+from tests.support.drone.archives import close_early
+from tests.support.drone.teams import Teams, blank, page_of, reports_in, values_in
 
 TEAMS, MOTES = "abc", range(8)
 

@@ -7,7 +7,7 @@ import pytest
 from frostline.drone import concurrent
 from frostline.drone.decode import Decoded, decode
 from frostline.formats.visit import OpenRequest
-from tests.drone.flights import kind_of_request
+from tests.support.drone.flights import kind_of_request
 from tests.support.small_mesh import MOTES, small_mesh
 
 

@@ -18,7 +18,7 @@ import pytest
 
 from frostline.drone.visit_client import BackupCheck
 from frostline.formats.survey import HOUR_S
-from tests.drone.teams import Teams
+from tests.support.drone.teams import Teams
 from tests.support.statements import after_each_commit, killed_at_commit
 
 MOTES = 10

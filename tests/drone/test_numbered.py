@@ -15,7 +15,7 @@ from frostline.formats.reading import IN_DOUBT, describe_reading, salt_of, sign_
 from frostline.mote.ports import Refused
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.watch.watching import DEPTHS, PROBE, Watched
+from tests.support.watch.watching import DEPTHS, PROBE, Watched
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")]
 

@@ -8,10 +8,10 @@ import pytest
 
 from frostline.formats.reading import salt_of, sign_reading, stamp_s_of
 from frostline.formats.survey import BLOCK_BYTES
-from tests.drone.teams import Teams
 from tests.support.boards import FIRST, SECOND, started
 from tests.support.desk import Desk
-from tests.support.stored import blocks_of
+from tests.support.drone.own_readings import misread
+from tests.support.drone.teams import Teams
 
 pytestmark = pytest.mark.long
 
@@ -67,24 +67,6 @@ def test_and_though_it_seals_more_than_a_window_after_it_was_taken(tmp_path, mon
     teams.log(12, ())
     teams.fly("a", over=[3])
     assert teams.sealed_by_s and teams.told("a")["readings"][0].state == "sealed"
-
-
-def misread(patch, host, how, offset, size, block=-1):
-    """For a while, in one block of its readings. The flash itself stays as it is."""
-    start, read = (
-        blocks_of(host.mote.state.store.readings.stream)[block] * BLOCK_BYTES + offset,
-        host.flash.read,
-    )
-
-    def read_wrongly(address, length):
-        hit = range(max(start - address, 0), min(start + size - address, length))
-        if hit and how == "error":
-            raise OSError("it cannot be read")
-        wrong = {"ones": 0xFF, "zeros": 0}
-        true = read(address, length)
-        return bytes(wrong.get(how, one ^ 0x10) if at in hit else one for at, one in enumerate(true))
-
-    patch.setattr(host.flash, "read", read_wrongly)
 
 
 def home(teams, team):

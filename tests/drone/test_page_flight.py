@@ -21,53 +21,15 @@ from frostline.formats import page_log
 from frostline.formats.limits import HOUR_S
 from frostline.formats.share import parse_share
 from frostline.formats.visit import REQUESTS, ArchivedNotice
-from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.view import MoteView
 from frostline.sim.drone_link import DroneLink
 from frostline.sim.replayed_motes import ReplayedMotes
-from frostline.sim.scenario.resolve import resolve_scenario
-from frostline.sim.simulator import Simulator
-from tests.drone.flights import Basin, fly, real
 from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger
 from tests.support.commands import frostline
-from tests.support.stub_motes import scenario
+from tests.support.drone.flights import Basin, fly, real
+from tests.support.drone.page_flight import CAMP, EVERYONE, as_of, fly_at, ids, play, sealed
 
 pytestmark = pytest.mark.slow
-
-BENCH = {"motes": 15, "neighbours": 14, "loss": 0.05, "quorum": 6, "holders": 3, "k": 15, "hours": 400}
-CAMP = {"motes": 64, "neighbours": 10, "loss": 0.1, "k": 16, "hours": 12}
-EVERYONE = range(15)
-
-
-def play(folder, hour, keys=BENCH, **more):
-    run = Simulator(
-        resolve_scenario(scenario(**keys | more), protocol=DEFAULT_PROTOCOL), folder / "run", DEFAULT_PROTOCOL
-    )
-    run.run_until(hour)
-    return run
-
-
-def fly_at(run, hour, folder, route=EVERYONE, **options):
-    run.run_until(hour)
-    flown = fly(real(run), folder, route, **options)
-    with open_archive(folder / "archive.sqlite") as archive:
-        assert_true_to_ledger(run, archive)
-    return flown
-
-
-def as_of(folder):
-    """By hour that is complete."""
-    with open_archive(folder / "archive.sqlite") as archive:
-        judged = enumerate(archive.judged())
-        return {hour: one.complete_as_of_s / HOUR_S for hour, one in judged if one.verdict == "complete"}
-
-
-def sealed(run):
-    return {entry.reading for entry in run.ledger if entry.sealed_at_s is not None}
-
-
-def ids(flown, state=None):
-    return {one.reading for one in flown.readings if state in (None, one.state)}
 
 
 def tapped(basin, tap):

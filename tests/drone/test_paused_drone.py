@@ -11,7 +11,7 @@ from frostline.drone.flight import Flight, FlightSetup
 from frostline.drone.state import SurveyState
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import OpenRequest
-from tests.drone.flights import kind_of_request
+from tests.support.drone.flights import kind_of_request
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 

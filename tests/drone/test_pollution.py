@@ -11,7 +11,7 @@ from frostline.drone.streams import pack_items
 from frostline.formats.answer import SourceReading, pack_answer, parse_answer
 from frostline.formats.page_log import UNSURE, parse_items
 from frostline.formats.reading import reading_id, sign_reading
-from tests.drone.synthetic import (
+from tests.support.drone.synthetic import (
     SURVEY,
     Batch,
     answer_file,

@@ -8,9 +8,9 @@ from frostline.formats.page_log import COPIES, PAGES, READINGS, copy_record, pac
 from frostline.formats.survey import HOUR_S
 from frostline.mote.visit import VisitServer
 from frostline.sim.replayed_motes import AnswerView
-from tests.drone import synthetic
-from tests.drone.flights import fly, served_by
-from tests.drone.test_copies import SURVEY
+from tests.support.drone import synthetic
+from tests.support.drone.copies import SURVEY
+from tests.support.drone.flights import fly, served_by
 
 
 def test_each_stream_of_an_empty_answer_is_empty() -> None:

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.drone.flights import fly, real
-from tests.drone.test_page_flight import ids, play, sealed
+from tests.support.drone.flights import fly, real
+from tests.support.drone.page_flight import ids, play, sealed
 
 STOLEN = 14
 

@@ -11,7 +11,7 @@ from frostline.drone.state.stored import from_json, to_json
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import Survey
-from tests.drone.synthetic import SURVEY
+from tests.support.drone.synthetic import SURVEY
 
 SMALL = replace(SURVEY, deployed=60)  # its quorum is 23
 

@@ -3,7 +3,7 @@
 import pytest
 
 from frostline.formats.survey_file import read_survey
-from tests.drone.teams import Teams
+from tests.support.drone.teams import Teams
 
 
 @pytest.mark.parametrize("into", ["ab", "ba"])

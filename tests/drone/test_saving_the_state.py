@@ -10,7 +10,7 @@ from frostline.drone.archive import open_archive
 from frostline.drone.archive.patches import are_in_turn, joined, patch_text
 from frostline.drone.archive.saves import Saved, saves_in, text_of
 from frostline.drone.flight import Flight
-from tests.drone.teams import Teams, blank, page_of
+from tests.support.drone.teams import Teams, blank, page_of
 from tests.support.statements import killed_after_reports
 
 TEN_YEARS = 7_300  # flights

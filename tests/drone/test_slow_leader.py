@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.drone.teams import Teams
+from tests.support.drone.teams import Teams
 
 EAST = range(5)
 

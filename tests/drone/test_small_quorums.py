@@ -12,8 +12,8 @@ from frostline.formats.reading import reading_id
 from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.mote.sizes import shape_of
 from frostline.mote.visit import VisitServer
-from tests.drone.flights import SURVEY, Flown, fly, served_by, view_of
-from tests.drone.synthetic import Batch, close_batch, draw_batch
+from tests.support.drone.flights import SURVEY, Flown, fly, served_by, view_of
+from tests.support.drone.synthetic import Batch, close_batch, draw_batch
 from tests.support.small_mesh import breaches, play_mesh
 
 SMALL = replace(SURVEY, deployed=6, readings_per_hour=6, chosen_quorum=3, holders=3)

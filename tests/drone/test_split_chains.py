@@ -2,7 +2,7 @@
 
 from frostline.drone.page_cover import coverages
 from frostline.drone.runs import Frontier, MoteLog, Run
-from tests.drone.test_archive import SURVEY
+from tests.support.drone.archive import SURVEY
 
 OLD, NEAR, FAR = ([f"{name}{number}".encode() for number in range(6)] for name in ("old", "near", "far"))
 

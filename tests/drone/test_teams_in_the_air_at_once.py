@@ -10,8 +10,8 @@ from frostline.drone.state.stored import from_json, to_json
 from frostline.drone.state.visit_names import VisitName
 from frostline.drone.visit_client import VisitClient, VisitFailed
 from frostline.formats.visit import TimeSync
-from tests.drone.teams import Teams
 from tests.support import desk
+from tests.support.drone.teams import Teams
 from tests.support.statements import (
     Killed,
     after_each_commit,

@@ -12,10 +12,10 @@ from frostline.drone.collector import Collector
 from frostline.drone.visit_client import VisitFailed
 from frostline.errors import UserError
 from frostline.formats.survey import BLOCK_BYTES
-from tests.drone.archives import spoil
-from tests.drone.teams import Teams, blank, page_of, reports_in
 from tests.support.bench import blocks_of_stream
 from tests.support.commands import frostline, told_in_json
+from tests.support.drone.archives import spoil
+from tests.support.drone.teams import Teams, blank, page_of, reports_in
 from tests.support.statements import killed_after_reports
 
 pytestmark = pytest.mark.slow

@@ -7,8 +7,8 @@ import tarfile
 import pytest
 
 from frostline.formats.survey_file import read_survey
-from tests.drone.flights import EARLIER
-from tests.drone.teams import Teams
+from tests.support.drone.flights import EARLIER
+from tests.support.drone.teams import Teams
 
 pytestmark = pytest.mark.slow
 

@@ -22,7 +22,7 @@ from frostline.formats.health import Battery
 from frostline.formats.origin import Origin
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Geography
-from tests.watch.watching import PROBE, record_flight, report
+from tests.support.watch.watching import PROBE, record_flight, report
 
 START = datetime(2026, 8, 1, 6, tzinfo=UTC)
 BARE = Survey("basin", 3, 10, "guided", bytes(32))

@@ -27,7 +27,7 @@ from frostline.formats.probe import ProbeLayout
 from frostline.formats.reading import TICK_S, reading_id, sign_reading, tick_of
 from frostline.geo.geography import Geography
 from frostline.inputs.outlines import load_outline
-from tests.drone.synthetic import SURVEY
+from tests.support.drone.synthetic import SURVEY
 from tests.support.small_mesh import contents
 
 PROBE = ProbeLayout([-0.5, 0, 0.0625, 12])

@@ -11,8 +11,8 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.decode import Recovered
 from frostline.formats.probe import ProbeLayout
-from tests.drone.synthetic import SURVEY
 from tests.support.commands import frostline
+from tests.support.drone.synthetic import SURVEY
 
 PROBE = ProbeLayout([0, 0.5, 1])
 START = datetime(2026, 3, 1, tzinfo=UTC)

@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing
 
 from frostline.csv_files import rows_of
-from tests.sites.camp import Camp
+from tests.support.sites.camp import Camp
 
 
 def test_motes_that_gave_no_reading_are_still_silent(tmp_path, monkeypatch):

@@ -12,9 +12,9 @@ from frostline.drone.archive import open_for_flight
 from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.exports.earlier import NOTE
-from tests.drone.archives import PROBE, SURVEY, add_flight, reading, season, spoil
-from tests.exports.test_selections import at, export, files_in
 from tests.support.commands import frostline
+from tests.support.drone.archives import PROBE, SURVEY, add_flight, reading, season, spoil
+from tests.support.exports.selections import at, export, files_in
 
 pytestmark = pytest.mark.slow
 

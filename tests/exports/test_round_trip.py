@@ -18,7 +18,7 @@ from frostline.inputs.loggers.profiles import Told
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
-from tests.watch.watching import DEPTHS, PROBE, Watched
+from tests.support.watch.watching import DEPTHS, PROBE, Watched
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore:GAP")]
 

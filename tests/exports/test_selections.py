@@ -19,8 +19,9 @@ from frostline.exports import bulk, cells, drafts, profiles
 from frostline.exports.boreholes import measurements_of
 from frostline.exports.metadata import SurveyMetadata
 from frostline.formats.reading import IN_DOUBT
-from tests.drone.archives import PROBE, START_S, SURVEY, add_flight, close_early, reading, season
 from tests.support.commands import frostline, told_in_json
+from tests.support.drone.archives import PROBE, SURVEY, add_flight, close_early, reading, season
+from tests.support.exports.selections import at, export, files_in
 
 
 @pytest.fixture
@@ -28,20 +29,6 @@ def path(tmp_path, monkeypatch):
     close_early(monkeypatch)
     monkeypatch.setattr(queries, "_READINGS_AT_ONCE", 50)
     return season(tmp_path / "drone" / "archive.sqlite")
-
-
-def export(path, name, *options):
-    out = path.parents[1] / name
-    frostline("export", path, "--out", out, *options)
-    return out
-
-
-def files_in(out, what=lambda file: file.read_bytes()):
-    return {str(file.relative_to(out)): what(file) for file in out.rglob("[!.]*") if file.is_file()}
-
-
-def at(hour):
-    return datetime.fromtimestamp(START_S + hour * 3600, UTC)
 
 
 @pytest.mark.parametrize("times", [("10", "30"), ("2026-01-01T10:00", "2026-01-02T08:00+02:00")])

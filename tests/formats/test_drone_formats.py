@@ -29,7 +29,7 @@ from frostline.formats.survey import SOURCES_MAX
 from frostline.formats.survey_file import read_survey, write_survey
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import LogRequest, OpenRequest, TimeSync, parse_request_frame
-from tests.drone.synthetic import SURVEY, answer_file, draw_batch
+from tests.support.drone.synthetic import SURVEY, answer_file, draw_batch
 
 KEY = SURVEY.key_of(2999)
 NAME = BatchName(0x010203, 0x04050607, 8, 9)

@@ -25,8 +25,8 @@ from frostline.formats.reading import (
 )
 from frostline.mote.notices import id_in
 from frostline.sim.flash import blank
-from tests.drone.synthetic import SURVEY
-from tests.store.chips import Logger
+from tests.support.drone.synthetic import SURVEY
+from tests.support.store.chips import Logger
 from tests.support.stored import address_of
 
 FLAGS = [0, URGENT, IN_DOUBT, URGENT | IN_DOUBT]

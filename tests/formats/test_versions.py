@@ -26,7 +26,7 @@ from frostline.mote.events import VisitRefused
 from frostline.mote.store import entry
 from frostline.mote.store.chip import _seed_at
 from frostline.mote.visit import VisitServer
-from tests.drone.flights import EARLIER, fly, served_by
+from tests.support.drone.flights import EARLIER, fly, served_by
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 

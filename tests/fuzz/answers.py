@@ -17,7 +17,8 @@ from frostline.formats.answer import (
 )
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.reading import READING_BYTES
-from tests.drone.synthetic import (
+from tests.fuzz.hostile import mutate
+from tests.support.drone.synthetic import (
     SURVEY,
     Batch,
     Held,
@@ -27,7 +28,6 @@ from tests.drone.synthetic import (
     honest_files,
     scramble,
 )
-from tests.fuzz.hostile import mutate
 from tests.support.stored import MANY_BATCHES
 
 _HOUR = 3.5

@@ -19,8 +19,8 @@ from frostline.upgrade.former_mote import PENDING, FormerMote
 from tests.fuzz.flash import _lost_blocks, _mutated, _truncated
 from tests.fuzz.hostile import run_cases
 from tests.support.mote_host import MoteHost
-from tests.upgrade.seasons import unpack
-from tests.upgrade.test_flashes import host_on
+from tests.support.upgrade.flashes import host_on
+from tests.support.upgrade.seasons import unpack
 
 SEASONS = "0.2.0-coded", "0.2.0-one-full", "0.3.0-coded"
 

@@ -17,8 +17,8 @@ from frostline.geo.false_ground import false_cells, why_not_terrain
 from frostline.geo.terrain import load_terrain
 from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
-from tests.plan.made_up_terrain import write_model
 from tests.support.commands import frostline
+from tests.support.plan.made_up_terrain import write_model
 
 pytestmark = pytest.mark.slow
 

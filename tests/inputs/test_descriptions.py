@@ -17,8 +17,8 @@ from frostline.inputs.loggers import zones
 from frostline.inputs.loggers.columns import depth_in
 from frostline.inputs.loggers.profiles import Told, read_values
 from frostline.inputs.loggers.zones import zone_named
-from tests.sites.camp import JOINED, ONE, Camp, at
 from tests.support.commands import frostline
+from tests.support.sites.camp import JOINED, ONE, Camp, at
 
 pytestmark = pytest.mark.slow
 

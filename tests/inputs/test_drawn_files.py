@@ -2,13 +2,14 @@
 
 import random
 import re
-from datetime import UTC, datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told, read_logged, read_values
 from frostline.inputs.loggers.zones import zone_named
+from tests.support.inputs.drawn_files import ZONE, read
 
 SPELLINGS = {
     "C": ["C", "°C", "Deg C", "degC", "Celsius", "deg_C", "℃", "ºC"],
@@ -18,7 +19,6 @@ SPELLINGS = {
 NAMES = ["T1", "T_2_Avg", "Therm_F_Avg", "Therm_K", "Probe C", "TempF_1", "Tg(3)", "North"]
 OTHER_UNITS = ["mV", "10^-3 V", "0.01 in", "W/m^2", "1", "%", "seconds since the last update"]
 MAKES = ["TOA5", "HOBO", "HOBO apart", "FG2", "GP5W", "RBR", "typed", "long"]
-ZONE = timezone(timedelta(hours=-9))
 
 
 class Drawn:
@@ -81,11 +81,6 @@ class Drawn:
                 rf"\S+ \S+ has several meanings, so give --dates [^.]*{self.order}[^.]*", str(error)
             )
         return read(folder, text, self.told._replace(dates=self.order))
-
-
-def read(folder, text: str, told: Told = Told(UTC)):  # noqa: B008
-    (path := folder / "logger.csv").write_text(text)
-    return read_values(path, told)
 
 
 @pytest.mark.parametrize("make", MAKES)

@@ -1,30 +1,17 @@
 """Drawn series, as loggers write them: no whole number is named, and cut ones of fixed decimals are."""
 
 from datetime import UTC, datetime, timedelta
-from itertools import accumulate, product
+from itertools import product
 from random import Random
 
 import pytest
 
 from frostline.inputs.loggers.profiles import line_of
-from tests.inputs.test_drawn_files import read
-from tests.sites.camp import ONE, Camp, table
+from tests.support.inputs.drawn_files import read
+from tests.support.inputs.last_numbers import FORMS, PADDING, walk
+from tests.support.sites.camp import ONE, Camp, table
 
 pytestmark = pytest.mark.slow
-
-PADDING = {form: f"{{:{form}}}".format for form in (".1f", ".2f", ".3f", ".3E")}
-FORMS = PADDING | {
-    "no zeros": lambda value: f"{round(value, 2):g}",
-    "Python's": lambda value: str(round(value, 2)),
-    "four digits": lambda value: f"{value:#.4g}" if abs(value) >= 1 else f"{value:.3f}",
-    "sixteenths": lambda value: f"{round(value * 16) / 16:g}",
-    "halves": lambda value: f"{round(value * 2) / 2:g}",
-    "whole": "{:.0f}".format,
-}
-
-
-def walk(rng: Random, rows: int, first: float, step: float) -> list[float]:
-    return list(accumulate((rng.gauss(0, step) for _ in range(rows - 1)), initial=first))
 
 
 def named(folder, *columns: list[str], is_long: bool = False) -> set[int]:

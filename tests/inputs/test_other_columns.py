@@ -7,8 +7,8 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told
-from tests.inputs.test_drawn_files import ZONE, read
-from tests.sites.camp import ONE, Camp
+from tests.support.inputs.drawn_files import ZONE, read
+from tests.support.sites.camp import ONE, Camp
 
 pytestmark = pytest.mark.slow
 

@@ -7,7 +7,7 @@ import pytest
 
 from frostline.inputs.loggers.profiles import Told
 from frostline.inputs.loggers.zones import zone_named
-from tests.inputs.test_drawn_files import read
+from tests.support.inputs.drawn_files import read
 
 ZONE = zone_named("Europe/Zurich")
 

@@ -7,7 +7,7 @@ import pytest
 from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told
 from frostline.inputs.loggers.zones import zone_named
-from tests.inputs.test_drawn_files import read
+from tests.support.inputs.drawn_files import read
 
 ALASKA = Told(zone_named("UTC-9"))
 TIME, TRUE = "2025-01-10 06:00", datetime(2025, 1, 10, 15, tzinfo=UTC)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.sites.camp import Camp, table
+from tests.support.sites.camp import Camp, table
 
 
 @pytest.mark.parametrize("code", [85, -888.88, -9999, 7999, -2147483648])

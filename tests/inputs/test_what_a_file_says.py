@@ -5,7 +5,7 @@ import pytest
 from frostline.errors import UserError
 from frostline.inputs.loggers.profiles import Told
 from frostline.inputs.loggers.zones import zone_named
-from tests.inputs.test_drawn_files import read
+from tests.support.inputs.drawn_files import read
 
 ROW = "2025-01-01 06:00,1"
 

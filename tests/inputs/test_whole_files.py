@@ -10,8 +10,8 @@ from random import Random
 import pytest
 
 from frostline.inputs.loggers.profiles import Told
-from tests.inputs.test_drawn_files import read
-from tests.inputs.test_last_numbers import FORMS, walk
+from tests.support.inputs.drawn_files import read
+from tests.support.inputs.last_numbers import FORMS, walk
 
 NUMBERS = FORMS | {"minus last": lambda value: f"{abs(value):.2f}{'-' * (value < 0)}"}
 TIMES = {

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.drone.test_several_polluters import decodes_despite
+from tests.support.drone.several_polluters import decodes_despite
 from tests.support.known import known_bug, promised
 
 

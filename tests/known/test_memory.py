@@ -5,8 +5,8 @@ import pytest
 from frostline.formats.waves import Offer
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.pages.rounds import PageRounds
-from tests.mote.test_schedules import traffic
 from tests.support.known import known_bug, promised
+from tests.support.mote.schedules import traffic
 from tests.support.ram_tables import held_by_waves, packed_bytes
 from tests.support.small_mesh import small_mesh
 

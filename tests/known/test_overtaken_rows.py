@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.device.test_awaited_readings import offer, refused
+from tests.support.device.awaited_readings import offer, refused
 from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.mote.test_openings import DAY_S, MANY, Sky
 from tests.support.known import known_bug, promised
+from tests.support.mote.openings import DAY_S, MANY, Sky
 
 
 @pytest.mark.slow

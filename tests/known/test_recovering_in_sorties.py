@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.device.test_recovering_twice import desk, lose_the_archive, recovers, wipe
+from tests.support.device.recovering_twice import desk, lose_the_archive, recovers, wipe
 from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 

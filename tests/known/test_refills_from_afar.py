@@ -2,8 +2,9 @@
 
 import pytest
 
-from tests.mote.test_far_refills import forget_stripes, refills, three_stripes
 from tests.support.known import known_bug, promised
+from tests.support.mote.far_refills import forget_stripes, refills
+from tests.support.mote.scale import three_stripes
 
 __all__ = ["forget_stripes", "three_stripes"]
 

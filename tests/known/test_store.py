@@ -6,8 +6,8 @@ import pytest
 
 from frostline.formats.limits import HOUR_S
 from frostline.mote.store.store import NoRoom
-from tests.store.desk import Desk
 from tests.support.known import known_bug, promised
+from tests.support.store.desk import Desk
 
 
 @pytest.mark.slow

@@ -13,6 +13,7 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.testbed.live import LiveMesh
 from tests.support.commands import assert_one_line, frostline, program, told_in_json
+from tests.support.live.flying import assert_promises_kept
 from tests.support.live_mesh import kill, live_mesh
 from tests.support.stub_motes import rows
 
@@ -94,12 +95,6 @@ def test_a_roll_call_outlasts_a_kill_and_lets_sealing_resume(tmp_path: Path) -> 
     assert [row["roll_call"] for row in rows(tmp_path, "flights.csv")] == ["1", "0", "0"]
     assert [row["retire"].split() for row in rows(tmp_path, "flights.csv")] == [[*map(str, lost[:4])], [], []]
     assert_promises_kept(mesh)
-
-
-def assert_promises_kept(mesh: LiveMesh) -> None:
-    findings = told_in_json("check", mesh.run, "--jobs", 1)
-    assert findings["kept"], findings
-    assert [promise["verdict"] for promise in findings["promises"][:4]] == ["kept"] * 4
 
 
 @pytest.mark.long

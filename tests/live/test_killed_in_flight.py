@@ -6,9 +6,9 @@ import signal
 import pytest
 
 from frostline.testbed.live.transport import LiveTransport
-from tests.live.test_flying import assert_promises_kept
-from tests.live.test_sleeping_radios import bench
 from tests.support.commands import told_in_json
+from tests.support.live.flying import assert_promises_kept
+from tests.support.live.sleeping_radios import bench
 from tests.support.live_mesh import live_mesh, processes_of
 from tests.support.process_rig import state_of, wait_until
 from tests.support.stub_motes import rows

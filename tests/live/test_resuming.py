@@ -26,10 +26,10 @@ from frostline.record.run_folder import RunFolder
 from frostline.testbed.live import LiveMesh, NotAccepted
 from frostline.testbed.live.control import socket_address
 from frostline.testbed.live.folder import Checkpoint, read_checkpoint, save_checkpoint
-from tests.cli.test_conveniences import contents
 from tests.support.commands import assert_one_line, frostline, program, told_in_json
 from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
+from tests.support.small_mesh import contents
 from tests.support.stub_motes import rows, write_toy
 
 pytestmark = pytest.mark.slow

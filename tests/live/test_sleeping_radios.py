@@ -11,23 +11,14 @@ from frostline.errors import UserError
 from frostline.record.events import FaultBegan
 from frostline.record.log import EVENTS, EventLog
 from frostline.testbed.live import NotAccepted
-from tests.live.test_flying import assert_promises_kept
 from tests.support.commands import told_in_json
+from tests.support.live.flying import assert_promises_kept
+from tests.support.live.sleeping_radios import bench
 from tests.support.live_mesh import kill, live_mesh, processes_of
 from tests.support.process_rig import state_of, wait_until
 from tests.support.stub_motes import rows
 
 pytestmark = pytest.mark.slow
-
-
-def bench(model: str) -> dict[str, object]:
-    return {
-        "motes": 8,
-        "k": 6,
-        "quorum": 3,
-        "holders": 3,
-        "radio": {"neighbours": 7, "loss": 0.05, "model": model, "link_layer": "csl"},
-    }
 
 
 @pytest.mark.long

@@ -18,11 +18,11 @@ import frostline
 from frostline.errors import UserError
 from frostline.formats.version import NewerFormat
 from frostline.testbed.live import LiveMesh, NotAccepted, control
-from tests.cli.test_conveniences import contents
-from tests.live.test_flying import assert_promises_kept
 from tests.support.commands import program, told_in_json
+from tests.support.live.flying import assert_promises_kept
 from tests.support.live_mesh import live_mesh
 from tests.support.process_rig import GIVE_UP_S, state_of, wait_until
+from tests.support.small_mesh import contents
 from tests.support.stub_motes import rows, write_toy
 
 pytestmark = pytest.mark.slow

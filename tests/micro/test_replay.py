@@ -9,17 +9,13 @@ from frostline.testbed.traces import records
 from frostline.testbed.traces.recorder import Recorder
 from micro.interpreter import REPLAY, under_cpython, under_micropython
 from tests.micro.store_mote import StoreMote
+from tests.support.micro.replay import records_of
 from tests.support.stub_motes import simulator
 
 pytestmark = pytest.mark.usefixtures("micropython")
 
 HEAP_KB = 320
 YEAR_HOURS = 8_760
-
-
-def records_of(trace, kind):
-    with trace.open("rb") as file:
-        return [record for record in iter(lambda: records.read(file), ()) if record[0] == kind]
 
 
 @pytest.mark.long

@@ -14,8 +14,8 @@ from frostline.formats.reading import tick_of
 from micro import sources
 from micro.host import wire
 from micro.interpreter import under_micropython
-from tests.device.test_asleep import exported, seal
 from tests.support.bench import wait_until
+from tests.support.device.asleep import exported, seal
 from tests.support.sleeping_bench import SleepingBench
 
 pytestmark = pytest.mark.long

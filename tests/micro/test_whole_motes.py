@@ -13,8 +13,8 @@ import pytest
 from frostline.mote.events import DamageFound, FlashFailed, KeyChanged, RoundDecided, RoundJoined
 from frostline.testbed.traces import records
 from micro.interpreter import REPLAY, WHOLE_HEAP_KB, Failed, under_cpython, under_micropython
-from tests.micro.hard_life import YEAR_HOURS, record
-from tests.micro.test_replay import records_of
+from tests.support.micro.hard_life import YEAR_HOURS, record
+from tests.support.micro.replay import records_of
 
 
 @pytest.mark.long

@@ -9,11 +9,11 @@ from frostline.formats.reading import is_marked_in_doubt
 from frostline.formats.visit import DOUBTS_NOTICE
 from frostline.mote.events import DamageFound, RepairStarted
 from frostline.mote.ports import Refused
-from frostline.sim.flash import MemoryFlash, deployed
-from tests.mote.test_source import PartlyUnreadable
-from tests.store.chips import BadFlash
+from frostline.sim.flash import deployed
+from tests.support.mote.bad_blocks import Worn
+from tests.support.mote.source import PartlyUnreadable
 from tests.support.mote_host import MoteHost
-from tests.support.small_mesh import fail
+from tests.support.store.chips import BadFlash
 from tests.support.stored import (
     address_of,
     blocks_of,
@@ -24,16 +24,6 @@ from tests.support.stored import (
     vote_in,
     write_blocks,
 )
-
-
-class Worn(MemoryFlash):
-    worn = ()
-
-    def program(self, offset, data):
-        (fail if offset // BLOCK_BYTES in self.worn else super().program)(offset, data)
-
-    def erase(self, block):
-        (fail if block in self.worn else super().erase)(block)
 
 
 def test_it_logs_on_though_the_last_free_block_and_one_of_the_registers_wear_out():

@@ -12,11 +12,12 @@ from frostline.formats.survey import Survey
 from frostline.mote.ports import Refused
 from frostline.mote.store.readings import age_s
 from frostline.mote.store.store import NoRoom
-from tests.store.desk import Desk
 from tests.support.bench import SIX
+from tests.support.mote.evidence import fill_with_pages, has_room_for_a_page
 from tests.support.mote_host import MARGIN_S, MoteHost, fetch_from
 from tests.support.seasons_on_a_desk import started
-from tests.support.stored import MANY_BATCHES, SUM, blocks_of, lose, pages_on, registers_of, store_page
+from tests.support.store.desk import Desk
+from tests.support.stored import SUM, blocks_of, lose, pages_on, registers_of, store_page
 
 SHORT = Survey("short", 4, 60, "guided", bytes(32), 6, 3, 2).config_of(0)
 
@@ -95,18 +96,6 @@ def play_laps(season, minutes):
             season.restart(rng.choice([1, 30, 900]))
         assert len(season.taken) > before + 200
     assert season.taken - set(season.host.pending()) and season.pages.keys() - pages_on(season.host.mote)
-
-
-def fill_with_pages(host):
-    with pytest.raises(NoRoom):
-        for tick in range(1, 100):
-            store_page(host.mote, RoundName(tick, 0), MANY_BATCHES)
-
-
-def has_room_for_a_page(host):
-    with suppress(NoRoom):
-        return bool(store_page(host.mote, RoundName(1_000, 0), MANY_BATCHES))
-    return False
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ from frostline.formats.frames import CopyRequest, RoundName
 from frostline.formats.limits import HOUR_S
 from frostline.mote.events import RepairStarted
 from frostline.mote.store.holdings import Holdings
-from tests.mote.test_refill_frames import repairing
+from tests.support.mote.refill_frames import repairing
 from tests.support.small_mesh import fail
 from tests.support.stored import store_page
 

@@ -17,11 +17,11 @@ from frostline.mote.store.pages import SHARE_BYTES_MAX
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom
 from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
-from tests.mote.test_evidence import fill_with_pages, has_room_for_a_page
-from tests.store.desk import Desk
 from tests.support.bench import SIX
 from tests.support.known import known_bug, promised
+from tests.support.mote.evidence import fill_with_pages, has_room_for_a_page
 from tests.support.seasons_on_a_desk import share_sealed, started
+from tests.support.store.desk import Desk
 
 K = 800
 

@@ -18,7 +18,7 @@ from frostline.formats.survey import MoteConfig
 from frostline.mote.mote import Mote
 from frostline.mote.ports import Flash
 from frostline.sim.simulator import Simulator
-from tests.mote.test_seasons import BASIN, STORM
+from tests.support.mote.seasons import BASIN, STORM
 from tests.support.small_mesh import breaches, play_mesh
 
 pytestmark = pytest.mark.long

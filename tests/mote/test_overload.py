@@ -7,8 +7,8 @@ import pytest
 
 from frostline.csv_files import write_rows
 from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
-from tests.mote.test_schedules import traffic
 from tests.support.known import known_bug, promised
+from tests.support.mote.schedules import traffic
 from tests.support.small_mesh import play_mesh
 
 

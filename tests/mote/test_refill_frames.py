@@ -16,28 +16,15 @@ from frostline.formats.hops import FRAGMENTS_MAX, Fragment
 from frostline.formats.page_log import COPY
 from frostline.formats.reading import TICK_S
 from frostline.mote.link.mac import Parcel
-from frostline.sim.flash import MemoryFlash
+from tests.support.mote.refill_frames import ENTRY, PEERS, give, repairing
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
     wait_for,
 )
-from tests.support.small_mesh import SURVEY, FailingFlash, fail
+from tests.support.small_mesh import SURVEY, fail
 from tests.support.stored import pages_on, store_page
 
 pytestmark = pytest.mark.slow
-
-PEERS = 1, 2, 3
-ENTRY = RoundName(1, 0)
-
-
-def repairing() -> MoteHost:
-    """A wiped mote that has just sent its first request."""
-    host = MoteHost(FailingFlash(MemoryFlash(), "erase"))
-    while not host.said(CopyRequest):
-        for peer in PEERS:
-            host.hear(peer, Hello(0, 0, ()))
-        host.wait(2)
-    return host
 
 
 def has_nothing(host: MoteHost) -> None:
@@ -52,11 +39,6 @@ def offer_a_page(host: MoteHost) -> list[Copy]:
     store_page(peer.mote, ENTRY, 4)
     peer.hear(0, request)
     return peer.said(Copy)
-
-
-def give(host: MoteHost, copies: list[Copy]) -> None:
-    for copy in copies:
-        host.hear(host.said(CopyRequest)[-1].to, copy)
 
 
 def test_a_flash_error_is_counted_and_only_puts_a_refill_off() -> None:

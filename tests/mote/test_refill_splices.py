@@ -8,7 +8,7 @@ from frostline.formats.frames import Copy, CopyRequest
 from frostline.formats.share import pack_shares
 from frostline.mote.refill.serving import PIECES_AT_ONCE
 from frostline.mote.store.pages import SHARE_BYTES_MAX
-from tests.mote.test_refill_frames import ENTRY, give, repairing
+from tests.support.mote.refill_frames import ENTRY, give, repairing
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
 

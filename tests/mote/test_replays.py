@@ -11,16 +11,15 @@ import pytest
 from frostline.drone.dump import Drone
 from frostline.drone.visit_client import probe_for
 from frostline.formats.call import ANSWER, pack_call
-from frostline.formats.exchange import Exchange
 from frostline.formats.frames import RosterRequest
 from frostline.formats.survey import FRAMES_PER_HOUR, HOUR_S
-from frostline.formats.version import FORMAT
-from frostline.formats.visit import STAMP_S, FreshnessRequest, LogRequest, OpenRequest
+from frostline.formats.visit import STAMP_S, LogRequest, OpenRequest
 from frostline.mote.link.timed_orders import Outcome
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.time.clock import GAP_S
-from tests.drone.flights import kind_of_request
-from tests.mote.test_serving import stocked, traced
+from tests.support.drone.flights import kind_of_request
+from tests.support.mote.replays import open_a_visit
+from tests.support.mote.serving import stocked, traced
 from tests.support.mote_host import MoteHost, call_on
 from tests.support.scripted_round import tell, wave
 from tests.support.small_mesh import SURVEY
@@ -33,13 +32,6 @@ def record_a_visit(host: MoteHost) -> list[bytes]:
     trace: list[bytes] = []
     assert call_on(traced(host.ask, trace), host.config, host.clock_s)
     return trace
-
-
-def open_a_visit(host: MoteHost, nonce: bytes = bytes(8)) -> Exchange:
-    """A request that the drone could send next."""
-    key = host.config.own_key
-    assert host.ask(Exchange(key, b"", OpenRequest(FORMAT, nonce)).request_frame(0))
-    return Exchange(key, host.mote._visit_server._challenge, FreshnessRequest())
 
 
 @pytest.mark.parametrize("later_s", [0, 60, HOUR_S])

@@ -7,7 +7,7 @@ import pytest
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
 from frostline.sim.flash import BLOCKS, MemoryFlash, Snapshot, deployed, snapshot_of
-from tests.mote.test_losing_blocks import Life
+from tests.support.mote.losing_blocks import Life
 from tests.support.mote_host import MoteHost
 from tests.support.stored import blocks_of, horizon_among_sound_s, pages_on, vote_in
 

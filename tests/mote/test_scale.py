@@ -13,16 +13,17 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote import sizes
 from frostline.mote.shape_search import best_shape
 from frostline.sim.simulator import Simulator
-from tests.drone.flights import fly, real
-from tests.mote.test_schedules import traffic
-from tests.store.test_thin_mote import accepted, home
+from tests.support.drone.flights import fly, real
+from tests.support.mote.scale import STRIPED, batches_on, three_stripes
+from tests.support.mote.schedules import traffic
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, breaches, play_mesh, small_mesh
-from tests.support.stored import pages_on
+from tests.support.store.thin_mote import accepted, home
+
+__all__ = ["three_stripes"]  # a fixture
 
 pytestmark = pytest.mark.slow
 
-STRIPED = {"motes": 300, "k": 135}
 STORM = [
     {"at": 0.45, "kind": "crash", "fraction": 0.03, "until": 0.47},
     {"at": 1.0, "kind": "rollback", "fraction": 0.03, "to": 0.3, "until": 1.1},
@@ -32,18 +33,8 @@ STORM = [
 ]
 
 
-@pytest.fixture(autouse=True)
-def three_stripes(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 45)
-    monkeypatch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
-
-
 def sealed_hours(simulator: Simulator) -> set[int]:
     return {int(entry.sealed_at_s // HOUR_S) for entry in simulator.ledger if entry.sealed_at_s}
-
-
-def batches_on(simulator: Simulator, mote: int) -> set:
-    return pages_on(simulator.mesh.cores[mote])
 
 
 @pytest.mark.long

@@ -5,7 +5,6 @@ and the busiest source dies some hours later. The seed draws who is hit, and whe
 """
 
 from collections import Counter
-from collections.abc import Iterator
 from math import inf
 from pathlib import Path
 from random import Random
@@ -16,29 +15,16 @@ from frostline.audit.check import check_run
 from frostline.formats.limits import HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.support.commands import frostline
+from tests.support.mote.schedules import Offers, one_source, traffic
 from tests.support.small_mesh import play_mesh
 
 MOTES = 12
 DEEP = 11  # readings in a profile of 180 thermistors
-Offers = Iterator[tuple[float, int]]  # the hour and the mote
 
 
 def all_at_once(every: float, hours: float, first: float, rows: int = 1) -> Offers:
     for turn in range(int((hours - first) / every) + 1):
         yield from ((first + turn * every, mote) for mote in range(MOTES) for _ in range(rows))
-
-
-def one_source(per_hour: int, hours: float, source: int = 0) -> Offers:
-    return ((number / per_hour, source) for number in range(per_hour, int(hours * per_hour)))
-
-
-def traffic(folder: Path, offers, length: int = 64) -> dict[str, str]:
-    rng = Random(0)
-    rows = (
-        f"{at:.6f},{mote},{rng.randbytes(length).ljust(64, bytes(1)).hex()}\n" for at, mote in sorted(offers)
-    )
-    (folder / "readings.csv").write_text("at,mote,payload\n" + "".join(rows))
-    return {"readings": str(folder / "readings.csv")}
 
 
 def logging(every: str, visited: str = "2days", thermistors: int = 18, each: int = 1) -> tuple[object, ...]:

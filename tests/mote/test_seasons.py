@@ -8,16 +8,9 @@ from frostline.audit.check import check_run
 from frostline.drone.decode import decode
 from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import protocol_names
+from tests.support.mote.seasons import BASIN, STORM
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, breaches, contents, play_mesh, small_mesh
-
-BASIN = {"motes": 200, "k": 60, "neighbours": 10}
-STORM = [
-    {"at": 0.45, "kind": "crash", "fraction": 0.1, "until": 0.47},
-    {"at": 0.9, "kind": "rollback", "fraction": 0.1, "to": 0.3, "until": 1.0},
-    {"at": 1.2, "kind": "skew", "fraction": 0.1, "hours": 100},
-    {"at": 1.3, "kind": "echo", "until": 2, "chance": 0.2, "delay": 0.1},
-]
 
 pytestmark = [pytest.mark.slow, pytest.mark.parametrize("protocol", protocol_names())]
 

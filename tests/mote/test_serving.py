@@ -1,7 +1,6 @@
 """The mote's side of a visit: what it answers, to whom, and what a frame that comes late or twice can do."""
 
 import random
-from collections.abc import Callable
 from functools import partial
 
 import pytest
@@ -16,26 +15,12 @@ from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.formats.version import FORMAT
 from frostline.formats.visit import FreshnessRequest, LogRequest, OpenRequest, TimeSync
 from frostline.sim.drone_link import DroneLink
-from tests.drone.flights import kind_of_request
+from tests.support.drone.flights import kind_of_request
+from tests.support.mote.serving import stocked, traced
 from tests.support.mote_host import TESTBED_VALID_S, MoteHost, call_on
 from tests.support.small_mesh import SURVEY, FailingFlash
 from tests.support.states import state_of
 from tests.support.stored import rot, store_page
-
-Ask = Callable[[bytes], list[bytes]]
-
-
-def stocked(rounds: int, batches: int = 1) -> MoteHost:
-    """The rounds' names are as long as names can be."""
-    host = MoteHost()
-    for nonce in range((1 << 32) - rounds, 1 << 32):
-        store_page(host.mote, RoundName(1 << 23, nonce), batches)
-    host.wait(5)
-    return host
-
-
-def traced(ask: Ask, trace: list[bytes]) -> Ask:
-    return lambda frame: trace.append(frame) or ask(frame)
 
 
 def test_a_lost_frame_costs_only_itself_again() -> None:

@@ -1,7 +1,6 @@
 """A reading from its submission to its final state (promise 3), on a lone mote."""
 
 import random
-from collections.abc import Collection
 
 import pytest
 
@@ -10,6 +9,7 @@ from frostline.mote.events import FlashFailed, ReadingRefused
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.sim.flash import MemoryFlash, deployed
+from tests.support.mote.source import PartlyUnreadable
 from tests.support.mote_host import MARGIN_S, MoteHost
 from tests.support.small_mesh import FailingFlash, fail
 from tests.support.stored import address_of, held, pending_on, seal_all
@@ -88,17 +88,6 @@ def test_nothing_is_erased_on_a_failing_flash(host: MoteHost) -> None:
     assert MoteHost(MemoryFlash(snapshot), host.clock_s + 1).erased_for_room()[0] == reading
     host = MoteHost(FailingFlash(MemoryFlash(snapshot), "program"), host.clock_s)
     assert not host.erased_for_room() and held(host)[reading] is False
-
-
-class PartlyUnreadable(MemoryFlash):
-    """Reads that begin at these addresses fail."""
-
-    failing: Collection[int] = ()
-
-    def read(self, offset: int, size: int) -> bytes:
-        if offset in self.failing:
-            raise OSError("Input/output error")
-        return super().read(offset, size)
 
 
 def test_a_reading_that_cannot_be_read_is_erased_only_once_it_can_be() -> None:

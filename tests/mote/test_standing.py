@@ -8,12 +8,12 @@ from frostline.formats.survey import HOUR_S, WINDOW_S
 from frostline.formats.waves import Report
 from frostline.mote.roster import digest_of, parts_of
 from frostline.sim.flash import MemoryFlash
+from tests.support.mote.standing import WITHOUT_ANOTHER
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import answer_for, has_voted, joined, marks_of, report_of, serve, told
 from tests.support.small_mesh import MOTES, SURVEY, FailingFlash
 from tests.support.stored import horizon_among_sound_s, rot, vote_in
 
-WITHOUT_ANOTHER = Roster.of(1, range(MOTES - 1), MOTES)
 RIVAL = Roster.of(1, range(MOTES - 2), MOTES)  # as a backup of the drone's record might make it
 
 

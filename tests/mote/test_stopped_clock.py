@@ -7,8 +7,8 @@ import pytest
 
 from frostline.formats.limits import HOUR_S
 from frostline.mote.mote import Mote
-from tests.mote.test_schedules import traffic
 from tests.support.known import known_bug, promised
+from tests.support.mote.schedules import traffic
 from tests.support.small_mesh import breaches, small_mesh
 from tests.support.stages import is_owner, stage_of
 

@@ -12,7 +12,6 @@ from frostline.mote.events import TwinFound
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.flash import deployed
 from tests.mote.pages.test_page_links import Seven
-from tests.store.chips import BadFlash
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
     CHILD,
@@ -29,6 +28,7 @@ from tests.support.scripted_round import (
 )
 from tests.support.small_mesh import fail
 from tests.support.stages import branch_of
+from tests.support.store.chips import BadFlash
 
 pytestmark = pytest.mark.slow
 

@@ -11,7 +11,7 @@ from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.visits import longest_visit_s
 from frostline.routes.missions import write_mission
-from tests.plan.made_up_terrain import ridge, write_model
+from tests.support.plan.made_up_terrain import ridge, write_model
 
 pytestmark = pytest.mark.slow
 

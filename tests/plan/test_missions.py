@@ -14,7 +14,7 @@ from frostline.geo.terrain import load_terrain
 from frostline.inputs.layouts import load_route
 from frostline.routes.mission_files import Command
 from frostline.routes.missions import Mission, write_mission
-from tests.plan.made_up_terrain import ridge, write_model
+from tests.support.plan.made_up_terrain import ridge, write_model
 
 pytestmark = pytest.mark.slow
 

@@ -9,9 +9,9 @@ from frostline.errors import UserError
 from frostline.geo.terrain import load_terrain
 from frostline.plan.proposal import Options, read_proposal
 from frostline.routes.missions import Mission, mission_text
-from tests.plan.made_up_terrain import write_model
-from tests.plan.test_terrain import BOUNDS_M, HERE, terrain_of
 from tests.support.commands import frostline
+from tests.support.plan.made_up_terrain import write_model
+from tests.support.plan.terrain import BOUNDS_M, HERE, terrain_of
 
 pytestmark = pytest.mark.slow
 

@@ -24,8 +24,8 @@ from frostline.record.processor import estimated_bytecodes
 from frostline.sim.scenario.placement import links_within
 from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
 from frostline.sim.scenario.resolved import Basin
-from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline
+from tests.support.report.browser import PHONE_PX, opened
 from tests.support.stub_motes import scenario, write_toy
 
 pytestmark = pytest.mark.slow

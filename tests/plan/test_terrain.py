@@ -12,7 +12,6 @@ from scipy.special import fresnel
 
 from frostline.csv_files import write_rows
 from frostline.errors import UserError
-from frostline.formats.origin import Origin
 from frostline.geo import terrain as terrain_module
 from frostline.geo.terrain import load_terrain
 from frostline.inputs.outlines import load_outline
@@ -21,26 +20,14 @@ from frostline.plan.flights import Drone, Flights
 from frostline.plan.proposal import Options, read_proposal
 from frostline.plan.radio import Radio, shortened_by
 from frostline.routes.clearance import SLACK_M
-from tests.plan.made_up_terrain import heights_in, ridge, write_model
-from tests.report.browser import PHONE_PX, opened
 from tests.support.commands import frostline, told_in_json
+from tests.support.plan.made_up_terrain import heights_in, ridge, write_model
+from tests.support.plan.terrain import BOUNDS_M, HERE, QUICKLY, terrain_of, two_rows
+from tests.support.report.browser import PHONE_PX, opened
 
 pytestmark = pytest.mark.slow
 
 CIRQUE = Path(__file__).parents[2] / "scenarios" / "cirque.geojson"
-HERE = Origin.at(10.75, 46.8)
-BOUNDS_M = -500, -500, 500, 500
-QUICKLY = "--radio", "ideal", "--hours", 2, "--tries", 0, "--jobs", 1
-
-
-def terrain_of(folder: Path, ground, **options):
-    return load_terrain(write_model(folder / "dem.tif", HERE, ground, 700, **options), HERE, BOUNDS_M)
-
-
-def two_rows(folder: Path) -> Path:
-    """Of six motes each, which cross a ridge at x = 250."""
-    write_rows(folder / "site.csv", "id,x,y", [(n, 100 * (n // 2), 60 * (n % 2)) for n in range(12)])
-    return folder / "site.csv"
 
 
 @pytest.fixture(scope="module")

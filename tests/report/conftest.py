@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from frostline.report.run_report import RunReport
-from tests.report.runs import simulate
+from tests.support.report.runs import simulate
 
 
 @pytest.fixture(scope="session")

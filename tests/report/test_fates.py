@@ -9,7 +9,7 @@ from frostline.assessment.fates import fates_of, headline
 from frostline.assessment.states import Fate, tally
 from frostline.audit.history import History
 from frostline.audit.record import FlightRow
-from tests.report.test_pending import MOTES, OLD, STRIP, fault
+from tests.support.report.pending import MOTES, OLD, STRIP, fault
 
 SEALED = OLD._replace(sealed_at=6)
 THIRTY_LEFT = {"ledger": [SEALED], "faults": fault("destroy", range(MOTES - 30))}

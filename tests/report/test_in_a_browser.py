@@ -7,9 +7,9 @@ from selenium.webdriver import ActionChains, Keys
 
 from frostline.drone.archive import open_archive
 from frostline.report.run_report import RunReport
-from tests.report.browser import DESK_PX, PHONE_PX, Page, opened
-from tests.report.runs import FROZEN, MOTES, SLID, simulate
 from tests.support.commands import frostline
+from tests.support.report.browser import DESK_PX, PHONE_PX, Page, opened
+from tests.support.report.runs import FROZEN, MOTES, SLID, simulate
 from tests.support.stub_motes import write_toy
 
 pytestmark = pytest.mark.slow

@@ -1,6 +1,5 @@
 """Each cause of a wait, on records written by hand: a strip of 120 motes with a quorum of 25."""
 
-import math
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,7 +10,6 @@ from frostline.assessment.reasons import last_reasons
 from frostline.assessment.states import Cause
 from frostline.audit.history import History
 from frostline.audit.necks import binding_necks
-from frostline.audit.record import FaultRow, LedgerRow
 from frostline.mote.events import (
     ClockGap,
     FlashFailed,
@@ -22,16 +20,9 @@ from frostline.mote.events import (
     RoundLeft,
 )
 from frostline.report.run_report import RunReport
-from tests.audit.records import roll_call, strip
-from tests.report.runs import simulate
-
-MOTES, K, HOURS = 120, 21, 10
-OLD = LedgerRow(5, 0, b"", "accepted", "old", math.inf, math.inf)
-STRIP = strip(MOTES, HOURS, [OLD])
-
-
-def fault(kind: str, motes: range, until: float = math.inf) -> list[FaultRow]:
-    return [FaultRow(kind, 5.5, until, 0, 0, list(motes))]
+from tests.support.audit.records import roll_call
+from tests.support.report.pending import MOTES, OLD, STRIP, K, fault
+from tests.support.report.runs import simulate
 
 
 @pytest.mark.parametrize(

@@ -19,8 +19,8 @@ from frostline.record.processor import estimated_bytecodes
 from frostline.report.charts import SHARE, Axis, Chart, Curve
 from frostline.report.flights import summarise_flight
 from frostline.report.run_report import RunReport
-from tests.report.runs import simulate
 from tests.support.commands import assert_one_line, frostline, program, told_in_json
+from tests.support.report.runs import simulate
 from tests.support.small_mesh import play_mesh, rewrite_rows
 
 pytestmark = pytest.mark.slow

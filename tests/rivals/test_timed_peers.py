@@ -9,7 +9,7 @@ from frostline.formats.cc2420 import TICKS_PER_S
 from frostline.mote.link.timed_orders import Outcome, TimedOrder
 from frostline.rivals.timed.clock import SteadyClock
 from frostline.sim.air import ImpossibleOrder
-from tests.rivals.test_tsch import unsealed_before
+from tests.support.rivals.tsch import unsealed_before
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 
 BOARD = {"shadowing": "rough", "model": "board"}

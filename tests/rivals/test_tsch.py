@@ -4,16 +4,10 @@ from pathlib import Path
 
 from frostline.csv_files import rows_of
 from frostline.rivals.tsch.frames import LinkAck, open_ack
+from tests.support.rivals.tsch import unsealed_before
 from tests.support.small_mesh import MOTES, breaches, play_mesh
 
 RADIO = {"neighbours": 8, "loss": 0.1, "link_layer": "tsch"}
-
-
-def unsealed_before(run: Path, hour: float) -> list[str]:
-    readings = [row for row in rows_of(run / "ledger.csv") if row["outcome"] == "accepted"]
-    early = [row for row in readings if float(row["at"]) < hour]
-    assert early
-    return [row["at"] for row in early if not row["sealed_at"]]
 
 
 def test_it_seals_asleep_and_every_mote_answers_the_drone(tmp_path: Path) -> None:

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.sites.camp import ONE, Camp
+from tests.support.sites.camp import ONE, Camp
 
 
 @pytest.fixture

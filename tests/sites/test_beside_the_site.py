@@ -4,8 +4,8 @@ import pytest
 
 from frostline.analysis import SurveyWarning
 from frostline.inputs.loggers.profiles import read_profiles
-from tests.sites.camp import ONE, Camp, iso, table
-from tests.watch.watching import Watched
+from tests.support.sites.camp import ONE, Camp, iso, table
+from tests.support.watch.watching import Watched
 
 
 @pytest.mark.parametrize(("taken_until", "left"), [(23, {"0": 41, "2": 5}), (25, {"2": 5})])

@@ -9,9 +9,9 @@ from frostline.analysis import SurveyWarning, load
 from frostline.device.sensor import Sensor
 from frostline.errors import UserError
 from frostline.sites.site_file import read_site
-from tests.sites.camp import ONE, Camp, Killed, at, iso, table
 from tests.support.bench import SIX, Bench
 from tests.support.commands import PROGRAM, frostline
+from tests.support.sites.camp import ONE, Camp, Killed, at, iso, table
 
 DEPTHS = [number / 2 for number in range(64)]
 DEEP = ONE.replace("[0, 0.5, 2]", str(DEPTHS))

@@ -9,8 +9,8 @@ import pandas as pd
 import pytest
 
 from frostline.errors import UserError
-from tests.sites.camp import ABOUT, ONE, at, iso, table
 from tests.support.commands import PROGRAM
+from tests.support.sites.camp import ABOUT, ONE, at, iso, table
 
 pytestmark = pytest.mark.filterwarnings("ignore:Missing pyRSKtools")
 CORRECTED = [[1.15, -0.00005, np.nan], [np.nan, 2, 3], [-12.445, 2, 3]]

@@ -10,8 +10,8 @@ from frostline.analysis import SurveyWarning, load
 from frostline.drone.archive import open_archive
 from frostline.formats import numbers
 from frostline.formats.reading import IN_DOUBT
-from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.commands import frostline
+from tests.support.sites.camp import ONE, Camp, iso, table
 
 pytestmark = pytest.mark.slow
 

@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 
 from frostline.errors import UserError
-from tests.sites.camp import ONE, Camp, iso, table
+from tests.support.sites.camp import ONE, Camp, iso, table
 
 VALLEY = ONE.replace("Ridge", "Valley").replace("mote = 0", "mote = 1")
 

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from frostline.sites.site_file import read_site
-from tests.sites.camp import JOINED, ONE, Camp, at, table
+from tests.support.sites.camp import JOINED, ONE, Camp, at, table
 
 
 @pytest.mark.parametrize(("again", "value"), [("-2.345678", -2.3457), ("-2.3456", None)])

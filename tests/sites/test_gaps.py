@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tests.sites.camp import ONE, iso, table
+from tests.support.sites.camp import ONE, iso, table
 
 
 def hourly(camp, *hours: float) -> None:

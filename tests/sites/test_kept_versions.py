@@ -16,9 +16,9 @@ from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.sites.site_file import read_site
 from frostline.sites.versions import COPIES, versions_in
-from tests.sites.camp import ONE, Camp, table
 from tests.support.commands import frostline, told_in_json
 from tests.support.desk import Desk
+from tests.support.sites.camp import ONE, Camp, table
 
 pytestmark = pytest.mark.slow
 

@@ -6,8 +6,8 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.sites.versions import COPIES
-from tests.sites.camp import ONE, iso, table
 from tests.support.commands import frostline
+from tests.support.sites.camp import ONE, iso, table
 
 CRACK = """
 [[sensor]]

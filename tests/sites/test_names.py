@@ -4,7 +4,7 @@ from frostline.csv_files import rows_of
 from frostline.geo.geography import Geography
 from frostline.inputs.layouts import load_layout
 from tests.support.desk import Desk
-from tests.watch.watching import SURVEY, Watched, record_flight
+from tests.support.watch.watching import SURVEY, Watched, record_flight
 
 NAMES = "=1+1", "+50", "-A1", "@SUM(A1)", "'=2", "plain"
 CELLS = [*(f"'{name}" for name in NAMES[:-1]), "plain"]

@@ -16,10 +16,10 @@ from frostline.csv_files import rows_of
 from frostline.inputs.loggers.profiles import UNTOLD
 from frostline.sites.logger_rows import SiteLogger
 from frostline.sites.site_file import read_site
-from tests.device.test_guide import script_of
 from tests.support.bench import PATIENCE_S
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.device.guide import script_of
 from tests.support.shell import run_script
 
 ROOT = Path(__file__).parents[2]

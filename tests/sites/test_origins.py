@@ -7,8 +7,8 @@ import pytest
 from frostline.errors import UserError
 from frostline.sites.serials import serials_in
 from frostline.sites.site_file import read_site
-from tests.sites.camp import ONE, Camp, Killed, at, iso, table
 from tests.support.commands import frostline
+from tests.support.sites.camp import ONE, Camp, Killed, at, iso, table
 
 pytestmark = pytest.mark.slow
 

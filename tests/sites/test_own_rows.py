@@ -6,7 +6,7 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.sites.site_file import read_site
-from tests.sites.camp import JOINED, ONE, START, Camp, iso, table
+from tests.support.sites.camp import JOINED, ONE, START, Camp, iso, table
 
 SWAPPED = (
     f'{ONE}logger = "old"\nuntil = {iso(2)}\n'

@@ -4,10 +4,10 @@ import pytest
 from selenium.webdriver import Keys
 from selenium.webdriver.common.by import By
 
-from tests.report.browser import PHONE_PX
-from tests.sites.camp import ONE, iso, table
 from tests.support.live_page import visiting
-from tests.watch.watching import Watched, serving
+from tests.support.report.browser import PHONE_PX
+from tests.support.sites.camp import ONE, iso, table
+from tests.support.watch.watching import Watched, serving
 
 CRACK = """
 [[sensor]]

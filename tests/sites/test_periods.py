@@ -4,7 +4,7 @@ from math import isnan
 
 import pytest
 
-from tests.sites.camp import Camp, iso, table
+from tests.support.sites.camp import Camp, iso, table
 
 pytestmark = pytest.mark.slow
 

@@ -6,9 +6,9 @@ from itertools import pairwise
 import pytest
 
 from frostline.sites.site_file import read_site
-from tests.sites.camp import ONE, START, Camp, at, iso
 from tests.support.commands import frostline
-from tests.watch.watching import PROBE, Watched
+from tests.support.sites.camp import ONE, START, Camp, at, iso
+from tests.support.watch.watching import PROBE, Watched
 
 pytestmark = pytest.mark.slow
 

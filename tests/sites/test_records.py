@@ -9,7 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as some
 
 from frostline.sites import records
-from tests.sites.camp import START, at
+from tests.support.sites.camp import START, at
 
 LAYOUT = records.layout_of("Ridge", ["0.0000", "0.5000", "2.0000"])
 

@@ -12,12 +12,12 @@ from werkzeug.serving import make_server
 
 from frostline.assessment import watcher
 from frostline.formats.health import Link
-from tests.report.browser import PHONE_PX, chromium
-from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.live_page import visiting
-from tests.watch.watching import Watched, serving
+from tests.support.report.browser import PHONE_PX, chromium
+from tests.support.sites.camp import ONE, Camp, iso, table
+from tests.support.watch.watching import Watched, serving
 
 ROWS = dict.fromkeys(range(20, 25), 1)
 OF_ANY = ["", "missing", "refused", "cut_off", "overdue", "no_quorum"]

@@ -7,8 +7,8 @@ import pytest
 from frostline.errors import UserError
 from frostline.sites.site_file import read_site
 from frostline.sites.stations import Traffic
-from tests.sites.camp import ONE
 from tests.support.commands import frostline, told_in_json
+from tests.support.sites.camp import ONE
 
 NEXT = "[[borehole.deployment]]\nmote = 7\n"
 CORRECTION = '[[borehole.correction]]\nname = "bath"\n'

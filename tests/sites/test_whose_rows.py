@@ -6,7 +6,7 @@ import pytest
 
 from frostline.analysis import load
 from frostline.sites.site_file import read_site
-from tests.sites.camp import JOINED, ONE, Camp, iso, table
+from tests.support.sites.camp import JOINED, ONE, Camp, iso, table
 from tests.support.statements import Field
 
 

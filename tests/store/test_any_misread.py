@@ -15,9 +15,9 @@ from frostline.formats.records import KeyRecord
 from frostline.mote.ports import Refused
 from frostline.mote.store import entry
 from frostline.sim.flash import PowerCut, blank, deployed
-from tests.store.chips import BadFlash, Logger, id_of
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
+from tests.support.store.chips import BadFlash, Logger, id_of
 from tests.support.stored import address_of, blocks_of, pending_on, registers_of
 
 pytestmark = pytest.mark.long

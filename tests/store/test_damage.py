@@ -9,7 +9,7 @@ from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.store import registers
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.sim.flash import PowerCut, blank, deployed
-from tests.store.chips import Logger, id_of
+from tests.support.store.chips import Logger, id_of
 from tests.support.stored import address_of
 
 SECTOR_BYTES = 512

@@ -5,7 +5,7 @@ import pytest
 from frostline.formats.limits import FLASH_BYTES, HOUR_S
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom
-from tests.store.desk import Desk
+from tests.support.store.desk import Desk
 
 
 def hours_of(desk, hours, each):

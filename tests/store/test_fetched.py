@@ -9,11 +9,11 @@ from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.mote.store.readings import MINUTE_BYTES
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import blank
-from tests.store.chips import Logger, id_of
-from tests.store.test_misreads import SECTOR_BYTES, WRONG, misread
 from tests.support.bench import SIX
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import small_mesh
+from tests.support.store.chips import Logger, id_of
+from tests.support.store.misreads import SECTOR_BYTES, WRONG, misread
 from tests.support.stored import address_of, blocks_of, lose, registers_of
 from tests.support.stub_motes import traffic
 

@@ -7,10 +7,10 @@ import pytest
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.formats.records import KeyRecord
 from frostline.sim.flash import deployed
-from tests.store.chips import BadFlash
-from tests.store.test_misreads import WRONG, misread_blocks
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
+from tests.support.store.chips import BadFlash
+from tests.support.store.misreads import WRONG, misread_blocks
 from tests.support.stored import blocks_of, held, registers_of, write_blocks
 
 FAULTS = ["unreadable", *WRONG]

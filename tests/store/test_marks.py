@@ -8,9 +8,9 @@ from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, SOURCES_MAX
 from frostline.formats.reading import SALTS, sign_reading
 from frostline.mote.store.entry import FLAG_SET
 from frostline.sim.flash import blank
-from tests.store.chips import Logger
+from tests.support.store.chips import Logger
 from tests.support.stored import address_of, held, overwrite
-from tests.upgrade.test_full_flashes import boot
+from tests.support.upgrade.full_flashes import boot
 
 pytestmark = pytest.mark.slow
 

@@ -7,25 +7,11 @@ import pytest
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES
 from frostline.mote.retry import succeeds
 from frostline.sim.flash import blank
-from tests.store.chips import Logger, id_of
+from tests.support.store.chips import Logger, id_of
+from tests.support.store.misreads import SECTOR_BYTES, WRONG, misread, misread_blocks
 from tests.support.stored import address_of, blocks_of, lose
 
 pytestmark = pytest.mark.slow
-
-SECTOR_BYTES = 512
-WRONG = {"noise": lambda byte: byte ^ 0x55, "zeros": lambda _: 0, "ones": lambda _: 0xFF}
-
-
-def misread(patch, flash, start, wrong):
-    read = flash.read
-
-    def wrongly(offset, size):
-        data = bytearray(read(offset, size))
-        hit = slice(max(start - offset, 0), max(start + SECTOR_BYTES - offset, 0))
-        data[hit] = map(wrong, data[hit])
-        return bytes(data)
-
-    patch.setattr(flash, "read", wrongly)
 
 
 def seal_and_settle(logger):
@@ -222,12 +208,6 @@ def test_a_full_mote_logs_on_when_a_block_that_it_uses_again_is_still_misread(mo
         misread(monkeypatch, logger.flash, start + sector * SECTOR_BYTES, WRONG["noise"])
     logger.boot()
     assert succeeds(lambda: logger.log_segments(15), tries=1)
-
-
-def misread_blocks(patch, flash, blocks, wrong):
-    for block in blocks:
-        for start in range(block * BLOCK_BYTES, (block + 1) * BLOCK_BYTES, SECTOR_BYTES):
-            misread(patch, flash, start, WRONG[wrong])
 
 
 @pytest.mark.parametrize("ends_at_a_boot", [False, True])

@@ -9,7 +9,7 @@ import pytest
 from frostline.formats.limits import FLASH_BYTES
 from frostline.mote.store import registers
 from frostline.sim.flash import PowerCut, blank
-from tests.store.chips import Logger, id_of
+from tests.support.store.chips import Logger, id_of
 
 pytestmark = pytest.mark.long
 

@@ -10,10 +10,10 @@ from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import reading_id
 from frostline.mote.ports import Refused
 from frostline.sim.flash import deployed
-from tests.mote.test_bad_blocks import Worn
-from tests.store.chips import BadFlash
-from tests.store.test_misreads import SECTOR_BYTES, WRONG, misread
+from tests.support.mote.bad_blocks import Worn
 from tests.support.mote_host import MoteHost
+from tests.support.store.chips import BadFlash
+from tests.support.store.misreads import SECTOR_BYTES, WRONG, misread
 from tests.support.stored import blocks_of, lose, pending_on, registers_of, write_blocks
 
 

@@ -14,11 +14,11 @@ from frostline.formats.frames import RoundName
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import TICK_S
 from frostline.mote.store.store import NoRoom, Store
-from tests.store.test_thin_mote import accepted, files_of, played
 from tests.support.bench import SIX
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
 from tests.support.small_mesh import breaches
+from tests.support.store.thin_mote import accepted, files_of, played
 from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page
 
 pytestmark = pytest.mark.slow

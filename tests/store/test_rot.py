@@ -9,7 +9,7 @@ from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import PowerCut, blank, snapshot_of
-from tests.store.chips import Logger
+from tests.support.store.chips import Logger
 from tests.support.stored import address_of
 
 pytestmark = pytest.mark.slow

@@ -10,7 +10,7 @@ from frostline.drone.runs import Coverage, MoteLog
 from frostline.formats import page_log
 from frostline.mote.store.pages import Pages
 from frostline.sim.flash import BLANK
-from tests.store.desk import Desk
+from tests.support.store.desk import Desk
 
 MOTES, QUORUM, VOTES = 7, 4, 5  # so that every quorum has two votes of every seal
 

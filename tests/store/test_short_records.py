@@ -4,7 +4,7 @@ import pytest
 
 from frostline.mote.store.registers import KEYS
 from frostline.mote.store.store import NoRoom
-from tests.store.desk import Desk, reading
+from tests.support.store.desk import Desk, reading
 
 
 @pytest.mark.long

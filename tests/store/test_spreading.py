@@ -10,7 +10,6 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.pages.branch import Branch
 from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import Store
-from tests.store.test_thin_mote import Lone, accepted, home, played
 from tests.support.bench import SIX
 from tests.support.desk import Desk
 from tests.support.seasons_on_a_desk import offer_steadily, started
@@ -18,6 +17,7 @@ from tests.support.stages import (
     branch_of,
     is_first_heir,
 )
+from tests.support.store.thin_mote import Lone, accepted, home, played
 from tests.support.unsealed_rounds import UnsealedRounds
 
 

@@ -12,8 +12,8 @@ from frostline.formats.version import FORMAT
 from frostline.mote.store import registers
 from frostline.mote.store.readings import reading_in
 from frostline.sim.flash import MemoryFlash, PowerCut
-from tests.store.desk import CountingFlash, Desk, reading
 from tests.support.small_mesh import fail
+from tests.support.store.desk import CountingFlash, Desk, reading
 
 
 def filled(pages=100):

@@ -12,48 +12,14 @@ from frostline.formats.answer import parse_answer
 from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import salt_of
 from frostline.formats.survey import Survey
-from frostline.mote.mote import Mote
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.sizes import room_of
-from frostline.sim.flash import MemoryFlash, PowerCut, deployed
-from frostline.sim.scenario.resolve import resolve_scenario
-from frostline.sim.simulator import Simulator
+from frostline.sim.flash import PowerCut
 from tests.support.mote_host import fetch_from
-from tests.support.stub_motes import scenario
+from tests.support.store.thin_mote import Lone, accepted, files_of, home, played
 
 pytestmark = pytest.mark.slow
-
-BENCH = {"motes": 15, "neighbours": 8, "loss": 0.05, "quorum": 6, "holders": 3}
-
-
-def played(out, **keys):
-    run = Simulator(
-        resolve_scenario(scenario(**BENCH | keys), protocol=DEFAULT_PROTOCOL), out, DEFAULT_PROTOCOL
-    )
-    run.run()
-    return run
-
-
-def files_of(run, flight=-1):
-    folder = run.folder.path / "flights" / str(flight % len(run.scenario.flights))
-    return {int(path.stem): path.read_bytes() for path in folder.glob("*.bin")}
-
-
-def home(run, motes=None):
-    files = files_of(run)
-    decoded = decode(run.survey, [files[mote] for mote in motes or files])
-    return {one.reading: one.payload for one in decoded.readings}
-
-
-def accepted(run, until_hour=1e9, motes=None):
-    return {
-        entry.reading: entry.offer.payload
-        for entry in run.ledger
-        if entry.outcome == "accepted"
-        and entry.offer.at_s < until_hour * HOUR_S
-        and (motes is None or entry.offer.mote in motes)
-    }
 
 
 def stored_bytes(run, mote):
@@ -132,34 +98,6 @@ def test_motes_that_restart_in_turn_stay_current(tmp_path):
     ]
     run = played(tmp_path, k=15, hours=13, fault=turns, flight=[{"at": 13}])
     assert decode(run.survey, files_of(run).values()).complete
-
-
-class Lone:
-    """A mote that hears nobody."""
-
-    def __init__(self):
-        self.config = Survey("", 4, 4, DEFAULT_PROTOCOL, bytes(32), 48, 3, 2).config_of(0)
-        self.flash, self.now_s, self.told = MemoryFlash(deployed(DEFAULT_PROTOCOL)), 0.0, []
-        self.boot()
-
-    def boot(self):
-        self.mote = Mote(self.config, self.flash, Random(self.flash.operations), self.now_s)
-
-    def offer(self, payload=bytes(range(1, 65)), after_s=0):
-        until_s = self.now_s + after_s
-        while self.mote.wake_at_s < until_s:
-            self.now_s = max(self.mote.wake_at_s, self.now_s)
-            self.mote.handle_timer(self.now_s)
-            self.take_notices()
-        self.now_s = until_s
-        reading = self.mote.submit_reading(payload, self.now_s)
-        self.take_notices()
-        return reading
-
-    def take_notices(self):
-        self.told += self.mote.notices
-        self.mote.notices.clear()
-        self.mote.outbox.clear()
 
 
 def test_numbers_are_consecutive_within_a_boot_and_tell_of_refusals():

@@ -10,9 +10,9 @@ from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.survey import Survey
 from frostline.mote.store.store import Store
 from frostline.sim.flash import deployed
-from tests.mote.test_offers import assert_all_home, destroy, outliving
-from tests.store.chips import BadFlash
+from tests.support.mote.offers import assert_all_home, destroy, outliving
 from tests.support.mote_host import MoteHost
+from tests.support.store.chips import BadFlash
 from tests.support.stored import blocks_of
 from tests.support.unsealed_rounds import UnsealedRounds
 

@@ -10,8 +10,8 @@ from selenium.webdriver.common.by import By
 
 from frostline.mote.events import RoundDecided
 from frostline.record.mote_events import read_mote_events
-from tests.report.browser import Page, asked_for, chromium
 from tests.support.bench import wait_until
+from tests.support.report.browser import Page, asked_for, chromium
 
 DATE = r"\d{4}-\d\d-\d\d \d\d:\d\d"
 # Where on the screen the library has drawn a mote, after scrolling it into view.

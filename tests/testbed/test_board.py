@@ -25,8 +25,8 @@ from frostline.sim.scenario.schema import radio_keys
 from frostline.sim.simulator import Simulator
 from tests.support.scripted_radios import Radios
 from tests.support.stub_motes import scenario
+from tests.support.testbed.timed_air import FRAME, SECOND, frames, outcome, receive, sample, send
 from tests.support.timed_motes import ACK, Caller
-from tests.testbed.test_timed_air import FRAME, SECOND, frames, outcome, receive, sample, send
 
 QUIET = Board(noise=0)
 ON_BOARD = {"neighbours": 3, "loss": 0.0, "model": "board"}

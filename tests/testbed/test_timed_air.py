@@ -2,32 +2,15 @@
 
 import pytest
 
-from frostline.formats.cc2420 import SAMPLE_S, TICKS_PER_S, TURN_S, WAKE_S, air_s
+from frostline.formats.cc2420 import SAMPLE_S, TURN_S, WAKE_S, air_s
 from frostline.mote.link.orders import FOREVER, LATE, Sampling
-from frostline.mote.link.timed_orders import ANYONE, Action, Outcome, Receive, TimedOrder, Transmit
+from frostline.mote.link.timed_orders import ANYONE, Action, Receive, TimedOrder, Transmit
 from frostline.sim.air import ImpossibleOrder
 from frostline.sim.channel import Duplication, OversizedFrame
 from tests.support.scripted_radios import Radios
+from tests.support.testbed.timed_air import FRAME, SECOND, act, frames, outcome, receive, sample, send
 
-SECOND = TICKS_PER_S
-FRAME = bytes(range(40))
 ALL = {(one, other): 1.0 for one in range(3) for other in range(3) if one != other}
-
-
-def act(action: Action) -> TimedOrder:
-    return TimedOrder(None, None, action, FOREVER)
-
-
-def send(at: int = SECOND, to: int = 1, frames: list[bytes] | None = None, **more) -> TimedOrder:
-    return act(Transmit(at, to, [FRAME] if frames is None else frames, "sent", **more))
-
-
-def receive(at: int = SECOND - 20, sender: int = 0, for_ticks: int = 1_000, **more) -> TimedOrder:
-    return act(Receive(at, at + for_ticks, at + for_ticks, sender, "received", **more))
-
-
-def sample(first: int = SECOND - 5, ack=None, action=None, until: int = FOREVER, period=SECOND) -> TimedOrder:
-    return TimedOrder(Sampling((0,), first, period, "samples"), ack, action, until)
 
 
 def wake(to: int = 1, wake_ups: int = 100, lead: int = 100, at: int = SECOND + 1_600, **more) -> TimedOrder:
@@ -41,16 +24,6 @@ def play(*orders: TimedOrder, until_s: float = 3, links=None, seed: int = 1) -> 
     for mote, order in enumerate(orders):
         radios.at(0, mote, order)
     return radios.run(until_s)
-
-
-def outcome(radios: Radios, mote: int) -> Outcome:
-    ((_, result),) = radios.told[mote]
-    assert isinstance(result, Outcome)
-    return result
-
-
-def frames(radios: Radios, mote: int) -> list[bytes]:
-    return [heard.frame for _, result in radios.told[mote] for heard in result.heard]
 
 
 def true_s(radios: Radios, mote: int, tick: int) -> float:

@@ -11,7 +11,7 @@ from frostline.formats.version import FORMAT
 from tests.support.boards import FIRST, SECOND, THIRD
 from tests.support.commands import frostline
 from tests.support.daemon_boots import boot, told
-from tests.upgrade.seasons import unpack
+from tests.support.upgrade.seasons import unpack
 
 
 @pytest.fixture

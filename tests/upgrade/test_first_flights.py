@@ -8,7 +8,7 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.device.settings_file import read_settings
 from frostline.formats.survey import HOUR_S
-from tests.upgrade.seasons import UpgradedDesk, each_release, source_of
+from tests.support.upgrade.seasons import UpgradedDesk, each_release, source_of
 
 LIVING = range(13)
 

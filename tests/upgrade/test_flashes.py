@@ -9,7 +9,6 @@ import pytest
 
 from frostline.device.image_flash import ERASED, ImageFlash
 from frostline.device.settings_file import read_settings
-from frostline.device.upgrade import upgraded
 from frostline.formats.batch import BatchName
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.packing import pack_integers
@@ -23,9 +22,8 @@ from frostline.upgrade.flash import write_store
 from frostline.upgrade.former_mote import FormerMote
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import SURVEY
-from tests.upgrade.seasons import UpgradedDesk, each_release, unpack
-
-CONFIG = SURVEY.config_of(0)
+from tests.support.upgrade.flashes import host_on
+from tests.support.upgrade.seasons import UpgradedDesk, each_release, unpack
 
 
 def ring_of(records: list[bytes], first_block: int = 0) -> bytes:
@@ -46,10 +44,6 @@ def ring_of(records: list[bytes], first_block: int = 0) -> bytes:
         put(block * BLOCK_BYTES + offset, record, b"\0")
         offset += len(record) + 6
     return bytes(flash.image)
-
-
-def host_on(image: bytes, config=CONFIG, clock_s: float = 0) -> MoteHost:
-    return MoteHost(ImageFlash(upgraded(image, config)), clock_s, config)
 
 
 def state(at_s: int, lost_until: int = 0, known_damage: int = 0) -> bytes:

@@ -1,24 +1,15 @@
 """Full flashes that 0.4.0 and 0.5.0 left in the middle of making room, and the seals of 0.4.0 (M31)."""
 
-import json
-
 import pytest
 
 from frostline.device.flash_contents import newest_format
 from frostline.formats.limits import FLASH_BYTES, FORMAT, HOUR_S
 from frostline.sim.flash import MemoryFlash, snapshot_of
-from tests.store.chips import BadFlash, id_of
-from tests.store.test_misreads import misread_blocks
 from tests.support.mote_host import MoteHost
+from tests.support.store.chips import BadFlash, id_of
+from tests.support.store.misreads import misread_blocks
 from tests.support.stored import address_of, blocks_of, held, overwrite, seal_all
-from tests.upgrade.seasons import unpack
-
-
-def boot(name, folder, release="0.4.0"):
-    folder = unpack(f"{release}-full-flashes", folder)
-    facts = json.loads((folder / f"{name}.json").read_text())
-    flash = MemoryFlash(snapshot_of((folder / f"{name}.img").read_bytes()))
-    return MoteHost(flash, facts["clock_s"] + 60), facts["fates"]
+from tests.support.upgrade.full_flashes import boot
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ import pytest
 from frostline.device.settings_file import read_settings
 from frostline.formats.survey_file import read_survey
 from tests.support.commands import frostline
-from tests.upgrade.seasons import UpgradedDesk, unpack
+from tests.support.upgrade.seasons import UpgradedDesk, unpack
 
 RUNNING = range(14)
 pytestmark = pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])

@@ -1,9 +1,8 @@
 """A misreading during an upgrade costs no reading, and lasting damage is no failing flash (M35)."""
 
-import os
 import random
 import shutil
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import nullcontext, suppress
 from itertools import count
 from pathlib import Path
 from zlib import crc32
@@ -20,29 +19,16 @@ from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, HOUR_S
 from frostline.mote.events import FlashFailed
 from frostline.mote.store import entry
 from frostline.upgrade.ring import ends_in
-from tests.store.test_misreads import SECTOR_BYTES, WRONG
 from tests.support.bench import free_radio
+from tests.support.store.misreads import SECTOR_BYTES, WRONG
 from tests.support.stored import held
-from tests.upgrade.test_power_cuts import Power, PowerCut, cut_files, mote_of
-from tests.upgrade.test_unread_blocks import fates_in, has_each_once_with_no_false_seal, started
+from tests.support.upgrade.misreads import misreading
+from tests.support.upgrade.power_cuts import Power, PowerCut, cut_files, mote_of
+from tests.support.upgrade.unread_blocks import fates_in, has_each_once_with_no_false_seal, started
 
 FULL, YOUNG = ("0.2.0-one-full", 0), ("0.3.0-coded", 3)
 OLDEST = 58  # of the full flash's blocks. It has readings, as have these
 OTHERS = 4, 8, 9, 13, 14, 18, 21, 22, 27
-
-
-@contextmanager
-def misreading(starts, size, wrong):
-    def read(file, length, offset, real=os.pread):
-        data = bytearray(real(file, length, offset))
-        for start in starts:
-            hit = slice(max(start - offset, 0), max(start + size - offset, 0))
-            data[hit] = map(WRONG[wrong], data[hit])
-        return bytes(data)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(os, "pread", read)
-        yield
 
 
 def has_all_after(folder, fault):

@@ -21,22 +21,8 @@ from frostline.device.settings_file import read_settings
 from frostline.errors import UserError
 from frostline.formats.limits import BLOCK_BYTES, FLASH_BYTES, FORMAT
 from tests.support.mote_host import MoteHost
-from tests.upgrade.seasons import each_release, unpack
-
-
-class PowerCut(BaseException):
-    pass
-
-
-class Power:
-    """It lasts for so many writes."""
-
-    def __init__(self, writes: int = -1) -> None:
-        self.writes = writes
-
-    def fails(self) -> bool:
-        self.writes -= 1
-        return self.writes == -1
+from tests.support.upgrade.power_cuts import Power, PowerCut, cut_files, mote_of
+from tests.support.upgrade.seasons import each_release
 
 
 class Nor(ImageFlash):
@@ -78,29 +64,6 @@ def start(folder: MoteFolder, flash=None) -> None:
     else:
         with closing(open_flash(folder.flash)) as file:
             prepare_flash(file, config, folder.first_image)
-
-
-def mote_of(name: str, mote: int, tmp_path: Path) -> MoteFolder:
-    return MoteFolder(unpack(name, tmp_path) / "motes" / str(mote))
-
-
-def cut_files(patch: pytest.MonkeyPatch, power: Power) -> None:
-    """Before each sync, renaming and removal, and half way through each write of the flash."""
-
-    def cutting(name: str):
-        real = getattr(os, name)
-
-        def call(*words, **keys):
-            if not power.fails():
-                return None if "sync" in name else real(*words, **keys)
-            if name == "pwrite":
-                real(words[0], words[1][: len(words[1]) // 2], words[2])
-            raise PowerCut
-
-        return call
-
-    for name in "fsync", "fdatasync", "replace", "unlink", "pwrite":
-        patch.setattr(os, name, cutting(name))
 
 
 @pytest.mark.slow

@@ -10,7 +10,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.testbed.live import LiveMesh
 from tests.support.commands import frostline, program
 from tests.support.live_mesh import kill
-from tests.upgrade.seasons import every_release, payload_of, unpack
+from tests.support.upgrade.seasons import every_release, payload_of, unpack
 
 each_field = pytest.mark.parametrize(("name", "quorum"), [("gf65536", 10), ("gf256", 28)])
 

@@ -13,7 +13,7 @@ from frostline.mote.sizes import room_of
 from frostline.mote.store.room import DATA_SEGMENTS, READING_SEGMENTS_MIN
 from frostline.upgrade.shape import former_shape
 from tests.support.commands import frostline
-from tests.upgrade.seasons import each_release, unpack
+from tests.support.upgrade.seasons import each_release, unpack
 
 
 @each_release

@@ -3,8 +3,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.report.runs import simulate
 from tests.support.commands import frostline
+from tests.support.report.runs import simulate
 
 
 @pytest.fixture(scope="session")

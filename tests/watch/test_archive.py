@@ -23,7 +23,7 @@ from frostline.formats.survey_file import pack_survey
 from frostline.geo.geography import Geography
 from tests.support.commands import frostline, told_in_json
 from tests.support.states import with_fields
-from tests.watch.watching import PROBE, SURVEY, Watched, real_survey, record_flight, report
+from tests.support.watch.watching import PROBE, SURVEY, Watched, real_survey, record_flight, report
 
 PLACES_M = [(100.0 * mote, 0.0) for mote in range(6)]
 GEOGRAPHY = Geography(Origin.at(10.75, 46.8), ("HEF-1", "<script>"))

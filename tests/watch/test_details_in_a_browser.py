@@ -9,13 +9,13 @@ from selenium.webdriver.common.by import By
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography
-from tests.report.browser import DESK_PX, PHONE_PX, chromium, opened
-from tests.sites.camp import ONE, START, Camp, table
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.live_page import LivePage, visiting
+from tests.support.report.browser import DESK_PX, PHONE_PX, chromium, opened
+from tests.support.sites.camp import ONE, START, Camp, table
 from tests.support.small_mesh import play_mesh
-from tests.watch.watching import PROBE, record_flight, report, serving
+from tests.support.watch.watching import PROBE, record_flight, report, serving
 
 pytestmark = pytest.mark.slow
 

@@ -16,14 +16,14 @@ from selenium.webdriver.common.by import By
 
 from frostline.device.folder import MoteFolder
 from frostline.formats.survey_file import read_survey
-from tests.report.browser import DESK_PX, opened
-from tests.sites.camp import ONE, Camp, table
 from tests.support.bench import Bench, free_radio, wait_until
 from tests.support.commands import frostline, told_in_json
 from tests.support.live_mesh import live_mesh
 from tests.support.live_page import LivePage, visiting
+from tests.support.report.browser import DESK_PX, opened
+from tests.support.sites.camp import ONE, Camp, table
 from tests.support.small_mesh import play_mesh
-from tests.watch.watching import DEPTHS, samples_in, serving
+from tests.support.watch.watching import DEPTHS, samples_in, serving
 
 pytestmark = pytest.mark.long
 

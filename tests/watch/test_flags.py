@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from frostline.analysis import SurveyWarning, load
-from tests.watch.watching import PROBE, SURVEY, Watched, record_flight
+from tests.support.watch.watching import PROBE, SURVEY, Watched, record_flight
 
 START = datetime(2026, 8, 1, tzinfo=UTC)
 ROWS = [  # the sensor's hour, and its values, in the order in which the mote took them

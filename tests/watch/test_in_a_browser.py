@@ -15,13 +15,13 @@ from frostline.csv_files import rows_of
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from frostline.geo.geography import Geography
-from tests.report.browser import DESK_PX, PHONE_PX, chromium
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh
 from tests.support.live_page import DATE, PLACE_OF_MOTE, LivePage, visiting
+from tests.support.report.browser import DESK_PX, PHONE_PX, chromium
 from tests.support.stub_motes import play_toys
-from tests.watch.watching import DEPTHS, PROBE, record_flight, report, serving
+from tests.support.watch.watching import DEPTHS, PROBE, record_flight, report, serving
 
 pytestmark = pytest.mark.slow
 

@@ -12,11 +12,11 @@ from frostline.formats.dates import Calendar
 from frostline.formats.health import Battery
 from frostline.formats.survey import HOUR_S
 from frostline.mote.ports import Refused
-from tests.sites.camp import ONE, START, Camp, iso, table
 from tests.support.bench import SIX
 from tests.support.commands import frostline
 from tests.support.desk import Desk
-from tests.watch.watching import SURVEY, Watched, record_flight, report
+from tests.support.sites.camp import ONE, START, Camp, iso, table
+from tests.support.watch.watching import SURVEY, Watched, record_flight, report
 
 pytestmark = pytest.mark.slow
 

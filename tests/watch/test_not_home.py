@@ -14,7 +14,7 @@ from tests.support.bench import wait_until
 from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh
 from tests.support.small_mesh import play_mesh
-from tests.watch.watching import PROBE, Watched, real_survey, record_flight, report, short_of_room
+from tests.support.watch.watching import PROBE, Watched, real_survey, record_flight, report, short_of_room
 
 pytestmark = pytest.mark.slow
 

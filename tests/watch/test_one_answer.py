@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from tests.support.commands import frostline, told_in_json
-from tests.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
-from tests.watch.watching import PROBE, Watched
+from tests.support.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
+from tests.support.watch.watching import PROBE, Watched
 
 pytestmark = pytest.mark.slow
 

@@ -17,10 +17,19 @@ import pytest
 from frostline.formats.health import Battery
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import pack_survey
-from tests.report.runs import SLID
-from tests.sites.camp import ONE
 from tests.support.bench import wait_until
-from tests.watch.watching import DEPTHS, PROBE, Series, Watched, record_flight, report, samples_in, serving
+from tests.support.report.runs import SLID
+from tests.support.sites.camp import ONE
+from tests.support.watch.watching import (
+    DEPTHS,
+    PROBE,
+    Series,
+    Watched,
+    record_flight,
+    report,
+    samples_in,
+    serving,
+)
 
 pytestmark = pytest.mark.slow
 

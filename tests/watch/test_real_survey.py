@@ -8,8 +8,8 @@ import pytest
 
 from frostline.errors import UserError
 from frostline.formats.survey_file import pack_survey
-from tests.drone.archives import SURVEY, add_flight, reading, season, spoil
 from tests.support.commands import frostline
+from tests.support.drone.archives import SURVEY, add_flight, reading, season, spoil
 
 
 def at_hour(home, hour):

@@ -6,12 +6,12 @@ from selenium.webdriver.common.by import By
 
 from frostline.formats.origin import Origin
 from frostline.geo.geography import Geography
-from tests.report.browser import DESK_PX, opened
-from tests.sites.camp import ONE, Camp, iso, table
 from tests.support.commands import frostline
 from tests.support.live_page import visiting
-from tests.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
-from tests.watch.watching import DEPTHS, Watched, record_flight, serving
+from tests.support.report.browser import DESK_PX, opened
+from tests.support.sites.camp import ONE, Camp, iso, table
+from tests.support.watch.rehearsals import after_a_landslide, with_a_lost_row_home_again
+from tests.support.watch.watching import DEPTHS, Watched, record_flight, serving
 
 pytestmark = pytest.mark.long
 

@@ -4,9 +4,9 @@ import pytest
 
 from frostline.csv_files import rows_of
 from frostline.mote.view import MoteView
-from tests.drone.teams import Teams
 from tests.support.bench import SIX
 from tests.support.commands import told_in_json
+from tests.support.drone.teams import Teams
 from tests.support.seasons_on_a_desk import started
 from tests.support.statements import Field
 

@@ -14,11 +14,11 @@ from frostline.errors import UserError
 from frostline.formats.survey_file import read_survey
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS
-from tests.drone.flights import fly, real
-from tests.report.runs import MOTES, SLID
 from tests.support.commands import frostline, told_in_json
+from tests.support.drone.flights import fly, real
+from tests.support.report.runs import MOTES, SLID
 from tests.support.small_mesh import contents, play_mesh, small_mesh, uncount_lines
-from tests.watch.watching import Watched, samples_in, short_of_room
+from tests.support.watch.watching import Watched, samples_in, short_of_room
 
 pytestmark = pytest.mark.slow
 

@@ -15,7 +15,7 @@ from frostline.formats.survey import Survey
 from frostline.formats.survey_file import pack_survey
 from frostline.watch.server import application
 from tests.support.commands import frostline
-from tests.watch.watching import PROBE, Watched, record_flight, report, serving
+from tests.support.watch.watching import PROBE, Watched, record_flight, report, serving
 
 SURVEY = Survey("basin", 6, 10, "guided", bytes(32))
 

@@ -13,7 +13,7 @@ from frostline.formats.survey_file import read_survey
 from frostline.mote.ports import Refused
 from tests.support.bench import SIX
 from tests.support.desk import Desk
-from tests.watch.watching import DEPTHS, PROBE, Watched
+from tests.support.watch.watching import DEPTHS, PROBE, Watched
 
 pytestmark = [pytest.mark.slow, pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")]
 

@@ -5,7 +5,7 @@ from frostline.formats.reading import reading_id
 from frostline.mote.store.readings import reading_in
 from frostline.mote.store.store import NoRoom
 from frostline.sim.flash import MemoryFlash
-from tests.store.desk import Desk, reading
+from tests.support.store.desk import Desk, reading
 
 
 class BadFlash(MemoryFlash):

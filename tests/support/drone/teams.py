@@ -11,8 +11,8 @@ from frostline.drone.archive.tables import PAGE_BYTES
 from frostline.drone.merging.merge import merge_archives
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
-from tests.drone.archives import told
 from tests.support.desk import Desk
+from tests.support.drone.archives import told
 
 
 class Teams:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from tests.support.commands import frostline
 from tests.support.live_mesh import live_mesh
-from tests.watch.watching import PROBE
+from tests.support.watch.watching import PROBE
 
 
 def after_a_landslide(folder: Path) -> Path:

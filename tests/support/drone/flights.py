@@ -20,11 +20,13 @@ from frostline.mote.visit import VisitServer
 from frostline.sim.drone_link import DroneLink, Serve
 from frostline.sim.replayed_motes import AnswerView
 from frostline.sim.simulator import Simulator
-from tests.drone import synthetic
+from tests.support.drone import synthetic
 
 SURVEY = replace(synthetic.SURVEY, protocol=DEFAULT_PROTOCOL, readings_per_hour=200)
 WIDTH = shape_of(SURVEY.config_of(0)).coefficient_bytes
-EARLIER = Path(__file__).with_name("earlier")  # archives of one flight, as those releases wrote them
+EARLIER = (
+    Path(__file__).parents[2] / "drone" / "earlier"
+)  # archives of one flight, as those releases wrote them
 
 
 class Basin(NamedTuple):

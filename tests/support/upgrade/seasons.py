@@ -11,7 +11,7 @@ from frostline.csv_files import rows_of
 from tests.support import desk
 from tests.support.desk import Desk
 
-EARLIER = Path(__file__).with_name("earlier")
+EARLIER = Path(__file__).parents[2] / "upgrade" / "earlier"
 each_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])  # whose flash is rewritten
 every_release = pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 
