@@ -34,6 +34,7 @@ def breaches(out: Path, factory: type[Caller] = Caller, hours: float = 1, **more
     return "\n".join(judge(read_record(out), RadioRules).breaches)
 
 
+@pytest.mark.slow
 def test_a_sound_run_is_not_blamed_whatever_cuts_its_frames_short(tmp_path: Path) -> None:
     kinds = [
         {"kind": "skew", "hours": -0.001},

@@ -62,6 +62,7 @@ def test_a_link_that_fades_briefly_counts_at_its_average(chance: float, silent: 
     assert History(record(lambda at: at, fade)).silent[0] == silent
 
 
+@pytest.mark.slow
 def test_a_link_is_absent_during_a_long_fade_and_only_then() -> None:
     fading = Fading(0.6, 3_600, 1)
     history = History(record(lambda at: at, fault("fade", 1)._replace(fading=fading)))

@@ -41,6 +41,7 @@ mac = "d7a9f4a42fcc1082"
 """
 
 
+@pytest.mark.slow
 def test_a_scenarios_depths_and_start_reach_the_flight_the_export_and_both_pages(tmp_path: Path) -> None:
     offers = traffic(tmp_path, (0.5, 1, PROBE.pack([3, 2, 1])))
     declared = {"depths_m": [0, 0.5, 2], "start": START, "traffic": offers, "flight": [{"at": 0.75}]}

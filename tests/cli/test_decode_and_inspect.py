@@ -69,6 +69,7 @@ def test_too_few_answers_exit_1():
     assert [row[1] for row in table("hours.csv")[1:]] == ["undecodable", "undecodable", "unconfirmed"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("command", [DECODE, INSPECT])
 def test_junk_gets_a_line_each_and_is_misuse_only_by_itself(command):
     Path("empty").touch()
@@ -85,6 +86,7 @@ def test_junk_gets_a_line_each_and_is_misuse_only_by_itself(command):
     assert "no file is an answer" in alone.stderr.splitlines()[-1]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("survey", "out"), [("missing", "out"), ("0.bin", "out"), ("survey.toml", "0.bin")])
 def test_misuse_is_one_line(survey, out):
     assert_one_line(program("decode", "--survey", survey, "--out", out, *ANSWERS), "")
@@ -99,6 +101,7 @@ def test_a_liar_is_named():
     assert table("suspects.csv")[1:] == [["77", "1", "0"]]
 
 
+@pytest.mark.slow
 def test_inspect_prints_the_coefficients_of_an_hour():
     def coefficients(batch) -> list[int]:
         """Those that really give the share's data."""

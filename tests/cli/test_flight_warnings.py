@@ -46,6 +46,7 @@ def test_a_key_is_not_called_in_use_before_any_mote_is_told(desk):
     assert "key: number 1 is in use" in said and "NOT changed" not in said
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("last", ["retired", "keyless", "alone", "sound"])
 def test_nor_if_the_only_one_told_cannot_pass_it_on(desk, last):
     desk.fly("--trust-clock", "--new-key", route=range(5 + (last != "keyless")))
@@ -84,6 +85,7 @@ def test_no_sortie_swallows_a_mote_that_the_file_lacks(desk):
         )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("warning", ["DAMAGED", "another flash"])
 def test_nor_does_a_kill_swallow_a_warning(desk, warning):
     reading = desk.seal(0)
@@ -99,6 +101,7 @@ def test_nor_does_a_kill_swallow_a_warning(desk, warning):
     assert [warning in desk.fly("--trust-clock").stdout for _ in range(2)] == [True, False]
 
 
+@pytest.mark.slow
 def test_a_mote_that_is_added_after_all_were_named_is_not_retired_unsaid(desk):
     desk.fly("--trust-clock", "--new-key-for", "0-5")
     desk.provision("--add", 1)

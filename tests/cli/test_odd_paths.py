@@ -34,6 +34,7 @@ def works(*words) -> None:
     assert done.exit_code == 0, done.output
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore")
 def test_a_survey_teams_commands(odd, monkeypatch) -> None:
     camp = Camp(odd, monkeypatch, (0, 0.5, 2))

@@ -4,6 +4,8 @@ from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 
+import pytest
+
 from frostline.formats.hops import Hop
 from frostline.formats.waves import Report
 from frostline.mote.mote import Mote
@@ -32,6 +34,7 @@ def quickest_repeat_s(factory, out: Path) -> float:
     return min(later - earlier for times in sent_s.values() for earlier, later in pairwise(times))
 
 
+@pytest.mark.slow
 def test_a_hosts_mote_waits_seconds_for_an_answer_from_its_first_message_on(tmp_path: Path) -> None:
     assert quickest_repeat_s(Mote, tmp_path / "usual") < 0.11
     assert 2.4 < quickest_repeat_s(patient_mote, tmp_path / "host") < 2.51

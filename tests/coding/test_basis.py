@@ -78,6 +78,7 @@ def test_every_product_and_inverse():
         inverse(0)
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None, max_examples=150, database=None)
 @given(width=st.integers(1, 12), size=st.integers(0, 40), count=st.integers(1, 18), seed=st.integers(0))
 def test_a_basis_agrees_with_textbook_elimination(kernels, width, size, count, seed):

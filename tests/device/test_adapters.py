@@ -116,6 +116,7 @@ def test_a_first_image_that_was_cut_short_is_finished(tmp_path: Path) -> None:
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [image]
 
 
+@pytest.mark.slow
 def test_a_flash_keeps_its_owner_lap_after_lap(rng: Random) -> None:
     flash = ImageFlash(first_image(CONFIG))
     store = Mote(CONFIG, flash, rng, 0.0).state

@@ -84,6 +84,7 @@ def test_a_folder_runs_on_its_own_board_after_a_start_on_another(tmp_path):
     assert not boot(folder, "", on="udp") and boot(folder, FIRST)
 
 
+@pytest.mark.slow
 def test_a_benchs_folder_runs_on_no_device_until_it_is_given_an_address(tmp_path):
     assert "only for a bench: 0" in provision(tmp_path, "", "--motes", 0)
     folder, said = tmp_path / "m/0", []
@@ -128,6 +129,7 @@ def test_an_id_is_not_provisioned_for_a_second_radio(tmp_path):
     assert not boot(folder, SECOND) and boot(folder, FIRST)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("from_a_backup", [False, True])
 @pytest.mark.parametrize("named", ["", FIRST, SECOND])
 def test_a_binding_outlasts_new_settings(tmp_path, from_a_backup, named):
@@ -148,6 +150,7 @@ def test_a_disk_that_takes_no_settings_stops_no_mote(tmp_path, monkeypatch):
     assert boot(folder, FIRST) and not boot(folder, SECOND)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
 def test_a_mote_of_an_earlier_release_runs_once_it_is_given_its_address(tmp_path_factory, release):
     with tarfile.open(EARLIER / f"{release}{'-mote' * (release == '0.3.0')}.tar.gz") as kept:
@@ -161,6 +164,7 @@ def test_a_mote_of_an_earlier_release_runs_once_it_is_given_its_address(tmp_path
     assert read_settings(folder / "mote.toml") == replace(before, eui64=FIRST)
 
 
+@pytest.mark.slow
 def test_a_mote_whose_radio_has_died_logs_through_restarts(tmp_path):
     folder = copy_of(mote_on(tmp_path, FIRST))  # as it gets to its device
     assert not boot(folder, MISSING), "a copy on another board would look the same"
@@ -168,6 +172,7 @@ def test_a_mote_whose_radio_has_died_logs_through_restarts(tmp_path):
     assert boot(folder, MISSING) and boot(folder, MISSING) and not boot(copy_of(folder, "other"), MISSING)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("found", [FIRST, SECOND])
 @pytest.mark.parametrize("comes", ["while it runs", "after a restart"])
 def test_a_disk_that_is_moved_to_a_board_with_no_radio_keeps_what_it_took(tmp_path, found, comes):

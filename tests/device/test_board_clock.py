@@ -55,6 +55,7 @@ def test_a_second_crystal_may_drift_for_days_and_a_step_still_shows(board, drift
     assert not pace.read(time.time)[1]
 
 
+@pytest.mark.slow
 def test_a_damaged_file_of_the_setting_puts_the_clock_in_doubt(board: Board) -> None:
     board.mote.clock.is_in_doubt = False
     board.mote.state.save_setting()
@@ -93,6 +94,7 @@ def test_a_mote_whose_clock_stands_still_is_to_the_mesh_as_a_dead_one(board: Boa
     assert takes_part() == (True, True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("first_s", "next_s", "is_in_doubt"),
     [(-1e9, -1e9, True), (-1e9, -1e9 + 9_000, True), (9e4, -1e9, True), (9e4, 9e4, True), (9e4, 1e5, False)],
@@ -117,6 +119,7 @@ def test_a_clock_that_starts_again_at_a_reboot_costs_no_reading_its_time(board, 
     assert {one: dated_s(one, correction) for one in taken_s} == pytest.approx(taken_s, abs=30)
 
 
+@pytest.mark.slow
 def test_nor_does_a_first_boot_at_1970_with_a_flight_after_the_window(board):
     board._clock_s = -1e9
     board.restart(first_image(CONFIG))
@@ -127,6 +130,7 @@ def test_nor_does_a_first_boot_at_1970_with_a_flight_after_the_window(board):
         assert dated_s(reading, board.visit(time.time() + 1e9 + 5_000)) == pytest.approx(5_060, abs=30)
 
 
+@pytest.mark.slow
 def test_the_number_of_a_reading_that_found_no_room_is_not_in_the_corrected_run(board):
     board._clock_s = -1e9
     board.restart()
@@ -146,6 +150,7 @@ def test_a_visit_corrects_no_reading_across_a_slip_at_1970(board):
     assert board.visit(5_000) is None
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost", range(4))
 def test_a_lost_block_leaves_the_clock_right_or_in_doubt(board, lost):
     board.visit(time.time() + 5 * HOUR_S)

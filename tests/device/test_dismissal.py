@@ -36,6 +36,7 @@ def second(tmp_path, monkeypatch):
     return Second(tmp_path, monkeypatch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_no_failed_write_and_no_restart_undoes_a_dismissal(second, seed):
     rng = random.Random(seed)

@@ -65,6 +65,7 @@ def test_motes_that_refuse_before_one_is_visited_are_named(tmp_path: Path, monke
     assert reading in desk.export()[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_links", [True, False])
 @pytest.mark.parametrize("case", ["nobody", "refused"])
 def test_the_archive_from_before_its_upgrade_is_kept_and_named(tmp_path: Path, monkeypatch, case, has_links):

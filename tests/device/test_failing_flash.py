@@ -19,6 +19,7 @@ from tests.support.store.misreads import WRONG
 from tests.support.upgrade.misreads import misreading
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("call", ["fdatasync", "pwrite", "pread"])
 def test_a_failing_flash_refuses_aloud_and_keeps_nothing_that_it_refused(board, monkeypatch, call):
     def broken(*_):
@@ -40,6 +41,7 @@ def test_a_failing_flash_refuses_aloud_and_keeps_nothing_that_it_refused(board, 
     assert sum(count for _, _, count in board.mote.source.refusals) == 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["replaced", "copied over"])
 def test_no_reading_goes_into_a_flash_that_was_swapped(board, how):
     path, old = board.folder.flash, board.folder.flash.read_bytes()
@@ -71,6 +73,7 @@ def restart_without(board, block, patch):
     board.restart()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("which", ["registers", "pages", "oldest", "middle", "newest", "next free", "free"])
 def test_no_bad_block_stops_it_and_what_that_holds_comes_back_with_it(board, monkeypatch, which):
     board.visit(time.time())
@@ -87,6 +90,7 @@ def test_no_bad_block_stops_it_and_what_that_holds_comes_back_with_it(board, mon
     assert {board.fate(one) for one in readings} == {"pending"}
 
 
+@pytest.mark.slow
 def test_it_logs_on_once_its_only_block_of_registers_has_stayed_unreadable(board, monkeypatch):
     readings = [board.offer() for _ in range(3)]
     older, newer = (one.place for one in board.mote.state.store.registers._stream.segments)
@@ -102,6 +106,7 @@ def test_it_logs_on_once_its_only_block_of_registers_has_stayed_unreadable(board
     assert {board.fate(one) for one in readings} == {"pending"}
 
 
+@pytest.mark.slow
 def test_with_a_block_that_cannot_be_read_it_boots_and_leaves_that_alone(board, monkeypatch):
     readings = [board.offer() for _ in range(100)]
     before = board.folder.flash.read_bytes()
@@ -167,6 +172,7 @@ def test_a_sync_that_fails_after_the_readings_own_leaves_it_accepted(after: int,
     assert MoteHost(MemoryFlash(chip.snapshot()), host.clock_s + 1).pending() == [reading]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", WRONG)
 def test_a_boot_that_misreads_all_of_a_file_loses_nothing_and_logs_again_once_that_passes(board, wrong):
     readings = [board.offer() for _ in range(100)]

@@ -17,6 +17,7 @@ from tests.support.store.chips import Logger
 from tests.support.stored import address_of
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("flash_bytes", [FLASH_BYTES, 2 * FLASH_BYTES])
 @pytest.mark.parametrize("blocks", [[0], [0, 1, 2], [40]])
 @pytest.mark.parametrize("call", ["pread", "pwrite"])

@@ -66,6 +66,7 @@ def test_a_file_of_another_size_is_refused_and_nobody_is_told_to_cut_it(tmp_path
     assert "belongs to mote 0 under another key" in refusal(tmp_path, grown, LARGE)
 
 
+@pytest.mark.slow
 def test_a_chip_is_refused_if_another_mote_has_used_only_its_far_end(tmp_path, monkeypatch):
     held = used(LARGE, 24_000)
     held = ERASED * FLASH_BYTES + held[FLASH_BYTES:]

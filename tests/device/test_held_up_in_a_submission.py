@@ -11,6 +11,7 @@ from frostline.formats.reading import tick_of
 from tests.support.bench import Bench, free_radio
 
 
+@pytest.mark.slow
 def test_a_daemon_that_is_held_up_while_it_dates_a_reading_does_not_date_it_early(tmp_path, monkeypatch):
     waited_real_s, ticks = SensorServer.waited_real_s, []
 

@@ -66,6 +66,7 @@ def rosters_of(desk: Desk) -> SurveyState:
         return archive.rosters()
 
 
+@pytest.mark.slow
 def test_a_survey_that_is_deployed_at_leisure_is_complete_at_its_first_flight(new: Desk) -> None:
     new.until(20)
     new.provision("--motes", "0-4")
@@ -84,6 +85,7 @@ def test_a_survey_that_is_deployed_at_leisure_is_complete_at_its_first_flight(ne
 # The survey's file
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "line",
     [
@@ -137,6 +139,7 @@ def copy_the_folder(desk: Desk) -> Path:
     return Path(shutil.copytree(desk.survey.parent, desk.folder / "safe")) / "survey.toml"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("back_up", [copy_the_file, copy_the_folder])
 @pytest.mark.parametrize("where", ["elsewhere", "in place"])
 def test_boards_that_are_provisioned_again_from_a_backup_vouch_for_nothing(new: Desk, back_up, where) -> None:
@@ -182,6 +185,7 @@ def test_an_id_is_given_to_a_second_board_only_on_the_operators_word(new: Desk, 
     assert [path.name for path in (new.folder / "again" / "2").iterdir()] == ["mote.toml"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("met_at", [0.1, FIRST_ROUND_HOURS])
 @pytest.mark.parametrize("lead_hours", [0, -0.5])
 def test_the_drone_knows_a_first_image_that_was_put_back(new: Desk, lead_hours: float, met_at: float) -> None:
@@ -201,6 +205,7 @@ def test_the_drone_knows_a_first_image_that_was_put_back(new: Desk, lead_hours: 
     assert new.facts()["motes"]["current"] == 3
 
 
+@pytest.mark.slow
 def test_it_knows_them_even_if_all_were_put_back_and_have_run_a_first_round(new: Desk) -> None:
     new.provision()
     shutil.copytree(new.folder / "motes", new.folder / "backup")
@@ -214,6 +219,7 @@ def test_it_knows_them_even_if_all_were_put_back_and_have_run_a_first_round(new:
     assert new.facts()["motes"]["current"] == 0 and "complete" not in new.verdicts()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("others", ["are dead", "are cut off", "run rounds with them"])
 def test_a_quorum_that_is_set_up_again_before_any_flight_vouches_for_nothing(
     tmp_path, monkeypatch, others: str
@@ -344,6 +350,7 @@ def test_a_ledger_of_an_earlier_version_is_still_the_original(new: Desk) -> None
     assert images_in(new.folder / "motes") == [*ALL]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("call", ["open", "replace", "fsync"])
 def test_a_disk_that_is_full_at_any_one_step_costs_no_first_image(tmp_path, monkeypatch, call: str) -> None:
     real = getattr(os, call)
@@ -404,6 +411,7 @@ def test_a_slow_clock_does_not_date_a_wipe(desk: Desk) -> None:
     assert min(lost_s(desk, mote) for mote in (3, 4, 5)) > 2.05 * HOUR_S
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lead_hours", [MONTH_HOURS, 0.02, -0.02])
 def test_a_clock_that_the_motes_dispute_collects_all_and_changes_nothing(desk: Desk, lead_hours) -> None:
     desk.seal(2)
@@ -435,6 +443,7 @@ def test_a_clock_that_the_motes_dispute_collects_all_and_changes_nothing(desk: D
     assert desk.fly().exit_code == 0 and desk.verdicts() == {"complete"}
 
 
+@pytest.mark.slow
 def test_a_roster_is_closed_only_at_a_time_that_is_trusted(desk: Desk) -> None:
     """Dated too early, its closing would make a mote that it left out current too soon."""
     desk.kill(5)
@@ -471,6 +480,7 @@ def test_a_few_wrong_motes_are_set_right_if_they_are_still_in_reach(new: Desk) -
     assert not new.facts()["clock"]["not_set"] and max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
 
 
+@pytest.mark.slow
 def test_motes_that_were_told_no_time_in_mid_round_end_the_cover_by_their_last_visit(desk: Desk) -> None:
     desk.until(2)
     visited_at = desk.facts()["at"]
@@ -510,6 +520,7 @@ def test_the_operators_word_sets_motes_that_are_all_wrong(new: Desk) -> None:
     assert max(abs(new.error_s(mote)) for mote in ALL) < MINUTE_S
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", [2, 3, 6])
 def test_a_confirmed_clock_that_most_motes_do_not_share_is_said_aloud(new: Desk, wrong: int) -> None:
     new.provision()
@@ -518,6 +529,7 @@ def test_a_confirmed_clock_that_most_motes_do_not_share_is_said_aloud(new: Desk,
     assert ("CHECK CLOCK: --trust-clock set" in new.fly("--trust-clock").stdout) == (wrong >= 3)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("loses_a_reading", [False, True])
 def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(desk, loses_a_reading) -> None:
     desk.seal(2)
@@ -534,6 +546,7 @@ def test_a_wrong_date_that_was_confirmed_neither_locks_the_archive_nor_covers(de
     assert list(desk.export()[1]) == list(range(int(desk.now_s // HOUR_S) + 1))
 
 
+@pytest.mark.slow
 def test_one_slow_date_that_was_confirmed_moves_no_loss_that_was_dated_before(desk: Desk) -> None:
     desk.until(2)
     desk.kill(0)
@@ -545,6 +558,7 @@ def test_one_slow_date_that_was_confirmed_moves_no_loss_that_was_dated_before(de
         assert lost_s(desk, 0) > 2 * HOUR_S
 
 
+@pytest.mark.slow
 def test_a_loss_that_was_dated_a_month_ahead_leaves_the_window_all_the_same(desk: Desk) -> None:
     desk.kill(*ALL)
     desk.wipe(*ALL)
@@ -574,6 +588,7 @@ def restored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Desk:
     return desk
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("option", ["--roll-call", "--new-key"])
 def test_an_old_archive_makes_no_mote_drop_its_roster(restored: Desk, option: str) -> None:
     assert restored.fly().exit_code == 1  # the true archive hands them their roster
@@ -586,6 +601,7 @@ def test_an_old_archive_makes_no_mote_drop_its_roster(restored: Desk, option: st
     assert restored.fly().exit_code == 0
 
 
+@pytest.mark.slow
 def test_one_mote_that_knows_an_archive_to_be_old_is_enough(restored: Desk) -> None:
     """The drone meets it last, after a quorum that has not heard of the roll call."""
     restored.frozen.remove(0)
@@ -599,6 +615,7 @@ def test_one_mote_that_knows_an_archive_to_be_old_is_enough(restored: Desk) -> N
     )
 
 
+@pytest.mark.slow
 def test_an_archive_that_is_known_to_be_old_admits_nobody_and_gives_no_key(restored: Desk) -> None:
     restored.kill(6)
     restored.wipe(6)
@@ -611,6 +628,7 @@ def test_an_archive_that_is_known_to_be_old_admits_nobody_and_gives_no_key(resto
     assert mote.roster.is_in_doubt and not mote.keys.next_key
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("falls", [False, True])
 def test_an_archive_that_was_told_that_it_is_old_does_not_forget(restored: Desk, monkeypatch, falls) -> None:
     """Not even if the drone falls in that very visit."""
@@ -631,6 +649,7 @@ def keys_of(desk: Desk, *motes: int) -> set[bytes]:
     return {key for one in keys for key in (one.key, one.next_key) if key}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("route", [None, [4, 0]], ids=["in use", "only handed out"])
 @pytest.mark.parametrize("lead_hours", [0, MONTH_HOURS])
 def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead_hours) -> None:
@@ -648,6 +667,7 @@ def test_a_backup_from_before_a_change_of_key_is_refused(desk: Desk, route, lead
     assert desk.fly().exit_code == 0 and rosters_of(desk).members.standing.version == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("word", [(), ("--recover", "0-5")])
 def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
     """Only the stolen mote has the key that the backup missed. With the word, all motes have."""
@@ -660,6 +680,7 @@ def test_a_backup_never_makes_a_key_that_a_thief_has(desk: Desk, word) -> None:
     assert len(kept := keys_of(desk, *desk.hosts)) == 1 and not kept & stolen
 
 
+@pytest.mark.slow
 def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     desk.seal(0)
     desk.fly()
@@ -677,6 +698,7 @@ def test_a_forged_roster_is_dropped_on_the_operators_word(desk: Desk) -> None:
     assert "OLD ARCHIVE" not in desk.fly().stdout
 
 
+@pytest.mark.slow
 def test_a_flight_names_a_retired_mote_that_speaks(desk: Desk) -> None:
     desk.fly("--retire", 5, "--roll-call")
     desk.seal(5)
@@ -702,6 +724,7 @@ def test_a_flight_that_hears_nobody_says_so_and_leaves_the_archive_as_it_was(des
     assert flown.exit_code == 1 and "no mote of this survey answered" in flown.stdout
 
 
+@pytest.mark.slow
 def test_a_gap_fails_flights_only_until_one_has_found_that_it_cannot_be_closed(tmp_path, monkeypatch) -> None:
     desk = Desk(tmp_path, monkeypatch, (*SIX, "--window-hours", 3))
     desk.provision()
@@ -726,6 +749,7 @@ def test_a_speed_that_is_no_number_makes_no_survey(tmp_path: Path) -> None:
     assert not (tmp_path / "survey").exists()
 
 
+@pytest.mark.slow
 def test_a_folder_whose_name_is_not_utf_8_serves_like_any_other(tmp_path: Path) -> None:
     folder = tmp_path / os.fsdecode(b"gl\xe9cier")
     strict = {"env": os.environ | {"PYTHONIOENCODING": "utf-8:strict"}, "errors": "replace"}
@@ -740,6 +764,7 @@ def test_and_a_flight_into_one_is_told_in_json(tmp_path: Path, monkeypatch) -> N
     assert desk.facts("--trust-clock", out=os.fsdecode(b"gl\xe9cier"))["folder"].endswith("gl?cier")
 
 
+@pytest.mark.slow
 def test_no_first_image_is_current_at_the_flight_that_first_meets_it(tmp_path, monkeypatch) -> None:
     """It may have been a copy. The last mote also misses the first round."""
     new = Desk(tmp_path, monkeypatch, is_met_at_once=False)

@@ -69,6 +69,7 @@ def test_of_two_archives_neither_is_chosen_but_a_backup_is_no_second(desk: Desk)
         desk.fly(out=None)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_a_note", [True, False])
 def test_a_mistyped_folder_does_not_begin_a_second_archive(desk: Desk, has_a_note: bool) -> None:
     desk.fly(out=None)
@@ -120,6 +121,7 @@ def test_readers_do_not_choose_between_two_archives(desk: Desk) -> None:
     assert_readers_see_flights(2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("leave", [shutil.move, shutil.copytree])
 def test_a_card_that_is_out_is_an_error_whatever_was_left_behind(desk: Desk, leave) -> None:
     desk.fly(out=None)
@@ -135,6 +137,7 @@ def test_a_card_that_is_out_is_an_error_whatever_was_left_behind(desk: Desk, lea
     assert watched.metric("flights_total") == 2
 
 
+@pytest.mark.slow
 def test_an_archive_may_go_back_to_an_earlier_folder(desk: Desk) -> None:
     desk.fly(out="one")
     for old, new in ("one", "two"), ("two", "one"):
@@ -143,6 +146,7 @@ def test_an_archive_may_go_back_to_an_earlier_folder(desk: Desk) -> None:
     assert_readers_see_flights(3)
 
 
+@pytest.mark.slow
 def test_readers_do_not_take_an_earlier_surveys_archive(desk: Desk, tmp_path: Path, monkeypatch) -> None:
     desk.fly(out=None)
     other = Desk(tmp_path / "other", monkeypatch, SIX)
@@ -157,6 +161,7 @@ def test_readers_do_not_take_an_earlier_surveys_archive(desk: Desk, tmp_path: Pa
     assert_readers_see_flights(2)
 
 
+@pytest.mark.slow
 def test_two_surveys_files_may_share_a_folder(desk: Desk, tmp_path: Path, monkeypatch) -> None:
     other = Desk(tmp_path / "other", monkeypatch, SIX)
     other.provision()
@@ -205,6 +210,7 @@ def test_a_retired_mote_is_shown_as_retired_and_not_as_heard(desk: Desk) -> None
     assert frostline("health", "survey").stdout.splitlines()[-1].split()[:2] == ["5", "retired"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["next.csv", "next.waypoints"])
 def test_a_later_flight_keeps_a_teams_own_next_route(desk: Desk, name: str) -> None:
     desk.seal(2)
@@ -216,6 +222,7 @@ def test_a_later_flight_keeps_a_teams_own_next_route(desk: Desk, name: str) -> N
     assert notes.rename(desk.folder / name).read_text() and desk.fly().exit_code == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("name", "text"), [("next.csv", "x,y\n1,2\n"), ("next.waypoints", "QGC WPL 110\n")])
 def test_a_teams_own_route_is_kept_though_it_looks_like_a_flights(desk: Desk, name: str, text: str) -> None:
     desk.seal(2)

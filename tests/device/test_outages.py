@@ -53,6 +53,7 @@ class Field:
         self.true_s += seconds + 80
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", OUTAGES)
 def test_only_a_clock_that_kept_time_is_believed_and_a_visit_corrects_the_others(board, monkeypatch, kind):
     field = Field(board, monkeypatch)
@@ -65,6 +66,7 @@ def test_only_a_clock_that_kept_time_is_believed_and_a_visit_corrects_the_others
     assert not is_marked_in_doubt(board.offer())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_no_history_of_outages_leaves_a_wrong_time_unmarked(board, monkeypatch, seed):
     field, rng = Field(board, monkeypatch), random.Random(seed)
@@ -82,6 +84,7 @@ def test_no_history_of_outages_leaves_a_wrong_time_unmarked(board, monkeypatch, 
             field.visit()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", [float, round])
 @pytest.mark.parametrize("ago_s", [-1e9, -100, -0.4, 0, 45, 55, 100, HOUR_S, 1e9])
 def test_a_reading_is_dated_by_the_uptime_that_it_gives_or_is_refused(board, kind, ago_s):

@@ -22,6 +22,7 @@ def for_the_drone(board):
     return {reading_id(own.raw) for own in pull(board.mote, board.mote.config, board._clock_s).readings}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("block", range(7))
 def test_it_logs_and_seals_past_a_block_that_takes_no_writes(board, monkeypatch, block):
     readings = [board.offer() for _ in range(10)]
@@ -75,6 +76,7 @@ def test_a_block_that_comes_back_is_noticed_beside_one_that_stays_bad(board, mon
     assert flash.is_whole_again()
 
 
+@pytest.mark.slow
 def test_an_unreadable_byte_hides_two_readings_at_most(board, monkeypatch):
     readings = {board.offer() for _ in range(40)}
     fail_at(
@@ -86,6 +88,7 @@ def test_an_unreadable_byte_hides_two_readings_at_most(board, monkeypatch):
         board.restart()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("block", range(12))
 def test_a_block_that_cannot_be_read_only_during_an_upgrade_loses_no_reading(tmp_path, monkeypatch, block):
     folder = mote_of("0.3.0-coded", 3, tmp_path)
@@ -101,6 +104,7 @@ def test_a_block_that_cannot_be_read_only_during_an_upgrade_loses_no_reading(tmp
     assert kept == {reading_id(one.raw) for one in former.readings.values()}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("call", "block"), [("pread", 2), ("pread", 40), *(("pwrite", one) for one in (0, 1, 2, 40))]
 )
@@ -116,6 +120,7 @@ def test_a_bad_byte_stops_no_upgrade(tmp_path, monkeypatch, block, call):
         assert pending and pending | {host.offer() for _ in range(100)} <= held(host).keys()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("code", [errno.EROFS, errno.EACCES])
 def test_on_a_read_only_disk_it_answers_the_drone_and_sees_when_that_ends(board, monkeypatch, code):
     def refusing(path, flags, *more, real=os.open):

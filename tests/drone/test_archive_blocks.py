@@ -143,6 +143,7 @@ def test_a_reader_says_so_if_a_backup_is_copied_over_its_file(path):
         path.write_bytes(path.read_bytes() + bytes(4096))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_condensed_numbers_prove_what_all_do(seed):
     rng, left_out = random.Random(seed), 0
@@ -161,6 +162,7 @@ def test_condensed_numbers_prove_what_all_do(seed):
     assert left_out > 2_000
 
 
+@pytest.mark.slow
 def test_a_run_longer_than_any_hole_is_still_one_boot():
     every = [Numbered(number, False, 20.0 * number) for number in range(70_000)]
     assert len(kept := condensed([], every)) == 3 and proof_by(kept) == proof_by(every)

@@ -57,6 +57,7 @@ def test_after_the_motes_that_cleared_it_have_died(desk):
         assert state_in_a_flight(desk) == "current"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost", [1, 3])
 def test_but_not_if_it_has_lost_pages_since(desk, lost):
     images = []
@@ -72,6 +73,7 @@ def test_but_not_if_it_has_lost_pages_since(desk, lost):
         assert state_in_a_flight(desk) == "behind"
 
 
+@pytest.mark.slow
 def test_a_window_after_a_visit_that_its_flash_did_not_take(desk, monkeypatch):
     def fail(*_):
         raise OSError("the flash takes no writes")

@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from benchmarks.pages import Page, answer_file
 from frostline.drone.decode import decode
 from frostline.formats import page_log
@@ -35,6 +37,7 @@ def lose_the_end_of_the_last_share(host):
     host.flash.program(address_of(pages, last.position) + 20, bytes(20))
 
 
+@pytest.mark.slow
 def test_nor_from_a_later_flight(tmp_path, monkeypatch):
     desk = started(tmp_path, monkeypatch, *SIX)
     desk.seal(0)

@@ -10,6 +10,7 @@ from frostline.drone.visit_client import VisitFailed
 from tests.support.drone.teams import Teams, blank, page_of
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("before", ["totals", "start", "rosters", "flights", "motes", "health", "landings"])
 @pytest.mark.parametrize("into", ["ab", "ba", "abb"])
 def test_a_roll_call_since_the_backup_is_kept_or_allowed_for(tmp_path, monkeypatch, before, into):
@@ -31,6 +32,7 @@ def test_a_roll_call_since_the_backup_is_kept_or_allowed_for(tmp_path, monkeypat
     teams.assert_true(into[0])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("before", ["rosters", "flights"])
 def test_a_backup_of_every_flight_gives_back_the_verdicts(tmp_path, monkeypatch, before):
     teams = Teams(tmp_path, monkeypatch, motes=6)
@@ -52,6 +54,7 @@ def cut_after_a_roll_call(teams):
     os.truncate(teams.path("a"), page_of(teams.path("a"), "rosters") * PAGE_BYTES)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("backups", ["bc", "cb", "bcb"])
 def test_no_second_backup_ends_that_doubt(tmp_path, monkeypatch, backups):
     teams = Teams(tmp_path, monkeypatch)
@@ -65,6 +68,7 @@ def test_no_second_backup_ends_that_doubt(tmp_path, monkeypatch, backups):
     teams.assert_true("a")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("into", ["ab", "ba"])
 def test_no_verdict_stays_that_the_lost_roll_call_had_made_false(tmp_path, monkeypatch, into):
     teams = Teams(tmp_path, monkeypatch)
@@ -75,6 +79,7 @@ def test_no_verdict_stays_that_the_lost_roll_call_had_made_false(tmp_path, monke
     teams.assert_true(into[0])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("backups", ["bc", "cb"])
 def test_a_whole_copy_ends_the_doubt_even_after_an_older_backup(tmp_path, monkeypatch, backups):
     teams = Teams(tmp_path, monkeypatch, motes=6)
@@ -89,6 +94,7 @@ def test_a_whole_copy_ends_the_doubt_even_after_an_older_backup(tmp_path, monkey
     assert teams.lasting("a") == teams.lasting("c") != set()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("flies_first", [False, True])
 def test_an_older_backup_gives_its_verdicts_back_to_a_lost_list_of_flights(
     tmp_path, monkeypatch, flies_first
@@ -105,6 +111,7 @@ def test_an_older_backup_gives_its_verdicts_back_to_a_lost_list_of_flights(
     assert teams.lasting("a") >= teams.lasting("b") != set()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "shown_by", ["a recovery", "a recovery after the damage", "a recovery after a restore", "a merge"]
 )

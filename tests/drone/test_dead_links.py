@@ -9,6 +9,7 @@ from tests.support.desk import Desk
 from tests.support.watch.watching import Watched
 
 
+@pytest.mark.slow
 def test_a_mote_that_is_cut_off_has_no_good_link(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     desk = Desk(tmp_path, monkeypatch)
     desk.provision()

@@ -8,6 +8,7 @@ from tests.support.drone.teams import Teams, blank, page_of
 TWINS = "rosters", "rosters_copy"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stale", [[], TWINS[:1], TWINS[1:], TWINS])
 @pytest.mark.parametrize(
     "other", ["", "blank totals", "stale totals", "blank head", "stale head", "stale head totals"]

@@ -89,6 +89,7 @@ def test_a_flight_that_is_cut_short_begins_no_other_visit() -> None:
     assert list(passing.meet(range(4), lambda mote: not visited.append(mote))) == [0, 1]
 
 
+@pytest.mark.slow
 def test_a_call_fits_a_frame_and_excuses_only_those_that_it_names() -> None:
     excused = [256 * number + 1 for number in range(EXCUSED_MAX)]
     call = pack_call(excused)
@@ -133,6 +134,7 @@ class Link:
             return flight.decoder.cover()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("leaves_reach", [False, True])
 def test_a_mote_that_evicts_after_giving_its_index_counts_only_from_its_new_horizon(
     rng, tmp_path: Path, leaves_reach: bool

@@ -35,6 +35,7 @@ def flown(tmp_path_factory: pytest.TempPathFactory):
     return folder / "archive.sqlite", simulator.mesh
 
 
+@pytest.mark.slow
 def test_the_archive_has_what_each_mote_knows_of_itself(flown) -> None:
     path, mesh = flown
     cores = mesh.cores

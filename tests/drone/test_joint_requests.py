@@ -10,6 +10,7 @@ from frostline.formats import visit
 from frostline.formats.exchange import Exchange, join_requests, replies_in
 
 
+@pytest.mark.slow
 def test_a_real_visit_asks_its_short_questions_in_two_exchanges(monkeypatch):
     asked, expect = Counter(), thin_flight.VirtualRadio.expect
 

@@ -38,6 +38,7 @@ def blind(batch: Batch, rng: random.Random, state: BatchState = BatchState.SEALE
     return batch.at_row(rng.randrange(WIDTH - lacking), state)
 
 
+@pytest.mark.slow
 def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
     rng: random.Random, tmp_path: Path
 ) -> None:
@@ -58,6 +59,7 @@ def test_a_batch_that_only_the_last_of_a_quorum_hold_is_not_missed(
     assert len(flown.flight.visits) == SURVEY.quorum + WIDTH - 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("key", range(WIDTH + 1, 40, 5))
 def test_no_rank_is_lost_to_a_rest_short_of_a_quorum(rng: random.Random, tmp_path: Path, key: int) -> None:
     batch = draw_batch(rng, 2.2, WIDTH)
@@ -66,6 +68,7 @@ def test_no_rank_is_lost_to_a_rest_short_of_a_quorum(rng: random.Random, tmp_pat
     assert flown.verdicts == {"unconfirmed"} and found(flown) == ids(batch)
 
 
+@pytest.mark.slow
 def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp_path: Path) -> None:
     """Nobody here knows that the batch sealed, so only every row of a quorum can show that it did not."""
     batch = draw_batch(rng, 2.2, WIDTH)
@@ -79,6 +82,7 @@ def test_a_mote_whose_codeword_never_came_does_not_count(rng: random.Random, tmp
     assert "complete" not in fly(basin._replace(serve=serve), tmp_path / "cut", QUORUM).verdicts
 
 
+@pytest.mark.slow
 def test_a_batch_that_has_left_the_window_keeps_no_mote_from_counting(rng: random.Random, tmp_path: Path):
     """Motes keep a round longer than it is owed, and never learn how some rounds ended."""
     batch = draw_batch(rng, 2.2, WIDTH)
@@ -88,6 +92,7 @@ def test_a_batch_that_has_left_the_window_keeps_no_mote_from_counting(rng: rando
         assert flown.verdicts == {"complete"} and len(flown.flight.visits) == SURVEY.quorum
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("state", list(BatchState)[:2])
 @pytest.mark.parametrize(
     ("key", "named_hour", "hour", "horizon_hour"),
@@ -103,6 +108,7 @@ def test_it_finds_the_one_mote_of_a_quorum_with_the_last_rank_whatever_the_batch
     assert flown.verdicts == {"complete"} and found(flown) == ids(batch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("named_hour", [0.2, 5_000])
 def test_a_wrong_time_in_its_name_cannot_hide_a_lost_batch(rng: random.Random, tmp_path: Path, named_hour):
     batch = draw_batch(rng, named_hour, WIDTH)
@@ -115,6 +121,7 @@ def test_a_wrong_time_in_its_name_cannot_hide_a_lost_batch(rng: random.Random, t
     assert fly(made_up(polluted, 60.5, 5), tmp_path / "polluted", QUORUM).verdicts == {"undecodable"}
 
 
+@pytest.mark.slow
 def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(
     rng: random.Random, tmp_path: Path
 ) -> None:
@@ -128,6 +135,7 @@ def test_it_flies_on_past_a_current_quorum_until_it_joins_the_last_flight(
     assert not flown.outcome.gaps and len(flown.flight.visits) == SURVEY.quorum + 30
 
 
+@pytest.mark.slow
 def test_the_many_pages_of_a_cut_off_group_do_not_hide_the_frontier(
     rng: random.Random, tmp_path: Path
 ) -> None:
@@ -176,6 +184,7 @@ def test_thrift_spares_the_codewords_that_would_add_nothing(rng: random.Random, 
     assert fly(basin, tmp_path, QUORUM).codewords == WIDTH
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("liars", [[0], [0, 1, 2], [1, 3, 5, 7, 9, 11], [WIDTH - 1]])
 @pytest.mark.parametrize("lie", ["data", "coefficients", "length", "flood"])
 def test_liars_change_no_value_and_spoil_nothing(
@@ -207,6 +216,7 @@ def test_a_suspects_true_codeword_is_used_if_no_other_will_do(rng: random.Random
     assert flown.verdicts == {"complete"} and found(flown) == ids(polluted, scarce)
 
 
+@pytest.mark.slow
 def test_a_captured_mote_cannot_pass_off_a_batch_with_readings_left_out(rng: random.Random, tmp_path: Path):
     batch = draw_batch(rng, 2.2, WIDTH)
     forged = close_batch(batch.name, batch.readings[:2], WIDTH)
@@ -232,6 +242,7 @@ def test_a_forged_reading_in_a_true_batch_is_dropped(rng: random.Random, tmp_pat
     assert found(fly(made_up({mote: [carrier.mix(rng)] for mote in QUORUM}), tmp_path, QUORUM)) == ids(batch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("end", ["killed", "old archive", "undated"])
 def test_a_flight_that_covers_nothing_still_tells_the_next_what_is_missing(
     rng: random.Random, tmp_path: Path, end: str
@@ -254,6 +265,7 @@ def test_a_flight_that_covers_nothing_still_tells_the_next_what_is_missing(
     assert not flown.outcome.gaps and found(flown) == ids(batch)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first_route", [QUORUM, range(2)], ids=["a quorum", "two motes"])
 def test_an_hour_is_not_complete_while_a_sealed_batch_of_it_is_known_to_be_missing(
     rng: random.Random, tmp_path: Path, first_route: range
@@ -269,6 +281,7 @@ def test_an_hour_is_not_complete_while_a_sealed_batch_of_it_is_known_to_be_missi
     assert not flown.outcome.gaps and found(flown) == ids(batch)
 
 
+@pytest.mark.slow
 @known_bug("A14")
 def test_covers_join_at_a_visit_though_no_page_was_stored(tmp_path: Path) -> None:
     holdings = {mote: [] for mote in QUORUM}

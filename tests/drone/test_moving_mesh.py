@@ -47,6 +47,7 @@ class Slow:
         return decode(self.simulator.survey, [pulled.file for pulled in answers])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("stragglers", "way", "complete"),
     [(4, "pull", False), (4, "pull_moving", True), (2, "pull_moving", True)],
@@ -59,6 +60,7 @@ def test_a_batch_sealed_beneath_a_flight_looks_lost_unless_the_drone_asks_again(
     assert Slow(tmp_path, stragglers, delay_hours=1).decode(way).complete == complete
 
 
+@pytest.mark.slow
 def test_nobody_is_asked_twice_for_nothing(tmp_path, stragglers):
     link = Slow(tmp_path, stragglers, delay_hours=0)
     assert link.decode("pull_moving").complete

@@ -71,6 +71,7 @@ def orders_of(page):
     }
 
 
+@pytest.mark.slow
 def test_the_wide_elimination_gives_the_same_bytes_as_its_twin():
     native, rng = pytest.importorskip("frostline.coding.native"), Random(1)
     for _ in range(300):
@@ -92,6 +93,7 @@ def test_a_quorum_decodes_however_it_is_picked(kind):
         assert_whole(page, decoded(page, honest(page, order[:present])))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["full", "many silent", "wide field", "valley", "camp"])
 def test_a_flight_fetches_little_but_what_adds_rank_and_stops_at_the_first_mote_that_it_can(kind):
     page = page_of(kind)
@@ -143,6 +145,7 @@ def spoilt(page, mote, how, rng):
     return pack_share(Coding(3, 1, 2, 1), 0, 1, [b"odd"] * len(parts))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["a bit", "noise", "another's", "stale", "another coding"])
 @pytest.mark.parametrize("kind", ["full", "many silent", "wide field", "valley", "camp", "bench"])
 def test_a_polluter_is_left_out_and_named(kind, how):
@@ -191,6 +194,7 @@ def test_a_current_quorum_decodes_among_more_damaged_motes_than_any_search_gets_
     assert [one.mote for one in found.suspects] == sorted(motes[:800])
 
 
+@pytest.mark.slow
 def test_a_subtree_that_one_false_frame_polluted_is_left_out():
     page, rng = page_of("full"), Random(6)
     coding, error, shares = page.plan.coding, rng.randbytes(108), []

@@ -8,6 +8,7 @@ from tests.support.drone.page_flight import ids, play, sealed
 STOLEN = 14
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lies", [False, True])
 def test_a_visit_that_a_retired_mote_makes_up_hides_no_rollback(tmp_path, lies):
     rollback = {"at": 3, "kind": "rollback", "to": 0.1, "until": 3.1}

@@ -1,5 +1,7 @@
 """A page is counted only under the roster that stood at its close (journal/one-roster-for-a-page.md)."""
 
+import pytest
+
 from frostline.formats.survey import HOUR_S
 from tests.support.desk import Desk
 from tests.support.stages import branch_of, is_first_heir, is_owner
@@ -85,6 +87,7 @@ class StalledPage:
         assert desk.export()[1][self.hour] == "complete"
 
 
+@pytest.mark.slow
 def test_a_page_that_a_flight_has_passed_does_not_seal_unseen_under_a_smaller_roster(tmp_path, monkeypatch):
     desk = Desk(tmp_path, monkeypatch, NINE)
     page = StalledPage(desk)
@@ -105,6 +108,7 @@ def test_a_page_that_a_flight_has_passed_does_not_seal_unseen_under_a_smaller_ro
     assert page.reading not in readings
 
 
+@pytest.mark.slow
 def test_the_readings_of_a_page_that_a_roll_call_overtook_seal_in_the_next_round(tmp_path, monkeypatch):
     desk = Desk(tmp_path, monkeypatch, NINE)
     page = StalledPage(desk)

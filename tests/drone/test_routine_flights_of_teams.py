@@ -6,6 +6,7 @@ from frostline.formats.survey_file import read_survey
 from tests.support.drone.teams import Teams
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("into", ["ab", "ba"])
 @pytest.mark.parametrize("has_a_rival_roster", [False, True])
 def test_a_recovery_knows_the_roster_that_it_replaced(tmp_path, monkeypatch, into, has_a_rival_roster):
@@ -45,6 +46,7 @@ def fly_with_the_old_file(teams, *orders):
     file.write_bytes(new)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("into", ["ab", "ba"])
 @pytest.mark.parametrize("was_recovered", [False, True])
 def test_the_flight_that_told_of_an_added_mote_explains_it(tmp_path, monkeypatch, into, was_recovered):
@@ -60,6 +62,7 @@ def test_the_flight_that_told_of_an_added_mote_explains_it(tmp_path, monkeypatch
     teams.assert_true(into[0])
 
 
+@pytest.mark.slow
 def test_but_no_other_does_that_knows_of_it(tmp_path, monkeypatch):
     teams = Teams(tmp_path, monkeypatch, motes=6)
     fly_with_the_old_file(teams)

@@ -51,6 +51,7 @@ def test_a_flight_keeps_what_too_few_agree_on_and_is_complete(
     assert {one.reading for one in flown.readings} == set(map(reading_id, batch.readings))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("horizon_hour", [0, 1])
 @pytest.mark.parametrize("is_padded", [False, True])
 @pytest.mark.parametrize(("holders", "liar"), [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)])

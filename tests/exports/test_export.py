@@ -328,6 +328,7 @@ def hear(at_s: float, is_a_new_flight: bool = True) -> None:
         archive.note_health(HealthRow(0, flight, at_s, Battery(3_600, 100), vitals), [])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_flown", [False, True])
 def test_a_restored_archive_replaces_no_health_reports(export, has_flown):
     shutil.copy("archive", "backup")
@@ -341,6 +342,7 @@ def test_a_restored_archive_replaces_no_health_reports(export, has_flown):
     export("--out", "another")
 
 
+@pytest.mark.slow
 def test_a_report_that_its_flight_replaced_or_that_lost_its_date_is_no_loss(export):
     hear(6_001)
     export()

@@ -103,6 +103,7 @@ def test_a_teams_own_parquet_is_neither_replaced_nor_removed(path, tmp_path):
     assert list(pd.read_parquet(own)) == ["mine"]
 
 
+@pytest.mark.slow
 def test_an_export_into_an_earlier_one_writes_only_the_files_that_change(path):
     def written(*options):
         def stamps():
@@ -127,6 +128,7 @@ def test_an_export_into_an_earlier_one_writes_only_the_files_that_change(path):
     assert "health.csv" in written("--start", "2026-01-02")
 
 
+@pytest.mark.slow
 def test_an_export_after_a_flight_works_out_only_the_last_days_rows(path, monkeypatch):
     for hour in range(60, 241, 12):
         add_flight(path, hour)
@@ -175,6 +177,7 @@ def test_whatever_flights_bring_an_export_into_an_earlier_one_is_as_a_fresh_one(
         assert files_in(path.parents[1] / "out") == files_in(path.parents[1] / str(hour)), event
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_its_note", [True, False])
 def test_another_teams_archive_replaces_the_export_only_once_they_are_merged(path, has_its_note):
     (other := path.with_name("other")).write_bytes(path.read_bytes())

@@ -43,6 +43,7 @@ def table(folder: Path, text: str) -> Path:
     return folder / "site.csv"
 
 
+@pytest.mark.slow
 @in_each_format
 @in_each_system
 def test_an_outline_gives_the_same_motes_in_any_format_and_system(tmp_path, suffix, system) -> None:

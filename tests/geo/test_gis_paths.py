@@ -10,6 +10,7 @@ from frostline.geo import gdal
 ODD = ["!a", "b!a", "a:b", "zip:a", "a#b", "a?b", "a?", "a%20b", "a;b", "a b", "b\\a", "Écrins"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("suffix", [".gpkg", ".shp", ".geojson"])
 @pytest.mark.parametrize("odd", ODD)
 def test_it_is_written_and_read_where_it_was_named(tmp_path, monkeypatch, odd, suffix) -> None:

@@ -31,6 +31,7 @@ def assert_exported(archive: Path, out: Path, motes: int) -> None:
         assert feature["geometry"]["coordinates"] == pytest.approx(place, abs=3e-7)
 
 
+@pytest.mark.slow
 def test_a_flight_that_falls_short_leaves_a_mission_that_mends_it(tmp_path: Path) -> None:
     run, drone = tmp_path / "run", tmp_path / "run" / "drone"
     play_mesh(run, basin={"layout": str(layout(tmp_path, MOTES))}, flight=[{"at": 1.9}])
@@ -85,6 +86,7 @@ def test_a_real_flight_that_falls_short_is_sent_to_motes_that_it_missed(tmp_path
     assert places and places <= set(PLACES[1:30])
 
 
+@pytest.mark.slow
 def test_a_runs_edited_layout_does_not_replace_the_archives_unasked(tmp_path: Path) -> None:
     run = tmp_path / "run"
     play_mesh(run, basin={"layout": str(layout(tmp_path, MOTES))}, hours=1, flight=[{"at": 0.9}])

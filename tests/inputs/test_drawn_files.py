@@ -83,6 +83,7 @@ class Drawn:
         return read(folder, text, self.told._replace(dates=self.order))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("make", MAKES)
 def test_what_went_in_comes_out_and_only_an_open_date_is_asked_for(tmp_path, make) -> None:
     for seed in range(150):
@@ -91,6 +92,7 @@ def test_what_went_in_comes_out_and_only_an_open_date_is_asked_for(tmp_path, mak
         assert ({time: values for time, _, values in found.rows}, found.faults) == (drawn.true, []), seed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("make", MAKES)
 def test_a_cut_line_gives_no_wrong_value_is_named_and_costs_no_other(tmp_path, make) -> None:
     for seed in range(300):

@@ -124,6 +124,7 @@ def weather(field: Field, rng: random.Random) -> None:
         field.end_pending(rng.choice(["sealed", "sealed", "unknown", "expired"]))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(40))
 def test_while_it_runs_every_whole_row_comes_home_once_and_each_other_is_named(field, seed) -> None:
     rng, spoilt = random.Random(seed), Counter()
@@ -152,6 +153,7 @@ def test_while_it_runs_every_whole_row_comes_home_once_and_each_other_is_named(f
     assert MISSED not in field.said and not field.refusals
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(60))
 def test_through_a_restart_or_a_rewrite_a_row_comes_home_once_or_a_loss_is_told(field, seed) -> None:
     rng = random.Random(seed)

@@ -12,6 +12,7 @@ from tests.support.inputs.drawn_files import read
 ZONE = zone_named("Europe/Zurich")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("by_depth", [False, True])
 @pytest.mark.parametrize("minutes", [30, 60])
 def test_whichever_values_are_lacking_the_others_are_right_or_named(tmp_path, minutes, by_depth) -> None:

@@ -199,6 +199,7 @@ def follow(mote: Mote, patch, first: str, *later: str):
     return mote.give(first, "--follow", "--zone", "UTC").stderr, counts
 
 
+@pytest.mark.slow
 def test_of_a_long_file_that_grows_little_but_the_new_rows_is_read(mote: Mote, monkeypatch) -> None:
     """Only earlier rows show that 04/01/2026 is in January."""
 
@@ -211,6 +212,7 @@ def test_of_a_long_file_that_grows_little_but_the_new_rows_is_read(mote: Mote, m
     assert mote.hours == list(range(3_005)) and counts[0] == 3_000 and max(counts[1:]) < 1_800
 
 
+@pytest.mark.slow
 def test_a_long_file_that_is_edited_or_gains_a_bad_row_is_read_whole(mote: Mote, monkeypatch) -> None:
     first = lines(*range(3_000))
     edited = first.replace(lines(1_501), lines(4_000)) + lines(3_000)

@@ -5,6 +5,7 @@ import pytest
 from tests.support.sites.camp import Camp, table
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("code", [85, -888.88, -9999, 7999, -2147483648])
 def test_each_code_gets_a_flag_and_no_value(tmp_path, monkeypatch, code) -> None:
     camp = Camp(tmp_path, monkeypatch, (0, 1))

@@ -33,6 +33,7 @@ def fill(host: MoteHost) -> None:
             store_page(host.mote, RoundName(tick, 0), MANY_BATCHES)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_visited", [False, True])
 @pytest.mark.parametrize("hours", [50.1, 96])
 def test_a_full_flash_gives_up_rounds_that_are_past_before_unsealed_ones(host, hours, is_visited) -> None:
@@ -88,6 +89,7 @@ def test_a_reading_that_only_its_cut_off_source_stored_is_spread_while_nothing_s
     assert reading in desk.export()[0]
 
 
+@pytest.mark.slow
 def test_so_is_one_that_a_sealing_round_had_no_room_for(tmp_path, monkeypatch) -> None:
     desk = started(tmp_path, monkeypatch, "--motes", 8, *SIX[2:], "--quorum", 3, motes=range(8))
     desk.until(2)
@@ -170,6 +172,7 @@ def test_a_reading_that_is_fetched_and_erased_in_a_round_is_no_damage(host: Mote
     assert not mote.state.readable(offered) and not mote.telemetry.count(DamageFound)
 
 
+@pytest.mark.slow
 def test_rounds_that_cannot_seal_cost_no_page_of_the_window_whatever_the_clocks_say(tmp_path, monkeypatch):
     """A window's readings come at once, and the same are offered to round after round."""
     desk = started(tmp_path, monkeypatch, *SIX)

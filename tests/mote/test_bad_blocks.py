@@ -87,6 +87,7 @@ def test_with_no_register_readable_it_answers_the_drone_and_logs_on_outside_the_
     assert host.mote.radio.layer.mesh_key == host.config.mesh_key, "the drone has no newer key"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hours", [1, 60])
 @pytest.mark.parametrize("blocks", [0, 1, 2, 5])
 def test_if_that_lasts_it_logs_on_and_loses_nothing_when_they_come_back(blocks, hours):

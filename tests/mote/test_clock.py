@@ -35,6 +35,7 @@ def stamp_of_a_new_reading(host: MoteHost) -> float:
     return describe_reading(host.mote.state.readable(pending_on(host.mote)[-1]))[2]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("jump_s", [50 * HOUR_S, YEAR_S, -50 * HOUR_S, -YEAR_S])
 def test_a_jump_erases_nothing_and_nor_does_a_boot_with_that_clock(jump_s: float) -> None:
     host = host_with_data()
@@ -45,6 +46,7 @@ def test_a_jump_erases_nothing_and_nor_does_a_boot_with_that_clock(jump_s: float
     assert not host.erased_for_room() and has_its_data(host)
 
 
+@pytest.mark.slow
 def test_codewords_outlast_the_window_while_there_is_room() -> None:
     host = host_with_data()
     host.wait(4 * WINDOW_S)

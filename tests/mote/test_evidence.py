@@ -22,6 +22,7 @@ from tests.support.stored import SUM, blocks_of, lose, pages_on, registers_of, s
 SHORT = Survey("short", 4, 60, "guided", bytes(32), 6, 3, 2).config_of(0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("down_s", [1, 700, 5 * HOUR_S, -HOUR_S])
 @pytest.mark.parametrize("loses_state", [False, True])
 def test_no_restart_puts_a_reading_in_the_future(host, down_s, loses_state):
@@ -98,6 +99,7 @@ def play_laps(season, minutes):
     assert season.taken - set(season.host.pending()) and season.pages.keys() - pages_on(season.host.mote)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "witnesses", ["clock", "drone", "count", "clock drone", "clock count", "outage", "outage drone"]
 )
@@ -131,6 +133,7 @@ def store_hours(desk, hours, earns=True):
     return 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("every", [1, 6, 12, 24])
 def test_loggers_that_all_log_at_once_never_use_up_the_spare_room(every):
     desk = Desk(720)

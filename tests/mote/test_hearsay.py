@@ -57,6 +57,7 @@ def pages_missed(window_hours, load, flies_every):
     return missed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("load", [0.1, 0.3, 0.45, 0.6])
 @pytest.mark.parametrize(("window_hours", "flies_every"), [(720, 540), (830, 24), (830, 415)])
 def test_with_one_clock_any_load_is_stored_for_months(window_hours, flies_every, load):
@@ -90,12 +91,14 @@ def real_pages_missed(window_hours, load, flies_every):
     return missed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("load", [0.01, 0.2, 0.4, 0.5, 0.6, 0.8, 1])
 @pytest.mark.parametrize("window_hours", [48, 720])
 def test_so_it_is_if_flights_are_a_whole_window_apart(window_hours, load):
     assert real_pages_missed(window_hours, load, window_hours) == 0
 
 
+@pytest.mark.slow
 def test_with_no_flight_for_windows_a_light_load_waits_and_the_full_load_does_not():
     """A limit of the design: to the mote, the first looks like the full load under fast clocks."""
     assert real_pages_missed(720, 0.2, 10**6) > 0 == real_pages_missed(720, 1, 10**6)
@@ -107,6 +110,7 @@ def test_and_if_that_window_is_the_longest_that_the_flash_allows():
         assert real_pages_missed(830, 0.5, 830) == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rate", [1.7, 5, 20, 300])
 @pytest.mark.parametrize("load", [0.02, 0.3, 1])
 def test_nor_do_rounds_that_fast_clocks_bring_on_age_a_page(rate, load):
@@ -155,6 +159,7 @@ def test_whatever_its_clock_does_a_full_mote_erases_no_page_of_the_window(seed):
     assert oldest > 0
 
 
+@pytest.mark.slow
 def test_a_crystal_that_visits_show_to_be_fast_ages_no_page(host):
     fill_with_pages(host)
     host.tell_time(0)

@@ -38,6 +38,7 @@ def test_a_lone_mote_keeps_a_fortnight_of_readings(host: MoteHost) -> None:
     assert held(host.reboot()) == dict.fromkeys(readings, False)
 
 
+@pytest.mark.slow
 def test_sealed_readings_outlast_the_window_and_laps_of_the_log(host: MoteHost) -> None:
     readings = hourly(host, 5)
     seal_all(host)
@@ -46,6 +47,7 @@ def test_sealed_readings_outlast_the_window_and_laps_of_the_log(host: MoteHost) 
     assert held(host.reboot()) == dict.fromkeys(readings, True)
 
 
+@pytest.mark.slow
 def test_rounds_from_long_before_the_window_go_before_its_own_sealed_readings(host: MoteHost) -> None:
     readings = [host.offer() for _ in range(500)]
     seal_all(host)
@@ -60,6 +62,7 @@ def test_rounds_from_long_before_the_window_go_before_its_own_sealed_readings(ho
     assert held(host) == dict.fromkeys(readings, True)
 
 
+@pytest.mark.slow
 def test_only_a_new_reading_erases_fetched_ones_and_only_the_oldest() -> None:
     host, readings = MoteHost(config=replace(SURVEY, window_hours=6).config_of(0)), []
     with suppress(Refused):

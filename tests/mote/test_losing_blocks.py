@@ -86,6 +86,7 @@ def is_set_right_after_losing(host: MoteHost, block: int, true_s: float) -> bool
     return abs(MoteHost(flash, host.clock_s).mote.clock.wall_s - true_s) < 30
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("blocks", [0, 2, 2 * BLOCKS])
 @pytest.mark.parametrize("errors_s", [[18_000], [18_000, -900], [18_000, 0]], ids=str)
 def test_no_one_block_holds_the_setting_of_the_clock(

@@ -52,6 +52,7 @@ def test_a_wiped_mote_does_not_make_up_the_majority_of_a_closed_roster(tmp_path:
     assert later and not any(entry.sealed_at_s for entry in later)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("wiped", "seals_before_the_flight"), [(2, True), (3, False)])
 def test_readings_wait_for_the_drone_only_if_most_motes_were_wiped(
     tmp_path: Path, wiped: int, seals_before_the_flight: bool
@@ -74,6 +75,7 @@ def wiped_and_cut_off(folder: Path, has_others: bool):
     return small_mesh(folder, hours=8, add=added, fault=faults, flight=flights, **FIVE | {"window_hours": 12})
 
 
+@pytest.mark.slow
 def test_motes_that_were_all_wiped_cannot_tell_a_safe_seal_from_one_that_a_quorum_lacks(
     tmp_path, monkeypatch
 ):
@@ -94,6 +96,7 @@ def test_motes_that_were_all_wiped_cannot_tell_a_safe_seal_from_one_that_a_quoru
     assert pages and not any(pages.intersection(core.state.pages.recent) for core in others)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_the_only_cause", [True, False])
 def test_check_reports_such_seals_as_late_and_says_which_had_no_majority(tmp_path, is_the_only_cause) -> None:
     fault = {"at": 1, "kind": "wipe", "until": 1.1, "motes": [0, 1, 2]}

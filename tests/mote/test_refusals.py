@@ -36,6 +36,7 @@ def refuse(host: MoteHost, times: int = 1) -> None:
             host.offer(b"short")
 
 
+@pytest.mark.slow
 def test_a_full_motes_refusals_outlast_the_power_and_laps_of_the_log(host: MoteHost) -> None:
     assert told(host) == []
     host.wait(HOUR_S)

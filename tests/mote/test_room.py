@@ -212,6 +212,7 @@ def test_sealing_goes_on_after_full_flashes_were_off_for_over_a_window(tmp_path,
     assert share_sealed(desk, 28, range(141, 155), 0, rng) >= 0.99
 
 
+@pytest.mark.slow
 def test_a_source_that_is_full_of_a_backlog_logs_again_though_nothing_is_to_spare(tmp_path, monkeypatch):
     options, rng = (*SIX, "--readings-per-hour", 28, "--window-hours", 56), Random(1)
     desk = started(tmp_path, monkeypatch, *options, motes=range(3))

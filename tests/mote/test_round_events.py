@@ -22,6 +22,7 @@ def test_a_mote_says_once_that_its_budget_binds() -> None:
     assert list(mote.events) == [events.BudgetExhausted(is_bulk_only=False)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("scenario", "obstacle"),
     [

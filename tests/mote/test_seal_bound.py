@@ -65,6 +65,7 @@ def test_no_hyperplane_holds_more_guided_codewords_than_the_bound(overheard: int
     assert overheard or found == (generation_size - 1) * motes_per_row
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rows_each", [1, 2, 3])
 def test_a_mote_that_is_due_several_rows_is_blind_by_design_in_fewer_hyperplanes(rows_each: int) -> None:
     motes, generation_size, group, rng = 48, 4, 8, random.Random(1)

@@ -44,6 +44,7 @@ def test_a_clock_that_goes_to_and_fro_does_not_renew_the_frame_budget(host: Mote
     assert FRAMES_PER_HOUR // 2 < sent <= FRAMES_PER_HOUR
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reboots", [False, True])
 def test_nor_does_it_erase_a_reading(host: MoteHost, reboots: bool) -> None:
     host.offer_a_segment()
@@ -116,6 +117,7 @@ def test_nor_does_it_keep_a_sleeping_radio_on_too_long(tmp_path: Path) -> None:
     assert not found["3"].breaches
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seen", ["awake", "at a boot", "before a boot", "a lap of the log ago"])
 def test_a_loss_is_not_dated_by_a_clock_that_was_seen_to_go_back(seen: str) -> None:
     """It is wiped at hour 40. The clock is set back by 30 hours, and makes them up before the visit."""
@@ -157,6 +159,7 @@ def test_a_wiped_basin_whose_clocks_make_up_a_set_back_is_not_complete(
     assert not breaches(tmp_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("boots", "fails_at_first"), [(1, False), (2, False), (1, True)])
 @pytest.mark.parametrize("first_foreign", [1, 2, 3])
 def test_blocks_of_another_history_erase_no_reading(

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 import frostline
 from tests.support.set_order import uses_of_set_order
 
@@ -50,12 +52,14 @@ def does_not(holder: Holder, table: dict[int, int]) -> set[int]:
 """
 
 
+@pytest.mark.slow
 def test_the_check_finds_each_planted_use_and_no_other(tmp_path: Path) -> None:
     (planted := tmp_path / "planted.py").write_text(PLANTED)
     expected = [number for number, line in enumerate(PLANTED.splitlines(), 1) if line.endswith("# caught")]
     assert [line for _, line in uses_of_set_order(planted)] == expected
 
 
+@pytest.mark.slow
 def test_no_code_of_a_mote_can_see_the_order_of_a_set() -> None:
     package = Path(frostline.__file__).parent
     found = uses_of_set_order(package / "mote", package / "formats", package / "coding", package / "rivals")

@@ -180,6 +180,7 @@ def test_the_survey_file_carries_the_settings(tmp_path: Path) -> None:
         read_survey(path)
 
 
+@pytest.mark.slow
 def test_a_bench_of_six_seals_and_any_three_decode(tmp_path: Path) -> None:
     Simulator(load_scenario(BENCH), tmp_path, DEFAULT_PROTOCOL).run()
     findings = check_run(tmp_path)
@@ -192,6 +193,7 @@ def misconfigured(**config: int) -> MoteFactory:
     return lambda given, *rest: Mote(replace(given, **config), *rest)
 
 
+@pytest.mark.slow
 def test_fewer_motes_than_a_quorum_seal_nothing_and_are_told_so(tmp_path: Path) -> None:
     """The bound would allow all of them to be blind, and they were."""
     season = write_toy(tmp_path, motes=60, k=200, neighbours=10, hours=1.5)

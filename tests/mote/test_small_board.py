@@ -104,6 +104,7 @@ def plain_blind_with_rows(motes: int, size: int, group: int, rows_each: int, deg
     return max(cases)
 
 
+@pytest.mark.slow
 def test_the_short_search_gives_the_very_bound_of_the_plain_computation_for_any_roster() -> None:
     rng = random.Random(1)
     for _ in range(1_500):

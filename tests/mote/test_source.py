@@ -41,6 +41,7 @@ def test_a_rollback_does_not_bring_an_id_back(host: MoteHost) -> None:
     assert host.offer() != MoteHost(MemoryFlash(before), clock_s=1).offer()
 
 
+@pytest.mark.slow
 def test_a_reboot_loop_on_a_stuck_clock_never_brings_an_id_back() -> None:
     """Twelve bits of salt would repeat some ten times here."""
     birth = MoteHost().flash.snapshot()

@@ -29,6 +29,7 @@ def test_a_rollback_to_the_first_instant_is_no_deployment() -> None:
     assert not MoteHost(MemoryFlash(MoteHost().flash.snapshot()), clock_s=0).visit(1).current
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_visited", [False, True])
 @pytest.mark.parametrize("rounds_kept", [None, 0, 1], ids=["wiped", "to its birth", "rolled back"])
 def test_lost_rounds_keep_a_mote_behind_through_reboots_until_they_leave_the_window(

@@ -177,6 +177,7 @@ def test_a_failure_does_not_send_the_next_page_to_full_rank(absent):
     assert terms.forecast.can_seal and plan.coding.rows_each <= 4
 
 
+@pytest.mark.slow
 def test_the_rank_rises_by_steps_as_up_to_two_thirds_of_a_quorum_fall_silent():
     closed = [closed_without(absent) for absent in range(0, 614, 17)]
     rows_each = [plan.coding.rows_each for _, _, plan, _ in closed]

@@ -3,9 +3,12 @@
 import sqlite3
 from contextlib import closing
 
+import pytest
+
 from tests.support.commands import frostline, told_in_json
 
 
+@pytest.mark.slow
 def test_what_came_home_is_then_counted_by_the_runs_answers(tmp_path, caplog) -> None:
     (scenario := tmp_path / "small.toml").write_text(
         'name = "t"\nseed = 1\nhours = 3\nreadings_per_hour = 8\nquorum = 3\nholders = 3\n'

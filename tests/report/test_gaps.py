@@ -16,6 +16,7 @@ BENCH = {"motes": 6, "k": 6, "quorum": 3, "holders": 3, "neighbours": 5, "loss":
 WIPE = {"at": 0.9, "until": 0.9, "kind": "wipe", "motes": [3, 4, 5]}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("then", ["settled", "unsettled", "wiped again"])
 @pytest.mark.parametrize("have_reported", [True, False])
 def test_a_flight_in_mid_round_leaves_a_gap_only_if_the_next_ones_motes_have_lost_that_round(

@@ -80,6 +80,7 @@ def test_a_wait_gets_the_last_reason_that_its_source_gave(events: list, words: s
     assert [words in text for text in waiting.reasons] == ([True] if words else [])
 
 
+@pytest.mark.slow
 def test_the_page_quotes_real_motes_that_are_too_few_to_seal(tmp_path: Path) -> None:
     run = simulate(tmp_path, hours=2, fault=[{"at": 0.1, "kind": "destroy", "fraction": 0.4}], flight=[])
     assert (

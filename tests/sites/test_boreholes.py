@@ -47,6 +47,7 @@ def test_sixty_four_thermistors_are_split_and_joined_again(camp):
     assert list(camp.load().borehole("Ridge").columns) == DEPTHS
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("forgets", [False, True])
 @pytest.mark.parametrize("killed_after", [4, 5])
 def test_a_submission_that_is_killed_within_a_record_shows_none_of_it_until_it_is_run_again(
@@ -138,6 +139,7 @@ def test_a_file_that_does_not_fit_is_refused(camp, mote, header, options, mend):
     assert not camp.taken
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("old", "new", "unread"),
     [

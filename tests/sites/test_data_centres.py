@@ -27,6 +27,7 @@ def exported(camp):
     return camp.out / "site"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "reader"),
     [

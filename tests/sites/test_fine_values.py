@@ -18,6 +18,7 @@ def test_a_row_that_goes_in_before_and_with_a_site_file_is_one(tmp_path, monkeyp
     assert camp.series()[1][0] == value
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("power", range(-13, 6, 3))
 def test_a_correction_keeps_the_digits_of_a_value_of_any_size(tmp_path, monkeypatch, power) -> None:
     camp = Camp(tmp_path, monkeypatch)

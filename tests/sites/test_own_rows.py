@@ -29,6 +29,7 @@ def test_a_file_of_one_of_several_loggers_must_say_which(camp, rows):
     assert {row[0] for row in camp.series().values()} == {-1}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_whatever_the_jitter_a_day_has_a_mean_only_with_a_value_for_each_slot(camp, seed):
     rng = random.Random(seed)

@@ -25,6 +25,7 @@ def flown(camp) -> None:
     camp.fly(lost=[2, 3])
 
 
+@pytest.mark.slow
 def test_a_borehole_shows_its_gaps_and_flags_and_follows_each_edit(camp):
     page = Watched(camp.folder)
     assert "Nothing of it has come home" in page.words("site")
@@ -65,6 +66,7 @@ def test_boreholes_are_set_beside_each_other_at_a_depth_that_they_share(camp):
     assert "No recent values have come from Ridge, Valley." in page.words("header")
 
 
+@pytest.mark.slow
 def test_a_long_record_is_drawn_as_means_that_bridge_no_long_gap(camp):
     camp.submit(
         0,

@@ -33,6 +33,7 @@ def through_payloads(rows, pack, unpack):
     return unpack(records.join(payloads).bodies, len(rows[0]))
 
 
+@pytest.mark.slow
 @given(tables_of(decimal(9, 6)))
 def test_temperatures_come_back_as_they_were_written(rows):
     np.testing.assert_array_equal(

@@ -136,6 +136,7 @@ def test_a_series_that_was_made_whole_says_so(camp):
     assert "no borehole or sensor of the site file has a gap" in Watched(camp.folder).words("header")
 
 
+@pytest.mark.slow
 def test_beside_the_others_none_is_passed_over_or_passes_for_another(camp):
     camp.site.write_text(ONE.replace("mote = 0", "mote = 1") + "".join(map(other, range(14))))
     for number in range(14):
@@ -164,6 +165,7 @@ def test_in_a_browser_the_keyboard_reads_every_depth(camp):
         assert read == {(str(depth), str(depth)) for depth in depths}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("jitter", [0, 1 / 15])
 def test_no_curve_is_drawn_across_holes_that_follow_each_other(camp, jitter):
     lacking = 6, 7, 9, 11, 12, 14, 16, 17

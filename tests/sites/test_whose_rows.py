@@ -10,6 +10,7 @@ from tests.support.sites.camp import JOINED, ONE, Camp, iso, table
 from tests.support.statements import Field
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("depths_m", [(), (0, 0.5, 2)])
 @pytest.mark.parametrize("how", ["", 'zone = "UTC-9"'])
 def test_rows_without_a_site_file_join_a_borehole_only_by_order(tmp_path, monkeypatch, depths_m, how):
@@ -39,6 +40,7 @@ def test_they_join_no_borehole_that_lacks_one_of_their_columns_nor_one_of_two(ca
     assert "UNREAD: 2 readings" in camp.export()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ['unit = "F"', 'zone = "UTC-9"', 'dates = "dmy"', 'time_column = "t"', ""])
 def test_those_that_0_5_0_brought_home_join_none_that_says_how_to_read_its_files(camp, how):
     camp.pack_as_0_5_0()
@@ -58,6 +60,7 @@ def test_those_of_only_some_depths_are_unread_until_they_are_given_as_advised(ca
     assert camp.series() == {0: [1, None, 3]}
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore::frostline.analysis.SurveyWarning")
 @pytest.mark.parametrize("is_lost", [False, True])
 def test_a_gap_may_be_of_an_older_file_that_its_mote_took_later_and_lost(tmp_path, monkeypatch, is_lost):

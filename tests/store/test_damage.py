@@ -107,6 +107,7 @@ def test_the_readings_beside_damage_still_seal_and_stay_so(fault):
     assert not list(logger.boot().readings.pending())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [1, 2, 5, 60, SECTOR_BYTES])
 def test_no_damage_that_ends_on_a_flag_sets_it(size):
     sound = in_use(FLASH_BYTES)[0]
@@ -120,6 +121,7 @@ def test_no_damage_that_ends_on_a_flag_sets_it(size):
         assert position in [one.position for one in logger.store.readings.pending()]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["zeroed", "erased", "unreadable"])
 @pytest.mark.parametrize("segments", [0, 1])
 def test_a_young_segment_of_a_large_chip_outlasts_its_first_two_blocks(fault, segments):
@@ -136,6 +138,7 @@ def test_a_young_segment_of_a_large_chip_outlasts_its_first_two_blocks(fault, se
     logger.check(hit)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("times", [1, 8])
 @pytest.mark.parametrize("blocks", [1, 2, 4])
 @pytest.mark.parametrize("passes_at_once", [False, True])
@@ -184,6 +187,7 @@ def test_a_block_whose_opening_failed_halfway_does_not_displace_the_sound_one():
     logger.check()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["unreadable", "unwritable"])
 @pytest.mark.parametrize("blocks", [1, 4])
 @pytest.mark.parametrize("first", range(2, 8))

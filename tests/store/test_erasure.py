@@ -20,6 +20,7 @@ def test_time_alone_erases_nothing():
     assert desk.pending() == list(range(0, 25_000, 10))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("are_pages_old", [False, True])
 def test_first_go_the_sealed_and_fetched_then_old_pages_then_the_sealed_and_last_the_fetched(are_pages_old):
     desk = Desk()
@@ -55,6 +56,7 @@ def test_first_go_the_sealed_and_fetched_then_old_pages_then_the_sealed_and_last
     assert desk.store.is_full(desk.now_s)
 
 
+@pytest.mark.slow
 def test_within_the_window_sealed_readings_go_before_one_is_refused_and_the_pending_among_them_stay():
     desk = Desk(720)
     hours_of(desk, range(700), desk.add_page)
@@ -85,6 +87,7 @@ def test_pages_of_the_window_are_never_given_up_and_never_take_all_the_room():
     assert desk.pages() == list(range(number))
 
 
+@pytest.mark.slow
 def test_a_month_that_cannot_seal_but_has_flights_refuses_nothing_and_goes_on():
     desk = Desk(720)
 
@@ -101,6 +104,7 @@ def test_a_month_that_cannot_seal_but_has_flights_refuses_nothing_and_goes_on():
     hours_of(desk, range(3_000), add)
 
 
+@pytest.mark.slow
 def test_thick_shares_stop_before_they_cost_the_window_whatever_the_clock_says():
     desk = Desk(720)
     number = 0

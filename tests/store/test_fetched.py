@@ -40,6 +40,7 @@ def fill(logger):
     return logger.pending.keys() - {id_of(one) for one in logger.boot().readings.pending()}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", WRONG)
 @pytest.mark.parametrize("during", ["the listing", "the notice", "both"])
 def test_a_misread_during_the_visit_fetches_no_reading_that_was_not_listed(monkeypatch, wrong, during):
@@ -115,6 +116,7 @@ def test_lost_registers_only_make_the_mote_ask_again(host):
     assert host.erased_for_room()
 
 
+@pytest.mark.slow
 def test_the_simulators_record_says_when_a_pending_reading_was_fetched(tmp_path):
     offers = [(0.5, 0, b"a" * 64), (2.5, 0, b"b" * 64)]
     simulator = small_mesh(

@@ -62,6 +62,7 @@ def after_a_spell(patch, host, fault, number):
     return take_settings(host.reboot(), number)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", FAULTS)
 def test_after_one_spell(host, monkeypatch, fault):
     with monkeypatch.context() as patch:
@@ -80,6 +81,7 @@ def test_the_key_counts_again_and_the_clock_is_in_doubt_if_no_drone_came_meanwhi
     assert mote.radio.layer.mesh_key == bytes([1]) * 16 and mote.clock.is_in_doubt
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first_passes", [False, True])
 @pytest.mark.parametrize("second", FAULTS)
 @pytest.mark.parametrize("first", FAULTS)
@@ -102,6 +104,7 @@ def test_nor_at_a_boot_that_can_read_only_the_old_ones(host, monkeypatch):
     assert has_settings(host, 2) or host.mote.clock.is_in_doubt
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stream", ["roster", "copies"])
 def test_a_late_block_of_another_stream_does_not_rank_the_first_spell_higher(host, monkeypatch, stream):
     (host := used(host)).wait(9 * HOUR_S)
@@ -124,6 +127,7 @@ def test_nor_does_a_late_block_of_a_large_segment():
     assert has_settings(host.reboot(), 3)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", ["noise", "zeros", "ones"])
 def test_readings_that_are_misread_with_them_are_kept(host, monkeypatch, wrong):
     readings = {host.offer() for _ in range(100)}

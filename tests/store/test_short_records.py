@@ -20,6 +20,7 @@ def test_a_lone_mote_takes_between_flights_as_many_as_may_be_pending(size):
     assert desk.store.readings.pending_count < 5 * between
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("size", [0, 8, 30, 64])
 def test_they_leave_the_pages_of_a_window_their_room(size):
     desk = Desk()

@@ -53,6 +53,7 @@ def comes_home_without(desk: Desk, reading: str, *dead: int) -> bool:
     return reading in desk.export()[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("side", "hours"),
     [((0,), 20), ((0,), 0), ((0, 1), 20), ((0, 1), 0)],
@@ -69,6 +70,7 @@ def test_a_reading_crosses_a_link_that_first_came_back_for_only_one_round(desk: 
     assert comes_home_without(desk, reading, *side)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("side", [2, 3, 4])
 @pytest.mark.parametrize("hours", [2, 2.2])
 def test_one_round_with_a_quorum_carries_a_reading_that_fewer_had(desk: Desk, side, hours) -> None:
@@ -87,6 +89,7 @@ def test_one_round_with_a_quorum_carries_a_reading_that_fewer_had(desk: Desk, si
     assert comes_home_without(desk, reading, *range(min(side, 3)))
 
 
+@pytest.mark.slow
 def test_an_earlier_partition_costs_a_later_reading_no_turn(desk: Desk) -> None:
     part(desk, 2, 0)
     desk.awake()[0].offer()
@@ -101,6 +104,7 @@ def test_an_earlier_partition_costs_a_later_reading_no_turn(desk: Desk) -> None:
     assert comes_home_without(desk, reading, 0, 1)
 
 
+@pytest.mark.slow
 def test_a_round_whose_codewords_reached_nobody_has_spread_nothing(desk: Desk, monkeypatch) -> None:
     close = Branch.close
 
@@ -122,6 +126,7 @@ def test_a_round_whose_codewords_reached_nobody_has_spread_nothing(desk: Desk, m
     assert comes_home_without(desk, reading, roots[0])
 
 
+@pytest.mark.slow
 def test_sources_that_keep_restarting_do_not_crowd_out_a_dead_motes_readings(tmp_path, monkeypatch) -> None:
     desk = started(tmp_path, monkeypatch, *SIX, "--motes", 14, "--readings-per-hour", 20, motes=range(7))
     rng = Random(1)
@@ -159,6 +164,7 @@ def test_rounds_in_which_a_source_was_alone_do_not_pass_for_having_spread_its_re
     assert set(readings) <= set(desk.export()[0])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("hours_apart", [2, 0], ids=["while cut off", "as they rejoin"])
 def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_with_little_room(
     tmp_path, monkeypatch, hours_apart: int
@@ -179,6 +185,7 @@ def test_what_two_motes_took_while_cut_off_is_spread_though_its_source_restarts_
     assert set(readings) <= set(desk.export()[0])
 
 
+@pytest.mark.slow
 def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the_two_held(
     tmp_path, monkeypatch
 ) -> None:
@@ -196,6 +203,7 @@ def test_a_source_that_restarts_after_its_only_partner_has_died_spreads_what_the
     assert comes_home_without(desk, readings[0], 0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_told", [True, False])
 def test_however_often_a_link_has_blinked_two_rounds_in_a_row_carry_a_reading(
     desk: Desk, monkeypatch, is_told
@@ -227,6 +235,7 @@ def test_a_reading_outlives_three_sets_of_holders_within_a_window(tmp_path, monk
     assert comes_home_without(desk, reading, 0)
 
 
+@pytest.mark.slow
 def test_a_reading_goes_again_when_only_distant_holders_are_replaced(tmp_path) -> None:
     """Each of a file of 60 hears two on either side. Those of one end go, and those of the other come."""
     ids = range(60)

@@ -13,6 +13,7 @@ from tests.support.stages import (
 )
 
 
+@pytest.mark.slow
 def test_an_added_mote_is_current_a_window_after_its_first_visit(tmp_path, monkeypatch) -> None:
     """After the roll call the drone does not go back to the others, and the mote misses a round."""
     desk = started(tmp_path, monkeypatch, *SIX, "--window-hours", 4)
@@ -29,6 +30,7 @@ def test_an_added_mote_is_current_a_window_after_its_first_visit(tmp_path, monke
     assert facts["motes"]["current"] == 7
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("can_seal", [True, False])
 def test_so_it_is_though_no_round_can_seal_meanwhile(tmp_path, monkeypatch, can_seal) -> None:
     """The added mote misses nothing, which the others show."""

@@ -57,6 +57,7 @@ def test_a_release_that_lacks_this_store_sees_a_later_format():
     assert newest_format(filled(1).flash.read(0, FLASH_BYTES)) == FORMAT
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("boots", [False, True])
 @pytest.mark.parametrize("seed", range(40))
 def test_no_damage_hides_a_missing_page(seed, boots):
@@ -81,6 +82,7 @@ def test_no_damage_hides_a_missing_page(seed, boots):
         assert desk.pages()[-1] == 130
 
 
+@pytest.mark.slow
 def test_one_flipped_bit_costs_no_record():
     desk = filled(30)
     sound = desk.flash.snapshot()

@@ -27,6 +27,7 @@ def reached(links: Links) -> int:
     return len(seen)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("path", SHIPPED, ids=lambda path: path.stem)
 def test_every_shipped_scenario_loads_joined_up(path: Path) -> None:
     basin = load_scenario(path).basin

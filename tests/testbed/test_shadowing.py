@@ -25,6 +25,7 @@ def test_a_grade_has_its_degree_and_many_grey_links(grade: str, usable: float, b
     assert np.mean([abs(share - links.get(link[::-1], 0)) > 0.2 for link, share in links.items()]) > 0.2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("grade", "seed", "digest"),
     [

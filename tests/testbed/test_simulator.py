@@ -146,6 +146,7 @@ def test_the_busiest_figure_averages_each_mote_before_it_picks(tmp_path: Path) -
     assert figures_of(tmp_path).busiest_mj == 65
 
 
+@pytest.mark.slow
 def test_the_same_seed_gives_the_same_bytes_whatever_the_hash_seed(tmp_path: Path) -> None:
     for name in ("1", "2"):
         call = f"simulator(Path({str(tmp_path / name)!r}), **{STORM!r}).run()"

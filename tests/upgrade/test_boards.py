@@ -28,6 +28,7 @@ def give_new_settings(home, mote, *options):
     shutil.copy(home / f"new/{mote}/mote.toml", home / f"motes/{mote}")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_new_settings", [False, True])
 @pytest.mark.parametrize(
     ("mote", "own", "others"),
@@ -43,6 +44,7 @@ def test_a_folder_that_was_bound_stays_so(home, mote, own, others, has_new_setti
         assert boot(folder, own, has_its_reading, told(pack_eui64(FIRST)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mote", [3, 4], ids=["it had no address", "it never started"])
 def test_one_that_was_not_goes_on_as_a_bench_or_with_its_address(home, mote):
     folder, steps = home / f"motes/{mote}", [has_its_reading] * (mote == 3)

@@ -18,6 +18,7 @@ def desk(release, tmp_path, monkeypatch) -> UpgradedDesk:
     return UpgradedDesk(f"{release}-coded", tmp_path, monkeypatch)
 
 
+@pytest.mark.slow
 @each_release
 @pytest.mark.parametrize("quorum", [LIVING[:10], LIVING[3:]], ids=["low", "high"])
 def test_a_bare_quorum_gives_all_that_sealed_to_a_new_archive(desk, quorum) -> None:
@@ -40,6 +41,7 @@ def test_a_half_decoded_batch_takes_only_its_other_half(desk) -> None:
     assert orphans <= desk.states().keys()
 
 
+@pytest.mark.slow
 @each_release
 def test_the_survey_goes_on_and_only_the_hours_between_two_flights_are_unconfirmed(desk) -> None:
     desk.start(*LIVING)
@@ -58,6 +60,7 @@ def test_the_survey_goes_on_and_only_the_hours_between_two_flights_are_unconfirm
     assert {*verdicts.values()} == {"complete", "unconfirmed"} and max(verdicts) > first_hour + 1
 
 
+@pytest.mark.slow
 @each_release
 def test_no_gap_is_read_into_former_salts_but_one_in_the_numbers_shows(desk) -> None:
     """Mote 13 is upgraded and flown while the others still take readings under the earlier release."""
@@ -86,6 +89,7 @@ def test_no_gap_is_read_into_former_salts_but_one_in_the_numbers_shows(desk) -> 
     assert [(row["mote"], row["readings"]) for row in missing() if row["kind"] != "silent"] == [("3", "1")]
 
 
+@pytest.mark.slow
 @each_release
 def test_numbers_count_from_the_upgrade_though_the_first_flight_is_later_and_misses_their_source(desk):
     desk.start(*LIVING)
@@ -99,6 +103,7 @@ def test_numbers_count_from_the_upgrade_though_the_first_flight_is_later_and_mis
     assert rows[-1]["kind"] == "silent" and float(rows[-1]["from"]) > desk.now_s / 3_600 - 1
 
 
+@pytest.mark.slow
 @each_release
 def test_motes_that_either_release_has_added_join_the_others(desk) -> None:
     desk.provision("--add", 1, "--first-id", 16)

@@ -103,6 +103,7 @@ def test_a_doubt_and_a_twins_disowning_under_format_6_stay() -> None:
     assert doubts(host) == {True} and host.mote.state.is_disowned
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("batches", "pending"), [(1, 0), (20, 0), (48, 0), (1, 960), (20, 960)])
 def test_all_that_a_ring_could_pin_fits_though_every_block_is_in_use(batches: int, pending: int) -> None:
     """It pinned 231,768 bytes at most. The rest of the flash has rounds that it had evicted."""
@@ -134,6 +135,7 @@ def test_an_expired_reading_is_given_to_the_drone_and_is_not_pending(tmp_path: P
     assert [host.mote.source.is_pending(reading_id(raw)) for raw in raws] == [False, True]
 
 
+@pytest.mark.slow
 @each_release
 def test_damage_costs_only_what_it_hit_and_brings_doubt_if_that_may_be_the_last_state(tmp_path, release):
     home = unpack(f"{release}-coded", tmp_path) / "motes" / "2"

@@ -12,6 +12,7 @@ from tests.support.stored import address_of, blocks_of, held, overwrite, seal_al
 from tests.support.upgrade.full_flashes import boot
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("release", "name"),
     [("0.4.0", "half-moved"), ("0.4.0", "stuck"), ("0.5.0", "half-moved"), ("0.5.0", "expiring")],
@@ -42,6 +43,7 @@ def test_a_zero_that_follows_damage_is_no_seal(hit, tmp_path):
     assert held(host.reboot()) == dict.fromkeys(readings, True)
 
 
+@pytest.mark.slow
 def test_no_value_of_a_pending_readings_flag_is_a_seal(tmp_path):
     host, fates = boot("young", tmp_path)
     stream, snapshot = host.mote.state.store.readings.stream, host.flash.snapshot()

@@ -23,6 +23,7 @@ def test_each_survey_keeps_its_window_and_provisions_the_same_settings(release, 
         assert read_settings(home / "now/1/mote.toml") == read_settings(home / "1/mote.toml")
 
 
+@pytest.mark.slow
 def test_a_bare_quorum_gives_back_every_sealed_reading(release, tmp_path, monkeypatch):
     desk = UpgradedDesk(f"{release}-coded", tmp_path, monkeypatch)
     assert set(desk.states()) == desk.fetched and desk.that_were("sealed") - desk.fetched
@@ -31,6 +32,7 @@ def test_a_bare_quorum_gives_back_every_sealed_reading(release, tmp_path, monkey
     assert {one for one, state in desk.states().items() if state == "sealed"} >= desk.that_were("sealed")
 
 
+@pytest.mark.slow
 def test_pending_readings_seal_verdicts_last_and_a_first_image_still_starts(release, tmp_path, monkeypatch):
     desk = UpgradedDesk(f"{release}-coded", tmp_path, monkeypatch)
     complete = {hour for hour, verdict in desk.former_verdicts.items() if verdict == "complete"}

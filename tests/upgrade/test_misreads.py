@@ -44,12 +44,14 @@ def newest_block_after_the_upgrade(folder):
     return (len(image.rstrip(b"\xff")) - 1) // BLOCK_BYTES * BLOCK_BYTES
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", WRONG)
 def test_none_is_written_into_the_new_store(tmp_path, wrong):
     folder = mote_of(*YOUNG, tmp_path)
     assert has_all_after(folder, misreading([newest_block_after_the_upgrade(folder)], SECTOR_BYTES, wrong))
 
 
+@pytest.mark.slow
 def test_nor_with_a_cut_at_any_write(tmp_path, monkeypatch):
     kept = mote_of(*YOUNG, tmp_path)
     fates, start = fates_in(kept.flash.read_bytes()), newest_block_after_the_upgrade(kept)
@@ -66,6 +68,7 @@ def test_nor_with_a_cut_at_any_write(tmp_path, monkeypatch):
             break
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("block", "wrong"), [(OLDEST, "noise"), (OLDEST, "zeros"), (OTHERS[0], "ones")])
 def test_a_block_that_is_missing_from_the_ring_is_kept(tmp_path, block, wrong):
     assert has_all_after(mote_of(*FULL, tmp_path), misreading([block * BLOCK_BYTES], BLOCK_BYTES, wrong))
@@ -75,12 +78,14 @@ def test_so_is_one_with_a_blank_sector_before_its_records(tmp_path):
     assert has_all_after(mote_of(*FULL, tmp_path), misreading([0], SECTOR_BYTES, "ones"))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("first", "sectors"), [(0, 8), (6, 2)], ids=["the oldest", "its last records"])
 def test_so_is_one_that_might_well_be_blank(tmp_path, first, sectors):
     fault = misreading([OLDEST * BLOCK_BYTES + first * SECTOR_BYTES], sectors * SECTOR_BYTES, "ones")
     assert has_all_after(mote_of(*FULL, tmp_path), fault)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("blocks", [8, 9])
 def test_so_are_many(tmp_path, blocks):
     starts = [block * BLOCK_BYTES for block in OTHERS[:blocks]]
@@ -96,6 +101,7 @@ def drawn_misreading(rng):
     return misreading([0, *starts][rng.random() < 0.7 :], size, rng.choice(list(WRONG)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [*range(24), 119, 218, 250])
 def test_no_misreadings_and_no_cuts_over_several_starts_cost_a_reading(tmp_path, monkeypatch, seed):
     rng, folder = random.Random(seed), mote_of(*[FULL, YOUNG][seed % 2], tmp_path)
@@ -110,6 +116,7 @@ def test_no_misreadings_and_no_cuts_over_several_starts_cost_a_reading(tmp_path,
     assert not folder.unread.exists()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", WRONG)
 def test_nor_does_one_of_every_block_that_was_in_use(tmp_path, wrong):
     folder = mote_of(*YOUNG, tmp_path)
@@ -143,6 +150,7 @@ def with_old_damage(tmp_path):
     return folder
 
 
+@pytest.mark.slow
 def test_a_block_that_is_kept_is_no_failure_of_the_flash(tmp_path):
     with started(with_old_damage(tmp_path)) as boot:
         host = boot()
@@ -152,6 +160,7 @@ def test_a_block_that_is_kept_is_no_failure_of_the_flash(tmp_path):
         assert not host.mote.telemetry.count(FlashFailed)
 
 
+@pytest.mark.slow
 def test_a_sensor_waits_only_a_window_for_lasting_damage(tmp_path, monkeypatch):
     def fate_of_a_stranger():
         told = []
@@ -172,6 +181,7 @@ def test_a_sensor_waits_only_a_window_for_lasting_damage(tmp_path, monkeypatch):
     assert fate_of_a_stranger() == {"state": "unknown"} and folder.unread.exists()
 
 
+@pytest.mark.slow
 def test_a_kept_block_outlasts_a_boot_that_misreads_it_as_blank(tmp_path):
     folder, block = mote_of(*FULL, tmp_path), [OTHERS[0] * BLOCK_BYTES]
     fates = fates_in(folder.flash.read_bytes())
@@ -182,6 +192,7 @@ def test_a_kept_block_outlasts_a_boot_that_misreads_it_as_blank(tmp_path):
         assert has_each_once_with_no_false_seal(boot(), fates)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", WRONG)
 def test_nor_at_all_once_the_flash_has_been_replaced(tmp_path, wrong):
     folder = mote_of(*FULL, tmp_path)

@@ -138,6 +138,7 @@ def contents(folder: MoteFolder) -> dict[str, bytes]:
     return {path.name: path.read_bytes() for path in folder.path.iterdir()}
 
 
+@pytest.mark.slow
 @each_release
 @pytest.mark.parametrize(
     ("file", "said"), [("flash", "belongs to mote 4"), ("upgrade.img", "another mote's")]

@@ -42,6 +42,7 @@ def test_a_damaged_answer_is_left_out(tmp_path: Path) -> None:
     assert len(decoded.ignored) == 3 and not decoded.readings
 
 
+@pytest.mark.slow
 @every_release
 @each_field
 def test_a_run_is_flown_again(tmp_path: Path, release, name, quorum) -> None:
@@ -58,6 +59,7 @@ def test_a_run_is_flown_again(tmp_path: Path, release, name, quorum) -> None:
     assert [row["verdict"] for row in rows_of(tmp_path / "now" / "hours.csv")] == ["complete"] * 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("release", "name"), [("0.2.0", "gf65536"), ("0.3.0", "gf256"), ("0.4.0", "gf256")])
 def test_a_run_is_checked_and_lost_answers_show(tmp_path: Path, release, name) -> None:
     run = unpack(f"{release}-runs", tmp_path) / name

@@ -16,6 +16,7 @@ from tests.support.commands import frostline
 from tests.support.upgrade.seasons import each_release, unpack
 
 
+@pytest.mark.slow
 @each_release
 def test_motes_of_either_release_are_alike_and_each_longest_window_fits(tmp_path: Path, release) -> None:
     homes = sorted(unpack(f"{release}-surveys", tmp_path).iterdir())

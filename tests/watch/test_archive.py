@@ -283,6 +283,7 @@ def test_a_mote_that_is_off_the_roster_is_not_counted_as_spare(path: Path, tmp_p
     assert "the loss of 1 of the 4 motes" in Watched(tmp_path).words("header")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "hours",
     [
@@ -440,6 +441,7 @@ def test_nor_does_a_later_flight_make_it_the_latest(path: Path, is_dated: bool) 
     assert list(watched.traces("envelope", mote=0)["latest"]["x"]) == [6] * 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("lead", "waited"), [(-5, 0.1), (-5, 4), (5, 0.1), (5, 4)])
 def test_a_wait_for_a_seal_is_by_the_motes_own_clock(path: Path, lead: int, waited: float) -> None:
     record_flight(path, SURVEY, 16, HEALTHY)
@@ -449,6 +451,7 @@ def test_a_wait_for_a_seal_is_by_the_motes_own_clock(path: Path, lead: int, wait
     assert ("Sealing is late" in Watched(path).words("header")) == (waited > 3)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("lead", "waited"), [(-5, 0.1), (-5, 4), (5, 0.1), (5, 4)])
 def test_a_clock_may_have_stepped_after_the_stamp(path: Path, lead: int, waited: float) -> None:
     record_flight(path, SURVEY, 16, HEALTHY)

@@ -34,6 +34,7 @@ def test_a_sound_survey_is_told_alike_however_it_is_named(tmp_path):
         assert (facts["readings"], facts["flights"], facts["motes"]) == (288, 4, {"current": 6})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("trouble", ["OVERDUE", "GAP", "DAMAGED"])
 def test_trouble_fails_the_status_and_heads_the_report(tmp_path, trouble):
     path = season(at_hour(tmp_path, 120 if trouble == "OVERDUE" else 62))

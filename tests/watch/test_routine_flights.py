@@ -21,6 +21,7 @@ def teams(tmp_path, monkeypatch):
     return teams
 
 
+@pytest.mark.slow
 def test_motes_off_a_routine_route_are_not_dead(teams):
     for _ in range(2):
         teams.log(9)
@@ -29,6 +30,7 @@ def test_motes_off_a_routine_route_are_not_dead(teams):
         assert not said["troubles"] and not said["to_replace"] and said["motes"]["unvisited"] == 6
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("shown_by", ["their neighbours", "a roll call", "a roll call of too few others"])
 def test_but_dead_ones_are(teams, shown_by):
     teams.desk.kill(*OTHERS)
@@ -49,6 +51,7 @@ def test_wear_is_of_the_surveys_own_flash(tmp_path, monkeypatch):
         assert float(row["erase_cycles"]) == round(int(row["blocks_written"]) / 256, 2) > 0
 
 
+@pytest.mark.slow
 def test_no_mote_is_spared_while_nothing_seals(teams):
     teams.desk.kill(*OTHERS)
     teams.log(4)
@@ -57,6 +60,7 @@ def test_no_mote_is_spared_while_nothing_seals(teams):
     assert set(map(int, said["to_replace"])) == set(OTHERS) and "NOT SEALING" in str(said["troubles"])
 
 
+@pytest.mark.slow
 def test_a_dead_mote_is_not_kept_alive_by_its_own_old_links(tmp_path, monkeypatch):
     def poor(view):
         return [one._replace(percent_in=30, percent_out=30) for one in links(view)]
@@ -74,6 +78,7 @@ def test_a_dead_mote_is_not_kept_alive_by_its_own_old_links(tmp_path, monkeypatc
     assert "7" in said["to_replace"] and said["motes"].get("silent") == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_the_first", [False, True])
 def test_a_visit_to_one_mote_shows_no_other_dead(tmp_path, monkeypatch, is_the_first):
     teams = Teams(tmp_path, monkeypatch, 12, 4)
@@ -84,6 +89,7 @@ def test_a_visit_to_one_mote_shows_no_other_dead(tmp_path, monkeypatch, is_the_f
         assert not said["to_replace"] and "NOT SEALING" not in str(said["troubles"])
 
 
+@pytest.mark.slow
 def test_nor_does_it_revive_the_dead(teams):
     teams.desk.kill(*OTHERS)
     teams.log(9)

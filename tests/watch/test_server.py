@@ -52,6 +52,7 @@ def test_a_page_elsewhere_cannot_read_it_under_a_name_of_its_own(path: Path) -> 
     assert client.get("/state", headers={"Host": "elsewhere.example:8750"}).status_code == 400
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("chosen", [{"mote": "6"}, {"mote": "-1"}, {"layer": "State"}, {"depth": "3"}])
 def test_a_choice_that_does_not_exist_still_gives_a_page(path: Path, chosen: dict[str, str]) -> None:
     state = Watched(path, PROBE).state(**chosen)

@@ -152,6 +152,7 @@ def test_twins_count_for_nothing_and_give_up_their_id():
     assert not mesh.sealed()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_no_garbled_message_under_the_key_stops_a_mote_or_overfills_it(monkeypatch, seed):
     rng, take = Random(seed), PageRounds._take_message

@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from frostline.drone.runs import MoteLog
 from frostline.formats import page_log
 from frostline.formats.batch import bodies_of
@@ -68,5 +70,6 @@ def besiege(seed, monkeypatch):
     return len(mesh.sealed())
 
 
+@pytest.mark.slow
 def test_every_share_is_true_and_in_order_and_every_seal_is_backed(monkeypatch):
     assert sum(besiege(seed, monkeypatch) for seed in (0, 17, 25))

@@ -80,6 +80,7 @@ def test_a_message_goes_seven_hops_round_a_link_that_has_no_helper():
     assert arrived == [(0, waves.Offer, message)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_closed", [False, True], ids=["gathering", "serving"])
 def test_the_children_of_a_dead_relay_go_to_its_parent_within_the_wave(is_closed):
     """On a ladder, which no one death parts."""
@@ -105,6 +106,7 @@ def test_the_children_of_a_dead_relay_go_to_its_parent_within_the_wave(is_closed
     assert not any(one.wave.repeat for host in mesh.hosts for one in host.mote.rounds._branches)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_room", [True, False])
 def test_a_line_of_relays_seals_on_abridged_batches_or_asks_for_whole_ones(monkeypatch, has_room):
     take, kinds = Branch._take_batches, set()
