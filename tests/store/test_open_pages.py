@@ -10,8 +10,8 @@ from frostline.formats import page_log
 from frostline.formats.limits import BLOCK_BYTES
 from frostline.mote.store.pages import Pages
 from frostline.sim.flash import MemoryFlash, PowerCut
-from tests.store.chips import BadFlash
-from tests.store.desk import Desk
+from tests.support.store.chips import BadFlash
+from tests.support.store.desk import Desk
 from tests.support.stored import address_of
 
 OPEN = page_log.OPENS_SHARE | page_log.CANNOT_SEAL
