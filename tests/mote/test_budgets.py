@@ -4,10 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from frostline.formats.cargo import CARGO_BYTES
 from frostline.formats.frames import Copy, Hello, NoCopy, RosterRequest, RoundName
 from frostline.formats.marks import HERE
 from frostline.formats.survey import DIRECT, FRAMES_PER_HOUR, HOUR_S, MOTES_MAX, Survey
-from frostline.formats.waves import CARGO_BYTES, SUMS
+from frostline.formats.waves import SUMS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.pages.branch import _CHILDREN_MAX
 from frostline.mote.refill.serving import TAGS

@@ -9,11 +9,12 @@ from zlib import crc32
 import pytest
 
 from frostline.formats import hops
+from frostline.formats.cargo import CARGO_BYTES, RANK_BYTES
 from frostline.formats.frames import Hello
 from frostline.formats.marks import HERE, HOLDS, SURE
 from frostline.formats.reading import sign_reading
 from frostline.formats.roster import Roster
-from frostline.formats.waves import CARGO_BYTES, RANK_BYTES, Offer, Report, Wave
+from frostline.formats.waves import Offer, Report, Wave
 from frostline.mote.events import RoundDecided
 from frostline.mote.ports import ReadingEvent
 from tests.support.mote_host import PAYLOAD, MoteHost

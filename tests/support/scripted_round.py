@@ -5,10 +5,11 @@ from typing import Any
 
 from frostline.formats import hops, waves
 from frostline.formats.batch import BatchName, pack_batch
+from frostline.formats.cargo import reading_in
 from frostline.formats.frames import Hello, RoundName
 from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.reading import sign_reading
-from frostline.formats.waves import CERTAIN, RANK_BYTES, Forecast, Offer, Outcome, Report, Terms, Wave
+from frostline.formats.waves import CERTAIN, Forecast, Offer, Outcome, Report, Terms, Wave
 from frostline.mote import thin_bound
 from frostline.mote.pages.courier import _cars_of
 from frostline.mote.pages.marks import Marks
@@ -18,7 +19,7 @@ from tests.support.stages import branch_of
 
 PARENT, CHILD = 1, 2
 FORECAST = Forecast(1, MOTES, CERTAIN, CERTAIN, 0, 0)
-ANOTHERS_READING = sign_reading(SURVEY.key_of(9), 9, 1, 0, PAYLOAD)[: waves.CARGO_BYTES - RANK_BYTES]
+ANOTHERS_READING = sign_reading(SURVEY.key_of(9), 9, 1, 0, PAYLOAD)
 PARSERS: dict[type, Callable[[bytes], Any]] = {
     Wave: waves.parse_wave,
     Report: waves.parse_report,
@@ -139,7 +140,7 @@ def report_of(host: MoteHost) -> Report:
 def offer_for(host: MoteHost, readings: list[bytes] | None = None, **fields: Any) -> Offer:
     """Of a page of one batch, which has the readings that the mote has sent unless others are given."""
     config, shape, report = host.config, host.mote.shape, report_of(host)
-    readings = readings or [ANOTHERS_READING, *(one[RANK_BYTES:] for one in report.cargo)]
+    readings = readings or [ANOTHERS_READING, *map(reading_in, report.cargo)]
     batch = pack_batch(
         config.mesh_key, BatchName.unpack(report.name + bytes(2)), readings, shape.coefficient_bytes
     )

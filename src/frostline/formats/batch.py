@@ -9,7 +9,7 @@ A *trimmed* batch also leaves out the zeros at the end of each payload. docs/for
 """
 
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -67,10 +67,30 @@ def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
     return next((count for count in counts if count * BODY_BYTES + syndrome_bytes(count) <= room), 0)
 
 
-def trimmed_bytes(readings: int, record_bytes: int) -> int:
-    """The most content of a batch whose payloads have that mean length without their trailing zeros."""
-    each_bytes = 1 + _SHORTEST + record_bytes
-    return _HEAD_BYTES + 1 + readings * each_bytes + syndrome_bytes(readings) + DIGEST_BYTES
+def trimmed_capacity(generation_size: int, symbol_bytes: int, record_bytes: int) -> int:
+    """The same, if their payloads have that mean length without their trailing zeros."""
+    room = generation_size * symbol_bytes - _HEAD_BYTES - 1 - syndrome_bytes(_READINGS_MAX) - DIGEST_BYTES
+    count = min(room // (1 + _SHORTEST + record_bytes), _READINGS_MAX)
+    return max(count, batch_capacity(generation_size, symbol_bytes))
+
+
+def fill_batches(bodies: Iterable[bytes], generation_size: int, symbol_bytes: int) -> list[int]:
+    """How many readings go in each batch, in order. A body lacks its MAC, and may lack its trailing zeros."""
+    room = generation_size * symbol_bytes - _HEAD_BYTES - 1 - DIGEST_BYTES
+    least, counts = batch_capacity(generation_size, symbol_bytes), [0]
+    first = differences = longest = total = 0
+    for body in bodies:
+        head, length = int.from_bytes(body[:_SHORTEST]), max(len(body.rstrip(b"\0")), _SHORTEST)
+        count, differences = counts[-1] + 1, differences | head ^ first
+        longest, total = max(longest, length), total + length
+        shared = differences.to_bytes(_SHORTEST).count(b"\0")
+        size = min(count * longest, total + count) - (count - 1) * shared + syndrome_bytes(count)
+        if count > least and (size > room or count > _READINGS_MAX):
+            counts.append(0)
+        counts[-1] += 1
+        if counts[-1] == 1:
+            first, differences, longest, total = head, 0, length, length
+    return counts if counts[0] else []
 
 
 def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:

@@ -6,15 +6,14 @@ A docstring's "I" is the sender.
 
 from typing import Final
 
+from frostline.formats.cargo import pack_cargo, parse_cargo
 from frostline.formats.census import GROUPS_MAX, REPORTED_MAX, Census
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, split_integers, unpack_integers
-from frostline.formats.page_log import CUT_READING_BYTES_MAX, PAGE_NAME_BYTES
+from frostline.formats.page_log import PAGE_NAME_BYTES
 
 NONCE_BYTES: Final = 5  # so that a match by chance among a mote's waves is rarer than 2⁻³²
 TAG_BYTES: Final = 4  # with a nonce, so that no recorded offer of ten years fits another page
-RANK_BYTES: Final = 2  # before a reading in cargo. The lowest goes first
-CARGO_BYTES: Final = RANK_BYTES + CUT_READING_BYTES_MAX
 CERTAIN: Final = 127  # as a chance
 TWINS_MAX: Final = 3  # that a message names. Most doubled ids are of motes that have just rebooted
 
@@ -204,13 +203,13 @@ class Report:
         self.has_more = 1  # so wait for me
         self.has_source = 0  # so tell me the outcome
         self.gateway = 0  # the most that any gateway in my branch wants
-        self.affords = 0  # the readings in a page that the branch's large relays have frames for
+        self.affords = 0  # the readings of full length that the branch's large relays have frames for
         self.visited_s = 0  # the true time of a visit to one of its motes just now (mote/pages/hearsay.py)
         self.sums: list[int] = []  # none once the page is closed, and then no candidates
         self.candidates: list[int] = []  # for the next owner: a score, and below it 16 bits of id
         self.groups: list[tuple[int, int]] = []  # each with its members in the branch (census.py)
         self.parts = b""  # marks.py
-        self.cargo: list[bytes] = []
+        self.cargo: list[bytes] = []  # cargo.py
 
     def pack(self) -> bytes:
         flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
@@ -221,7 +220,7 @@ class Report:
             counts = len(self.candidates) << 2 | bool(self.visited_s) << 1 | len(sums) - SUDDEN
             fields += [self.affords, len(self.groups) << 4 | counts] + sums + self.candidates
             fields += _if_any(self.visited_s) + _flat(self.groups)
-        return self.name + self.nonce + pack_integers(fields) + self.parts + b"".join(self.cargo)
+        return self.name + self.nonce + pack_integers(fields) + self.parts + pack_cargo(self.cargo)
 
 
 def parse_report(raw: bytes) -> Report:
@@ -238,10 +237,7 @@ def parse_report(raw: bytes) -> Report:
         report.visited_s = sum(reader.integers(counts >> 1 & 1))
         report.groups = reader.pairs(counts >> 4 & REPORTED_MAX)
     report.parts = reader.take(parts_bytes)
-    cargo = reader.rest
-    if len(cargo) % CARGO_BYTES:
-        raise Malformed("a reading ends early")
-    report.cargo = [cargo[at : at + CARGO_BYTES] for at in range(0, len(cargo), CARGO_BYTES)]
+    report.cargo = parse_cargo(reader.rest)
     return report
 
 

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from frostline.formats.batch import batch_capacity
+from frostline.formats.batch import batch_capacity, trimmed_capacity
 from frostline.formats.named import named
 
 
@@ -26,7 +26,12 @@ class BatchShape:
 
     @property
     def readings(self) -> int:
+        """A batch holds so many at least, whatever their payloads."""
         return batch_capacity(self.generation_size, self.symbol_bytes)
+
+    def readings_of(self, record_bytes: int) -> int:
+        """It holds so many if their payloads have that mean length."""
+        return trimmed_capacity(self.generation_size, self.symbol_bytes, record_bytes)
 
     def backbone_frames(self, readings_per_hour: int) -> float:
         """What it takes to pass on an hour's batches whole, over middling links."""

@@ -6,12 +6,13 @@ import pytest
 
 from frostline.drone.runs import MoteLog
 from frostline.formats import hops
+from frostline.formats.cargo import CARGO_BYTES, first_within
 from frostline.formats.census import GROUPS_MAX, REPORTED_MAX, Census
 from frostline.formats.frames import Hello
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HERE
 from frostline.formats.survey import FRAMES_PER_HOUR
-from frostline.formats.waves import CARGO_BYTES, SUMS, Links, Offer, Outcome, Report, Wave
+from frostline.formats.waves import SUMS, Links, Offer, Outcome, Report, Wave
 from frostline.mote.events import RoundDecided
 from frostline.mote.pages import branch, child
 from frostline.mote.pages.courier import AWAKE_S, _cars_of
@@ -47,11 +48,13 @@ def test_a_hop_with_any_bit_flipped_is_not_opened():
     assert not any(hops.is_hop(one) and hops.open_hop(SURVEY.mesh_key, 2, 3, one) for one in flips)
 
 
-def test_the_longest_report_and_the_longest_offer_fit_a_train():
+@pytest.mark.parametrize("item_bytes", [16, 32, CARGO_BYTES])
+def test_the_longest_report_and_the_longest_offer_fit_a_train(item_bytes):
     report = changed(report_for(wave(), 1 << 14, [1], HERE), sums=[1 << 30] * SUMS, candidates=[1 << 30] * 3)
     report.life, report.groups = branch._LIVES - 1, [(1 << 48, 65_535)] * REPORTED_MAX
     census = Census(65_535, report.groups[: GROUPS_MAX + 1])
-    report.parts, report.cargo = bytes(branch._PARTS_BYTES_MAX), [bytes(CARGO_BYTES)] * branch._CARGO_MAX
+    unlike = [bytes([number]) * item_bytes for number in range(256)]
+    report.parts, report.cargo = bytes(branch._PARTS_BYTES_MAX), first_within(unlike, branch._CARGO_BYTES_MAX)
     offer = offer_for(joined(), heirs=[65_535] * 3, before=[bytes(7)] * 2, census=census, twins=[65_535] * 3)
     for message in report, changed(offer, data=bytes(child._DATA_BYTES_MAX)):
         assert len(message.pack()) <= hops.FRAGMENTS_MAX * hops.FRAGMENT_BYTES

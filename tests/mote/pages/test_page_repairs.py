@@ -102,9 +102,9 @@ def test_stray_fragments_are_given_up_before_a_wave_is():
 
 
 def test_old_readings_take_only_half_of_what_the_relays_can_afford():
-    fresh, old = [b"\x7f"] * 30, [b"\xff"] * 200
-    assert [len(affordable(fresh + old, affords)) for affords in (20, 50, 100, 500)] == [20, 40, 65, 230]
-    assert len(affordable(fresh + old, 100, lifted=90)) == 10
+    fresh, old = [b"\x7f" * 50] * 30, [b"\xff" * 50] * 200
+    assert [len(affordable(fresh + old, 50 * most)) for most in (20, 50, 100, 500)] == [20, 40, 65, 230]
+    assert len(affordable(fresh + old, 50 * 100, lifted=50 * 90)) == 10
 
 
 def test_an_owner_that_is_heard_and_hears_no_report_does_not_keep_the_turns():

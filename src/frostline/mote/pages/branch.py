@@ -7,13 +7,13 @@ after any event the mote serves what it can, and reports once it waits for nothi
 from collections.abc import Callable
 from typing import Final
 
+from frostline.formats.cargo import CARGO_BYTES, first_within, weight_of
 from frostline.formats.census import GROUP_BYTES, summed
 from frostline.formats.hops import SHARERS_MAX
 from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import (
     ABLE,
     CALLS,
-    CARGO_BYTES,
     DETOURED,
     DOUBTING,
     EARNING,
@@ -48,7 +48,7 @@ from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
 _PARTS_BYTES_MAX: Final = 900  # in a report. With its cargo, that fits a message
 _SHORT_PARTS_BYTES: Final = 60  # in one that fits a call, for which a spent budget still has frames
-_CARGO_MAX: Final = 46  # readings in a report
+_CARGO_BYTES_MAX: Final = 3_520  # in a report
 _PART_GAP_S: Final = 35  # between reports of much news, while more is to come
 _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragglers share them
 _LIVES: Final = 1 << 35  # two that are alike would each take a child's report, and so double a sound mote
@@ -109,7 +109,7 @@ class Branch:
         self._may_be_in_a_ring = self._is_in_a_ring = False  # its parent has joined again from below it
         self._has_refused = False  # an abridged batch
         self._is_apart = False  # its large children are each sent their own
-        self._lifted_count = self._overtaken_offers = 0
+        self._lifted_weight = self._overtaken_offers = 0
         self._first_report, self._detoured = 2, courier.detoured
         self._has_more_offers = 0
         self._parents_life, wave.life = wave.life, int.from_bytes(self.nonce, "big") % _LIVES
@@ -203,7 +203,7 @@ class Branch:
     def owed_frames(self) -> int:
         """About what it will take to serve the branch."""
         has_served = self.terms is not None and not (self.is_busy or self.awaits_offer())
-        return 0 if has_served else min(self.motes(), self._mote.page_readings)
+        return 0 if has_served else min(self.motes(), self._mote.page_weight // CARGO_BYTES)
 
     def has_source(self) -> bool:
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
@@ -217,7 +217,7 @@ class Branch:
     def _can_carry(self) -> bool:
         """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it."""
         mote = self._mote
-        readings = self.terms.batches * mote.shape.readings if self.terms else mote.page_readings
+        readings = self.terms.batches * mote.shape.readings if self.terms else mote.page_weight // CARGO_BYTES
         return self._spare_frames() > readings + min(self.motes(), readings)
 
     def awaits(self, child: int) -> bool:
@@ -238,7 +238,7 @@ class Branch:
         return bool(self._stakes.outcome_of(self.wave.name) or (self.terms and not self.page))
 
     def held_bytes(self) -> int:
-        held = len(self.heard) + self.marks.held_bytes() + CARGO_BYTES * (len(self.cargo) + len(self._lifted))
+        held = len(self.heard) + self.marks.held_bytes() + weight_of(self.cargo) + weight_of(self._lifted)
         for child in self._children:
             held += child.held_bytes()
         held += GROUP_BYTES * len(self.terms.census.counts) if self.terms else 0
@@ -255,11 +255,11 @@ class Branch:
 
     def release_lifted(self, size: int) -> None:
         """Those that a batch is least likely to need."""
-        self._lifted = self._lifted[: max(len(self._lifted) + -size // CARGO_BYTES, 0)]
+        self._lifted = first_within(self._lifted, weight_of(self._lifted) - size)
 
     def release_cargo(self, size: int) -> None:
         """The youngest, whose sources send it again."""
-        self.cargo = self.cargo[: max(len(self.cargo) + -size // CARGO_BYTES, 0)]
+        self.cargo = first_within(self.cargo, weight_of(self.cargo) - size)
 
     # Events
 
@@ -282,7 +282,7 @@ class Branch:
         """One that knows nothing of this branch."""
         self.parent, self._parents_life, self._offers, self._guardian = parent, wave.life, 0, None
         self.cargo = [] if self.terms or wave.is_closed else sorted(self.cargo + self._lifted)
-        self._lifted, self._lifted_count = [], 0
+        self._lifted, self._lifted_weight = [], 0
         self._may_be_in_a_ring, self._is_in_a_ring = wave.depth > self.wave.depth, False
         self._has_earned = True  # the first time may have counted too
         if self._transfer:
@@ -387,7 +387,7 @@ class Branch:
             self._has_part |= self.marks.news() > max(much, self._held_max())
         if report.cargo and not self.terms:
             cargo = sorted(set(self.cargo + report.cargo) - set(self._lifted))
-            self.cargo = cargo[: self._mote.page_readings - self._lifted_count]
+            self.cargo = first_within(cargo, self._mote.page_weight - self._lifted_weight)
         self.step()
 
     def take_offer(self, offer: Offer) -> None:
@@ -433,7 +433,9 @@ class Branch:
         if terms.batches:
             self.page = Page(self._mote.config, self._mote.shape, self.wave.name, terms)
         self.terms, self._echo, self.cargo = terms, echo, []
-        self._lifted = sorted(self._lifted[: kept_max(self._mote.page_readings) * bool(terms.batches)])
+        self._lifted = sorted(
+            first_within(self._lifted, kept_max(self._mote.page_weight) * bool(terms.batches))
+        )
         self._timetable.take_terms(self.wave, terms)
         self.wave.is_closed = 1
         heavy = [child.id for child in self._children if 8 * child.motes() > self._mote.config.quorum]
@@ -605,16 +607,14 @@ class Branch:
             report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)
         has_trains = self._mote.radio.budget.bulk_left() > _KEPT_FRAMES // 4 or not self.terms
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX if has_trains else _SHORT_PARTS_BYTES)
-        cargo = (
-            affordable(self.cargo, self._lifts(), self._lifted_count, fresh_in(self._lifted))[
-                : self._spare_frames()
-            ]
-            if self.cargo
-            else []
-        )
-        report.cargo, self.cargo = cargo[:_CARGO_MAX], cargo[_CARGO_MAX:]
-        self._lifted += report.cargo
-        self._lifted_count += len(report.cargo)
+        if self.cargo:
+            lifts, fresh = CARGO_BYTES * self._lifts(), fresh_in(self._lifted)
+            cargo = affordable(self.cargo, lifts, self._lifted_weight, fresh)
+            cargo = first_within(cargo, CARGO_BYTES * self._spare_frames())
+            report.cargo = first_within(cargo, _CARGO_BYTES_MAX)
+            self.cargo = cargo[len(report.cargo) :]
+            self._lifted += report.cargo
+            self._lifted_weight += weight_of(report.cargo)
 
     def candidates(self) -> list[int]:
         """For the next owner, the best last. A relay does not stand, since it has this page to pay for."""
@@ -638,7 +638,7 @@ class Branch:
         )
 
     def affords(self) -> int:
-        """The readings that this mote can pass on, and so can each relay below that a seal needs."""
+        """The readings of full length that this mote can pass on, as can each large relay below it."""
         large = [child.affords for child in self._children if 4 * child.motes() > self._mote.config.quorum]
         return min(large + [self._own_affords()])
 
@@ -648,7 +648,7 @@ class Branch:
         That is its part of the motes or of the new readings, since a few sources may take them all.
         """
         affords, motes = self._own_affords(), self.motes()
-        if affords >= self._mote.page_readings or 4 * motes <= self._mote.config.quorum:
+        if CARGO_BYTES * affords >= self._mote.page_weight or 4 * motes <= self._mote.config.quorum:
             return affords
         by_motes = 5 * affords * motes // (4 * max(self.wave.forecast.reach, 1))
         by_readings = 5 * affords * self.sums()[EARNING] // (4 * max(self._timetable.new_readings, 1))
@@ -678,4 +678,5 @@ class Branch:
             else:
                 frames += part * tries // 100
         frames += frames // 5 * is_fading
-        return min(2 * self._mote.page_readings, _READINGS_IN_100_FRAMES * self._spare_frames() // frames)
+        most = 2 * self._mote.page_weight // CARGO_BYTES
+        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // frames)

@@ -3,13 +3,14 @@
 from collections.abc import Callable
 from typing import Final
 
+from frostline.formats.cargo import body_in, first_within, weight_of
 from frostline.formats.census import GROUP_BYTES
 from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.courier import SEEK_FOR_MOTES, SHARER_MS, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
-from frostline.mote.pages.lifted import KEY_BYTES, abridged, body_in, kept_max, key_of
+from frostline.mote.pages.lifted import KEY_BYTES, abridged, kept_max, key_of
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.timetable import HEIRS
 
@@ -47,7 +48,8 @@ class Child:
         self.candidates: list[int] = []
         self.wants: list[int] = []  # the motes of its branch that have yet to be sent their pieces
         self.kept: list[bytes] = []  # the keys of the readings that it has lifted, and still has
-        self._keeps = kept_max(mote.page_readings)  # so many more
+        self._keeps = kept_max(mote.page_weight)  # the weight of the further readings that it will keep
+        self._kept_weight = 0  # the mean of the last that it kept
         self._mote = mote
         self._courier = courier
         self._on_sent = on_sent
@@ -74,7 +76,7 @@ class Child:
 
     def lacks_percent(self) -> int:
         """Of a page, at most. A little more than a page may have been lifted, and keys take room too."""
-        return 100 - 80 * len(self.kept) // self._mote.page_readings
+        return 100 - 80 * len(self.kept) * self._kept_weight // self._mote.page_weight
 
     def next_look_s(self, now_s: int) -> int:
         """When its parent should look at it again, or 0 if it is not waited for."""
@@ -159,8 +161,10 @@ class Child:
                 self.candidates = report.candidates[-HEIRS:]
         else:
             self._overtaken.remove(report.number)
-        self.kept += [key_of(body_in(one)) for one in report.cargo[: self._keeps]]
-        self._keeps = max(self._keeps - len(report.cargo), 0)
+        if kept := first_within(report.cargo, self._keeps):
+            self.kept += [key_of(body_in(one)) for one in kept]
+            self._kept_weight = weight_of(kept) // len(kept)
+        self._keeps = max(self._keeps - weight_of(report.cargo), 0)
         self.is_ready, self._awaited_until_s = self.reports > 1, 0
         if self._has_more or self._overtaken:
             self._await()

@@ -5,11 +5,12 @@ The owner's own flash stands for any mote's. Nothing here looks at a weight, and
 
 from typing import Final
 
-from frostline.formats.batch import AGE_HOURS_MAX, BatchName, pack_batch
+from frostline.formats.batch import AGE_HOURS_MAX, BatchName, fill_batches, pack_batch
+from frostline.formats.cargo import CARGO_BYTES, RANK_BYTES, first_within, reading_in, weight_of
 from frostline.formats.census import Census, group_number
-from frostline.formats.limits import HOUR_S
+from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.marks import PLACES_MAX
-from frostline.formats.reading import source_of
+from frostline.formats.reading import MAC_BYTES, source_of
 from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_BYTES_MAX
 from frostline.formats.waves import (
     ABLE,
@@ -23,7 +24,6 @@ from frostline.formats.waves import (
     MOTES,
     NEW,
     OLD,
-    RANK_BYTES,
     SUDDEN,
     TAG_BYTES,
     TRIES,
@@ -37,7 +37,7 @@ from frostline.mote.events import Obstacle
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.groups import take_census
-from frostline.mote.pages.page import SUMS_BYTES_MAX, receipts_max, stripe_of_page
+from frostline.mote.pages.page import BATCHES_MAX, SUMS_BYTES_MAX, receipts_max, stripe_of_page
 from frostline.mote.pages.places import gaps_among, places_for
 from frostline.mote.pages.stakes import affordable, age_minutes, fresh_in
 from frostline.mote.pages.tally import Tally
@@ -84,7 +84,11 @@ class Closing:
         self._is_at_risk = has_failed or self._has_reboots
         self._usual = self._layout(True)
         store = mote.state.store
-        batches = max(-(-len(branch.cargo) // mote.shape.readings), 1)
+        cargo = branch.cargo
+        # Sizes are counted in readings of the mean weight of those that have come.
+        self._weight = weight_of(cargo) // len(cargo) if cargo else mote.page_weight // mote.page_readings
+        self._page_readings = mote.page_weight // self._weight
+        batches = max(len(self._filled(cargo)), 1)
         self._most_bytes = store.room.batch_bytes + store.spare_bytes() // batches
         self._sealing = self._plan_to_seal(self._most_bytes, self._sums[DOUBTING])
         self.can_seal = self._sealing is not None
@@ -159,11 +163,12 @@ class Closing:
         """The terms and the batches."""
         branch = self._branch
         plan, layout = self._sealing or (self._plan_to_store(), self._usual)
-        room = min(
-            self._affords(), self._mote.page_readings, self._flash_batches(plan) * self._mote.shape.readings
-        )
-        cargo = affordable(self._within_spare_room(), self._affords()) if self._is_worth_storing() else []
-        cargo = self._with_receipts(cargo, room, plan)
+        batches = min(self._flash_batches(plan), BATCHES_MAX)
+        each = self._mote.shape.readings_of(self._weight - CARGO_BYTES + PAYLOAD_BYTES)
+        room = min(self._affords(), self._page_readings, batches * each)
+        cargo = self._within_spare_room() if self._is_worth_storing() else []
+        cargo = first_within(affordable(cargo, self._affords() * self._weight), self._mote.page_weight)
+        cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
         sooner_s = self._sooner_s(len(cargo))
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
@@ -176,7 +181,7 @@ class Closing:
         terms.ids, terms.gaps = layout
         terms.plan, terms.before = plan.number, before
         terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
-        return terms, self._pack(terms, [one[RANK_BYTES:] for one in cargo])
+        return terms, self._pack(terms, cargo)
 
     def _census(self, plan: Plan | None) -> Census:
         """`plan` is that of the round's page, if it has one."""
@@ -200,17 +205,24 @@ class Closing:
         waiting = set(backlog[max(usual - len(cargo) + len(backlog), 0) + spare :])
         return [one for one in cargo if not (self.can_seal and one in waiting)]
 
-    def _with_receipts(self, cargo: list[bytes], room: int, plan: Plan) -> list[bytes]:
-        """The first so many, or fewer if the piece of their busiest source would not fit a message."""
+    def _filled(self, cargo: list[bytes]) -> list[int]:
+        """The readings in each batch that it would make."""
+        bodies = (one[RANK_BYTES:-MAC_BYTES] for one in cargo)
+        return fill_batches(bodies, self._mote.shape.generation_size, self._mote.shape.symbol_bytes)
+
+    def _with_receipts(self, cargo: list[bytes], batches: list[int], plan: Plan) -> list[bytes]:
+        """The readings of those batches, or fewer if the busiest source's piece would not fit a message."""
         counts: dict[int, int] = {}
-        most = 0
-        for taken, one in enumerate(cargo[:room]):
-            source = source_of(one[RANK_BYTES:])
-            counts[source] = counts.get(source, 0) + 1
-            most = max(most, counts[source])
-            if most > receipts_max((1 + taken // self._mote.shape.readings) * plan.batch_bytes):
-                return cargo[:taken]
-        return cargo[:room]
+        most = taken = 0
+        for number, readings in enumerate(batches):
+            for one in cargo[taken : taken + readings]:
+                source = source_of(one[RANK_BYTES:])
+                counts[source] = counts.get(source, 0) + 1
+                most = max(most, counts[source])
+                if most > receipts_max((1 + number) * plan.batch_bytes):
+                    return cargo[:taken]
+                taken += 1
+        return cargo[:taken]
 
     def _is_worth_storing(self) -> bool:
         """Not by a mote alone, nor if readings have come again for the sake of motes that have gone since."""
@@ -225,7 +237,7 @@ class Closing:
         room_bytes = max(store.page_room_bytes(mote.state.now_s) - HEAD_BYTES_MAX, 0)
         fitting = min(room_bytes, SUMS_BYTES_MAX) // (plan.batch_bytes + WIDTH_BYTES_MAX)
         if self._is_crowded:
-            return min(max(usual_bytes // _USUAL_PERIODS // store.room.filled_bytes, 1), fitting)
+            return min(max(usual_bytes // _USUAL_PERIODS // store.room.batch_bytes, 1), fitting)
         return min(1 + (usual_bytes + store.spare_bytes()) // store.room.batch_bytes, fitting)
 
     def _is_sparse(self) -> bool:
@@ -240,10 +252,11 @@ class Closing:
 
     def _affords(self) -> int:
         """Relays have reckoned with the weather of the last turn."""
+        affords = self._branch.affords() * CARGO_BYTES // self._weight
         if self._is_foggy() and not self._branch.wave.forecast.is_foggy:
-            return self._branch.affords() // 3
+            return affords // 3
         has_worsened = self._is_fading() and not self._branch.wave.forecast.is_fading
-        return self._branch.affords() * (5 - 2 * has_worsened) // 5
+        return affords * (5 - 2 * has_worsened) // 5
 
     def _sooner_s(self, taken: int) -> int:
         if not self._should_hurry(taken):
@@ -255,13 +268,13 @@ class Closing:
         mote, sums, tally = self._mote, self._sums, self._tally
         if self._is_crowded or self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
             return False
-        if self.can_seal and self._affords() < min(len(self._branch.cargo), mote.page_readings // 2):
+        if self.can_seal and self._affords() < min(len(self._branch.cargo), self._page_readings // 2):
             return False  # each turn takes frames of the relay that has too few
         is_heavy = (
-            self._is_fading() and 2 * sums[FRESH] > mote.page_readings
+            self._is_fading() and 2 * sums[FRESH] > self._page_readings
         )  # for a trunk that needs helpers
         missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
-        has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > max(taken, mote.page_readings // 4)
+        has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > max(taken, self._page_readings // 4)
         if not self.can_seal:
             return has_left and taken > 0 and mote.state.store.spare_bytes() > 0
         return (
@@ -271,7 +284,7 @@ class Closing:
     def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:
         """The chances admit a little more than a page, so however much waits, a turn lifts about one."""
         sums, tally = self._sums, self._tally
-        room = max(room, self._mote.page_readings * 2 // 3)  # the next turn has other relays
+        room = max(room, self._page_readings * 2 // 3)  # the next turn has other relays
         will_be_fresh = max(sums[FRESH] - taken, 0) + self._mote.config.readings_per_hour * period_s // HOUR_S
         will_be_old = max(sums[OLD] - max(taken - sums[FRESH], 0), 0)
         fresh = min(1 + CERTAIN * 13 * room // (10 * will_be_fresh + 10), CERTAIN)
@@ -298,13 +311,15 @@ class Closing:
         forecast.is_overloaded = int(sums[FRESH] - taken > most)
         return forecast
 
-    def _pack(self, terms: Terms, readings: list[bytes]) -> list[bytes]:
+    def _pack(self, terms: Terms, cargo: list[bytes]) -> list[bytes]:
         """All but the last are padded to one length, so that the terms need only two."""
         key, shape = self._mote.config.mesh_key, self._mote.shape
         batches: list[bytes] = []
-        for at in range(0, len(readings), shape.readings):
+        at = 0
+        for count in self._filled(cargo):
             name = BatchName.unpack(self._branch.wave.name + bytes((len(batches), terms.max_age_hours)))
-            batches.append(pack_batch(key, name, readings[at : at + shape.readings], shape.coefficient_bytes))
+            readings, at = [reading_in(one) for one in cargo[at : at + count]], at + count
+            batches.append(pack_batch(key, name, readings, shape.coefficient_bytes))
         longest = max([len(batch) for batch in batches])
         terms.batches = len(batches)
         terms.symbol_bytes = longest // shape.generation_size

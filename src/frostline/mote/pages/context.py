@@ -4,8 +4,8 @@ from collections.abc import Callable
 from math import sqrt
 from typing import TYPE_CHECKING, Final
 
+from frostline.formats.cargo import usual_weight
 from frostline.formats.limits import HOUR_S
-from frostline.formats.waves import CARGO_BYTES
 from frostline.mote.pages.page import BATCHES_MAX
 from frostline.mote.pages.standstill import Standstill
 
@@ -27,14 +27,15 @@ _AIR_BYTES_PER_MJ: Final = 555
 
 
 def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
-    """The most that a page has."""
+    """The most that a page has, if they are as long as the survey expects."""
     free = (
         HELD_BYTES_MAX
         - ARRIVING_BYTES_MIN
         - _TREE_BYTES
         - (_ID_BITS * config.stripe_motes + config.deployed) // 8
     )
-    return min(free // CARGO_BYTES, BATCHES_MAX * shape.readings)
+    record_bytes = config.record_bytes
+    return min(free // usual_weight(record_bytes), BATCHES_MAX * shape.readings_of(record_bytes))
 
 
 def usual_period_s(config: "MoteConfig", shape: "BatchShape") -> int:
@@ -57,6 +58,7 @@ class Context:
         self.give_up_id = parts.give_up_id
         self.standstill = Standstill(parts.state.clock, parts.radio.budget)
         self.page_readings = page_readings(config, shape)
+        self.page_weight = self.page_readings * usual_weight(config.record_bytes)  # of its cargo, in bytes
         self.period_s = period_s
         self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
         hurried_s = max(self.period_s * _HURRIED_PERCENT // _USUAL_PERCENT, _HURRIED_MIN_S)

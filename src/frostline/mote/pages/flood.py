@@ -18,7 +18,7 @@ _RETRIES_MAX: Final = 330  # in hundredths
 _LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
 # A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
 _LOAD_FRAMES: Final = 240  # of the last hour, which cost a second
-_FRAMES_IN_100_READINGS: Final = 56  # that each further try of a page would add to those
+_FRAMES_IN_8000_BYTES: Final = 56  # of cargo, that each further try of a page would add to those
 _LOAD_MAX_MS: Final = 60_000
 _WEAR_MJ: Final = 300  # of the last days, which do so with three eighths of the usual wear added
 _WEAR_MAX_MS: Final = 20_000
@@ -90,7 +90,7 @@ class Flood:
         wear_mj = mote.wear_mj() - forecast.wear if wave.depth > _NEAR_DEPTH else 0
         wear_ms = _toll_ms(wear_mj, _WEAR_MJ + 3 * forecast.wear // 8, 16, _WEAR_MAX_MS)
         usual = min(mote.config.readings_per_hour * mote.period_s // HOUR_S, mote.page_readings)
-        page_frames = usual * _FRAMES_IN_100_READINGS // 100
+        page_frames = usual * (mote.page_weight // mote.page_readings) * _FRAMES_IN_8000_BYTES // 8_000
         pace = _LISTENING_PACE if mote.radio.layer.overhears else 1
         ways_round = ways.for_a_flood()
         for peer in peers or mote.radio.neighbours.worth_calling():  # any may be a child from before a reboot

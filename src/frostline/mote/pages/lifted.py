@@ -8,20 +8,15 @@ from typing import Final
 
 from frostline.coding.primitives import crc32
 from frostline.formats.batch import Layout
+from frostline.formats.cargo import body_in
 from frostline.formats.hops import DIGEST_BYTES, digest_of
-from frostline.formats.reading import BODY_BYTES
-from frostline.formats.waves import RANK_BYTES
 
 KEY_BYTES: Final = 4
 
 
-def kept_max(page_readings: int) -> int:
-    """A relay keeps the first so many that it lifts, which leaves it room for the batches to arrive."""
-    return page_readings * 2 // 3
-
-
-def body_in(cargo: bytes) -> bytes:
-    return cargo[RANK_BYTES : RANK_BYTES + BODY_BYTES]
+def kept_max(page_weight: int) -> int:
+    """A relay keeps the first so many bytes that it lifts, which leaves it room for the batches to arrive."""
+    return page_weight * 2 // 3
 
 
 def key_of(body: bytes) -> bytes:

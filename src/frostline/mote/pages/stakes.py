@@ -8,10 +8,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, Final
 
+from frostline.formats.cargo import CARGO_BYTES, RANK_BYTES, cargo_of, first_within, weight_of
 from frostline.formats.census import Census
 from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HOLDS, SURE
-from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, RANK_BYTES, Forecast, Outcome, Terms, Wave
+from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, Forecast, Outcome, Terms, Wave
 from frostline.mote.events import RoundEnded
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.groups import Groups
@@ -25,7 +26,7 @@ if TYPE_CHECKING:
     from frostline.mote.thin_bound import Plan
 
 _STAKES_MAX: Final = 16  # pages, which at the shortest period is as long as a reading is held back
-OFFERED_MAX: Final = 512  # readings, in all of those. It is more than a page
+OFFERED_MAX: Final = 512  # readings, in all of those. It is more than a page of full ones
 _OFFERED_MIN: Final = 128  # for which earlier offers are forgotten, though their pages may yet be decided
 CENSUSES_MAX: Final = 2  # that await their pages' outcomes. A page whose census is forgotten may cost a copy
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
@@ -53,17 +54,19 @@ def age_minutes(cargo: bytes) -> int:
 
 
 def fresh_in(cargo: list[bytes]) -> int:
-    return len([one for one in cargo if one[0] < _IS_OLD >> 8])
+    """The weight of its fresh readings."""
+    return weight_of([one for one in cargo if one[0] < _IS_OLD >> 8])
 
 
 def affordable(cargo: list[bytes], affords: int, lifted: int = 0, lifted_fresh: int = 0) -> list[bytes]:
     """Old readings may take only half of what else relays can afford, since fresh ones may need them next.
 
     That half is for all of a relay's reports together. The owner would take no more of what they bring.
+    The three numbers are weights, in bytes.
     """
     fresh = fresh_in(cargo)
     most = max(fresh, (affords + fresh + lifted_fresh) // 2 - lifted)
-    return cargo[: min(max(affords - lifted, 0), most)]
+    return first_within(cargo, min(affords - lifted, most))
 
 
 class _Stake:
@@ -142,21 +145,25 @@ class Stakes:
         if wave.is_closed or stake.is_closed or not mote.source.pending_count or not mote.state.works():
             return []
         ranked = self._ranked(wave.forecast, sums)
-        self._make_room(len(ranked), stake)
-        stake.offered = sorted([reading for _, reading in ranked], key=lambda one: one.address)
-        stake.offered_s = mote.now_s()
-        cargo = []
+        cargo: list[bytes] = []
+        offered, room = [], mote.page_weight
         for bits, reading in ranked:
+            if room < CARGO_BYTES and cargo:
+                break
+            offered.append(reading)
             if raw := mote.state.readable(reading):
                 minutes = min(max(int(mote.source.age_max_s(reading)) // 60 + 1, 0), _OLDEST_FIRST - 1)
                 rank = bits + (_OLDEST_FIRST - 1 - minutes if bits & _OLDEST_FIRST else minutes)
-                cargo.append(rank.to_bytes(RANK_BYTES, "big") + raw)
+                cargo.append(cargo_of(rank, raw))
+                room -= weight_of(cargo[-1:])
+        self._make_room(len(offered), stake)
+        stake.offered, stake.offered_s = sorted(offered, key=lambda one: one.address), mote.now_s()
         if cargo:
             sums[EARNING] = mote.source.note_assignment(stake.offered)
         return sorted(cargo)
 
     def _ranked(self, forecast: Forecast, sums: list[int]) -> "list[tuple[int, OwnReading]]":
-        """Up to a whole page, the best first, each with the bits of its rank. Relays keep that order.
+        """The readings to offer, the best first, each with the bits of its rank. Relays keep that order.
 
         Fresh readings go first: the oldest of them, or the newest if not all can be in time. While nothing
         can seal, that is so only of those which no other mote has, and every such reading goes before any
@@ -193,7 +200,7 @@ class Stakes:
             unstored.reverse()
             ranked += [(_IS_OLD, one) for one in self._admit(unstored, forecast.fresh)]
         ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in self._admit(old, forecast.old)[: self._old_max]]
-        return ranked[: min(mote.page_readings, max(OFFERED_MAX - len(held), _OFFERED_MIN))]
+        return ranked[: max(OFFERED_MAX - len(held), _OFFERED_MIN)]
 
     def _make_room(self, readings: int, newest: _Stake) -> None:
         """The oldest offers are forgotten, and their readings go again."""
