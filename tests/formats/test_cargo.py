@@ -10,7 +10,7 @@ from frostline.formats.cargo import cargo_of, first_within, pack_cargo, parse_ca
 from frostline.formats.malformed import Malformed
 from frostline.formats.reading import BODY_BYTES, SALTS, sign_reading
 from frostline.mote.batch_shape import BatchShape
-from tests.drone.synthetic import SURVEY
+from tests.support.drone.synthetic import SURVEY
 
 NAME = BatchName(1, 2, 0, 0)
 
