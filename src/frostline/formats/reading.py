@@ -82,12 +82,17 @@ def salt_of(reading: str) -> int:
     return int(reading.rpartition("-")[2][: -2 * MAC_BYTES], 16)
 
 
+def has_flags(reading: str) -> bool:
+    """Whether the reading with this id is marked as in doubt or as urgent. That makes its id longer."""
+    return len(reading.rpartition("-")[2]) == len(f"{IN_DOUBT:x}") + 2 * MAC_BYTES
+
+
 def is_marked_in_doubt(reading: str) -> bool:
-    return salt_of(reading) & IN_DOUBT != 0
+    return has_flags(reading) and salt_of(reading) & IN_DOUBT != 0
 
 
 def is_marked_urgent(reading: str) -> bool:
-    return salt_of(reading) & URGENT != 0
+    return has_flags(reading) and salt_of(reading) & URGENT != 0
 
 
 def is_urgent(raw: bytes) -> bool:

@@ -11,7 +11,7 @@ from frostline.drone.decode import Recovered
 from frostline.drone.verdicts import Verdict
 from frostline.formats.batch import BatchName
 from frostline.formats.health import Battery, Vitals
-from frostline.formats.reading import SALTS, is_marked_in_doubt, salt_of
+from frostline.formats.reading import has_flags, is_marked_in_doubt
 from frostline.formats.survey import BLOCK_BYTES
 from frostline.mote.time.clock import GAP_S
 
@@ -56,7 +56,7 @@ class Readings(NamedTuple):
 
     def marked_places(self) -> list[int]:
         """The readings that their source has marked as in doubt. Ids with a flag are the longest."""
-        if not self.reading or salt_of(max(self.reading, key=len)) < SALTS:
+        if not (self.reading and has_flags(max(self.reading, key=len))):
             return []
         return [place for place, one in enumerate(self.reading) if is_marked_in_doubt(one)]
 
