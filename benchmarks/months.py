@@ -6,6 +6,9 @@
 evenly     a fifth of the motes die, evenly over the month
 at-once    they all die on the first day
 landslide  40% of the motes die on day 10, a contiguous quarter among them, and 5% more later
+third      a third die 19 days before the flight, and 5% more in that wait, the second busiest source among
+           them. Four sources give half of the readings, and all the others read on the hour
+troubled   the same, and during the wait motes reboot each day and a few are wiped
 half-year  twelve motes with a window of a week, and no flight for half a year
 
 Each is written to a folder in FOLDER, played, decoded and checked, by the commands that a user would give.
@@ -41,10 +44,12 @@ from frostline.sim.scenario.resolve import load_scenario
 from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.scenario.schema import write_scenario
 
-MONTHS = "evenly", "at-once", "landslide", "half-year"
+MONTHS = "evenly", "at-once", "landslide", "third", "troubled", "half-year"
 WINDOW_HOURS = 720
 AFTERMATH_HOURS = 40
 READINGS_PER_BUSY_MOTE = 27  # an hour, so ten motes give a third of 800
+WAIT_HOURS = 19 * 24
+BUSY_WEIGHTS = 12, 6, 4, 3  # of the busy sources of `third` and `troubled`
 LATE_HOURS = 3  # the longer of promise 7's deadlines
 
 
@@ -62,7 +67,23 @@ def table_of(month: str, motes: int, flight_at: int = WINDOW_HOURS) -> dict[str,
 
     side_m, slides_at = math.sqrt(2_500 * motes), flight_at / 3 - 5.75
     slope = {"x": round(0.73 * side_m), "y": round(0.69 * side_m), "fraction": 0.25}
+    waits_from = max(flight_at - WAIT_HOURS, flight_at / 20) + 0.25
+    third = [
+        {"at": waits_from, "kind": "destroy", "disc": slope},
+        {"at": waits_from, "kind": "destroy", "fraction": 1 / 3 - 0.25},
+        *deaths(motes // 20, waits_from, flight_at),
+    ]
+    troubles = [
+        {"at": at, "until": at + 0.2, "kind": kind, "fraction": fraction}
+        for day in range(int(flight_at - waits_from) // 24)
+        for kind, fraction, at in (
+            ("crash", 0.2, round(waits_from + 24 * day + 5 + day / 7, 4)),
+            ("wipe", 1 / motes, round(waits_from + 24 * day + 17, 4)),
+        )
+    ]
     faults = {
+        "third": third,
+        "troubled": third + troubles,
         "evenly": deaths(motes // 5, 1, flight_at),
         "at-once": deaths(motes // 5, 1, 24),
         "landslide": [
@@ -107,13 +128,36 @@ def uneven_traffic(scenario: ResolvedScenario, rng: random.Random) -> Iterator[t
             yield at, sources[place], rng.randbytes(PAYLOAD_BYTES).hex()
 
 
+def hourly_traffic(scenario: ResolvedScenario, rng: random.Random) -> Iterator[tuple[float, int, str]]:
+    """Rows of a readings.csv. The busiest source survives, and the next dies late in the wait."""
+    dies_at, of_the_busy = death_hours(scenario), scenario.readings_per_hour // 2
+    candidates = rng.sample(range(len(dies_at)), len(dies_at))
+    last_to_die = max(candidates, key=lambda mote: dies_at[mote] if dies_at[mote] < math.inf else 0)
+    survivor = next(mote for mote in candidates if dies_at[mote] == math.inf)
+    candidates = [mote for mote in candidates if mote not in (survivor, last_to_die)] + [
+        last_to_die,
+        survivor,
+    ]
+    sources = [candidates.pop() for _ in range(len(BUSY_WEIGHTS) + scenario.readings_per_hour - of_the_busy)]
+    counts = [of_the_busy * weight // sum(BUSY_WEIGHTS) for weight in BUSY_WEIGHTS]
+    counts += [1] * (len(sources) - len(counts))
+    offers = sorted((one / count, place) for place, count in enumerate(counts) for one in range(count))
+    for hour in range(math.ceil(scenario.hours)):
+        for minute, place in offers:
+            at = round(hour + minute, 6)
+            while dies_at[sources[place]] <= at:
+                sources[place] = candidates.pop()
+            yield at, sources[place], rng.randbytes(PAYLOAD_BYTES).hex()
+
+
 def write_month(folder: Path, table: dict[str, Any]) -> ResolvedScenario:
     """Returns it without its traffic."""
     folder.mkdir(parents=True, exist_ok=True)
     write_scenario(folder / "scenario.toml", table)
     scenario = load_scenario(folder / "scenario.toml")
     if scenario.name != "half-year":
-        rows = uneven_traffic(scenario, stream(scenario.seed, "month"))
+        traffic = hourly_traffic if scenario.name in ("third", "troubled") else uneven_traffic
+        rows = traffic(scenario, stream(scenario.seed, "month"))
         write_rows(folder / "readings.csv", "at,mote,payload", rows)
         write_scenario(folder / "scenario.toml", table | {"traffic": {"readings": "readings.csv"}})
     return scenario
@@ -164,6 +208,21 @@ class Month:
         yield f"refused: {len(refused):,}, of which {hourly.sum():,} by sources of a reading an hour"
         yield f"expired: {ledger['expired_at'].count():,}"
 
+    def backlog(self) -> Iterator[str]:
+        """What waited for the roll call of the flight that ends the month, at sources that still know it."""
+        ledger, flight_at = self._ledger, self._flight_at
+        faults = pd.read_csv(self._run / "faults.csv")
+        wiped_at = ledger["mote"].map(faults[faults["kind"] == "wipe"].groupby("mote")["at"].max())
+        is_known = (ledger["dies_at"] == math.inf) & ~(ledger["at"] <= wiped_at)
+        kept = ledger[is_known & (ledger["outcome"] == "accepted")]
+        waiting = kept[kept["at"].le(flight_at) & ~kept["sealed_at"].le(flight_at)]
+        waits = waiting["sealed_at"] - flight_at
+        yield f"backlog sealed within 2 hours of the roll call: {_share(waits <= 2)}"
+        yield f"and by the end: {_share(waits > 0)}"
+        fresh = kept[kept["at"].between(flight_at, flight_at + 6)]
+        waits = fresh["sealed_at"] - fresh["at"]
+        yield f"fresh readings of the next 6 hours, sealed within 90 minutes: {_share(waits <= 1.5)}"
+
     def flash(self) -> Iterator[str]:
         """Of motes that are no sources, for as long as they erase nothing."""
         rows = pd.read_csv(self._run / "radio.csv", usecols=["hour", "mote", "flash_bytes"])
@@ -195,11 +254,22 @@ class Month:
         is_home, cost = self._decode(self._answered())
         yield f"yield: {_share(is_home[offered])} come home from all motes: {cost}"
         yield f"plain loggers would give {_share(survived[offered])}"
+        sources = pd.DataFrame({"home": is_home, "logged": survived})[offered].groupby(ledger["mote"])
+        logged = sources["logged"].sum().clip(upper=self._scenario.flash_bytes // 2 // PAYLOAD_BYTES)
+        worse = sources["home"].sum() < logged
+        yield f"sources that do worse than a plain logger with half their flash: {_share(worse)}"
+        busiest = sources["home"].size().nlargest(6).index
+        yield "the busiest sources: " + "; ".join(
+            _share(is_home[offered & ledger["mote"].eq(one)]) for one in busiest
+        )
         orphaned = ~survived & ledger["outcome"].eq("accepted") & ledger["sealed_at"].isna()
         timeline = Timeline(planned_record(self._scenario, read_survey(self._run / "survey.toml")))
         intervals = (ledger["at"] + LATE_HOURS).map(timeline.interval_at)
         owed = orphaned & timeline.joined[intervals, ledger["mote"]]
         yield f"home, of dead sources' that had waited 3 hours in the largest part: {_share(is_home[owed])}"
+        intervals = (ledger["at"] + 1.5).map(timeline.interval_at)
+        owed = ~survived & ledger["sealed_at"].isna() & timeline.joined[intervals, ledger["mote"]]
+        yield f"and of all that were offered to them 90 minutes before: {_share(is_home[owed])}"
 
     def _answered(self) -> list[int]:
         return pd.read_csv(self._run / "flights" / "1" / "answers.csv")["mote"].tolist()
@@ -235,7 +305,7 @@ def months(
             (home / "cost.txt").write_text(_frostline("sim", home / "scenario.toml", *options).cost)
         click.echo(f"  played in {(home / 'cost.txt').read_text()}")
         month = Month(home, scenario)
-        for lines in month.sealing(), month.flash(), month.quorums(), month.yields():
+        for lines in month.sealing(), month.backlog(), month.flash(), month.quorums(), month.yields():
             for line in lines:
                 click.echo(f"  {line}")
         checked = _frostline("check", home / "run", "--jobs", jobs)
