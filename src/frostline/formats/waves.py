@@ -8,6 +8,7 @@ from typing import Final
 
 from frostline.formats.cargo import pack_cargo, parse_cargo
 from frostline.formats.census import GROUPS_MAX, REPORTED_MAX, Census
+from frostline.formats.late import CLAIM_BYTES, parse_counts
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, split_integers, unpack_integers
 from frostline.formats.page_log import PAGE_NAME_BYTES
@@ -16,6 +17,7 @@ NONCE_BYTES: Final = 5  # so that a match by chance among a mote's waves is rare
 TAG_BYTES: Final = 4  # with a nonce, so that no recorded offer of ten years fits another page
 CERTAIN: Final = 127  # as a chance
 TWINS_MAX: Final = 3  # that a message names. Most doubled ids are of motes that have just rebooted
+_LATE_IN_WAVE_BYTES: Final = 8  # a longer outcome of a list is left out of waves, which must stay short
 
 
 class _Reader:
@@ -34,6 +36,12 @@ class _Reader:
             raise Malformed("a message ends early")
         return values
 
+    def counts(self) -> bytes:
+        """Their length, and a count for each page of a list (late.py)."""
+        counts = self.take(self.integers(1)[0])
+        parse_counts(counts)
+        return counts
+
     def pairs(self, count: int) -> list[tuple[int, int]]:
         values = self.integers(2 * count)
         return [(values[at], values[at + 1]) for at in range(0, len(values), 2)]
@@ -41,6 +49,10 @@ class _Reader:
 
 def _flat(pairs: list[tuple[int, int]]) -> list[int]:
     return [value for pair in pairs for value in pair]
+
+
+def _with_length(raw: bytes) -> bytes:
+    return pack_integers([len(raw)]) + raw
 
 
 def _if_any(value: int) -> list[int]:
@@ -101,12 +113,16 @@ class Outcome:
         self.lacking = lacking  # the motes that were present and do not hold it, unless it sealed
         self.twins: list[int] = []  # as in the terms, of all that came since too
         self.reach = 0  # the members that were present by then, if those are more than the terms foretold
+        self.is_held = 0  # it has not sealed, but its holders decode it (journal/late-seal.md)
+        self.late: bytes | None = None  # a count of 1 for each page of its round's list that has sealed
 
-    def pack(self) -> bytes:
+    def pack(self, is_in_wave: bool = False) -> bytes:
+        late = b"" if self.late is None else _with_length(self.late)
+        late = b"" if is_in_wave and len(late) > _LATE_IN_WAVE_BYTES else late
         flags = self.is_sealed | len(self.twins) << 1 | bool(self.reach) << 3
-        return self.name + pack_integers(
-            [flags, self.holders, self.lacking] + self.twins + _if_any(self.reach)
-        )
+        flags |= self.is_held << 4 | bool(late) << 5
+        fields = [flags, self.holders, self.lacking] + self.twins + _if_any(self.reach)
+        return self.name + pack_integers(fields) + late
 
 
 def _outcome_in(reader: _Reader) -> Outcome:
@@ -115,6 +131,7 @@ def _outcome_in(reader: _Reader) -> Outcome:
     outcome = Outcome(name, flags & 1, holders, lacking)
     outcome.twins = list(reader.integers(flags >> 1 & TWINS_MAX))
     outcome.reach = sum(reader.integers(flags >> 3 & 1))
+    outcome.is_held, outcome.late = flags >> 4 & 1, reader.counts() if flags >> 5 & 1 else None
     return outcome
 
 
@@ -147,9 +164,8 @@ class Wave:
         own = self.turn, self.precedence, self.repeat, self.is_closed, self.roster_version, self.due_in_s
         rest = self.depth, self.life, len(self.roster_mark), len(self.outcomes)
         head = self.name + pack_integers(own + rest)
-        return (
-            head + self.forecast.pack() + self.roster_mark + b"".join([one.pack() for one in self.outcomes])
-        )
+        outcomes = b"".join([one.pack(True) for one in self.outcomes])
+        return head + self.forecast.pack() + self.roster_mark + outcomes
 
 
 def parse_wave(raw: bytes) -> Wave:
@@ -208,19 +224,22 @@ class Report:
         self.sums: list[int] = []  # none once the page is closed, and then no candidates
         self.candidates: list[int] = []  # for the next owner: a score, and below it 16 bits of id
         self.groups: list[tuple[int, int]] = []  # each with its members in the branch (census.py)
+        self.claim = b""  # the highest of the branch's sources, if any has one (late.py)
+        self.lacking = b""  # for each page of the round's list, the branch's voters so far that lack it
         self.parts = b""  # marks.py
         self.cargo: list[bytes] = []  # cargo.py
 
     def pack(self) -> bytes:
         flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
-        flags |= self.gateway << 5
+        flags |= self.gateway << 5 | bool(self.claim) << 7 | bool(self.lacking) << 8
         fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
         if self.sums:
             sums = self.sums if self.sums[SUDDEN] else self.sums[:SUDDEN]
             counts = len(self.candidates) << 2 | bool(self.visited_s) << 1 | len(sums) - SUDDEN
             fields += [self.affords, len(self.groups) << 4 | counts] + sums + self.candidates
             fields += _if_any(self.visited_s) + _flat(self.groups)
-        return self.name + self.nonce + pack_integers(fields) + self.parts + pack_cargo(self.cargo)
+        late = self.claim + (self.lacking and _with_length(self.lacking))
+        return self.name + self.nonce + pack_integers(fields) + late + self.parts + pack_cargo(self.cargo)
 
 
 def parse_report(raw: bytes) -> Report:
@@ -236,6 +255,8 @@ def parse_report(raw: bytes) -> Report:
         report.candidates = list(reader.integers(counts >> 2 & 3))
         report.visited_s = sum(reader.integers(counts >> 1 & 1))
         report.groups = reader.pairs(counts >> 4 & REPORTED_MAX)
+    report.claim = reader.take(CLAIM_BYTES * (flags >> 7 & 1))
+    report.lacking = reader.counts() if flags >> 8 & 1 else b""
     report.parts = reader.take(parts_bytes)
     report.cargo = parse_cargo(reader.rest)
     return report
@@ -261,6 +282,8 @@ class Terms:
         self.sooner_s = 0  # than its wave said, the next turn is due
         self.heirs: list[int] = []  # who start the next turn, in order. There are three at most
         self.before: list[bytes] = []  # pages that were closed before this one
+        self.bound = 0  # of a page that cannot seal now, but may be held and seal later (pages/listing.py)
+        self.has_list = 0  # of earlier pages, on which the round votes too. It comes in the first offer
 
     def pack(self) -> bytes:
         fields = [self.batches, self.ids, self.plan, self.symbol_bytes, self.last_symbol_bytes]
@@ -272,10 +295,10 @@ class Terms:
             len(self.twins),
             self.sooner_s,
             len(self.gaps) << 2 | len(self.heirs),
-            len(self.before) << 1 | bool(self.visited_s),
+            len(self.before) << 3 | bool(self.bound) << 2 | self.has_list << 1 | bool(self.visited_s),
         ]
         head = self.forecast.pack() + pack_integers(
-            fields + self.heirs + self.twins + _if_any(self.visited_s) + counts
+            fields + self.heirs + self.twins + _if_any(self.visited_s) + _if_any(self.bound) + counts
         )
         return head + self.tag + b"".join(self.before) + self.gaps
 
@@ -288,10 +311,11 @@ def _terms_in(reader: _Reader) -> Terms:
     terms.heirs = list(reader.integers(lengths & 3))
     terms.twins = list(reader.integers(min(twins, TWINS_MAX)))
     terms.visited_s = sum(reader.integers(before & 1))
+    terms.has_list, terms.bound = before >> 1 & 1, sum(reader.integers(before >> 2 & 1))
     if terms.census.present:
         terms.census.counts = reader.pairs(min(reader.integers(1)[0], GROUPS_MAX + 1))
     terms.tag = reader.take(TAG_BYTES)
-    terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before >> 1)]
+    terms.before = [reader.take(PAGE_NAME_BYTES) for _ in range(before >> 3)]
     terms.gaps = reader.take(lengths >> 2)
     return terms
 
@@ -309,10 +333,11 @@ class Offer:
         self.batch = 0  # one more than the number of the batch that `data` is, or 0 if it is pieces
         self.is_abridged = 0  # it leaves out readings that you have lifted (mote/pages/lifted.py)
         self.is_heard = 0  # `data` is for a gateway: the motes that the leader has heard (marks.py)
+        self.is_list = 0  # `data` is the round's list of earlier pages (late.py)
         self.data = b""
 
     def pack(self) -> bytes:
-        flags = self.is_abridged | self.has_more << 1 | self.is_heard << 3
+        flags = self.is_abridged | self.has_more << 1 | self.is_heard << 3 | self.is_list << 4
         head = self.nonce + pack_integers((self.number, self.echo, flags, self.batch, self.due_in_s))
         return head + self.terms.pack() + self.data
 
@@ -324,6 +349,7 @@ def parse_offer(raw: bytes) -> Offer:
     offer = Offer(nonce, number, echo, _terms_in(reader))
     offer.has_more, offer.batch, offer.data = flags >> 1 & 3, batch, reader.rest
     offer.due_in_s, offer.is_abridged, offer.is_heard = due_in_s, flags & 1, flags >> 3 & 1
+    offer.is_list = flags >> 4 & 1
     return offer
 
 

@@ -10,6 +10,7 @@ from typing import Final
 from frostline.formats.cargo import CARGO_BYTES, first_within, weight_of
 from frostline.formats.census import GROUP_BYTES, summed
 from frostline.formats.hops import SHARERS_MAX
+from frostline.formats.late import sum_of_counts
 from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import (
     ABLE,
@@ -86,6 +87,10 @@ class Branch:
         self.flood = Flood(mote, courier, self.pack_wave, self.step, self._take_note)
         self.marks = Marks(PLACES_MAX)
         self.cargo: list[bytes] = []  # that has yet to be reported
+        self.own_lacking = (
+            b""  # the exceptions to this mote's vote on a list. A leader adds its earlier waves'
+        )
+        self._own_claim = b""
         self.is_busy = True  # more of this branch is to come soon
         self.terms: Terms | None = None
         self.page: Page | None = None
@@ -127,8 +132,8 @@ class Branch:
         mote, own, sums = self._mote, self._mote.config.mote, self._own_sums
         sums[MOTES] = 1
         self.cargo = self._stakes.offer_readings(self.wave, sums)
-        self._is_source = self._stakes.has_readings_in(self.wave.name)
-        can_vote, vote = self._stakes.could_vote(self.wave), self._stakes.vote(self.wave)
+        self._is_source = self._stakes.has_readings_in(self.wave.name) or bool(self._own_claim)
+        can_vote, vote = self._stakes.could_vote(self.wave), self._vote()
         # Its twin may not know yet, and must not be counted until it does.
         has_twin = mote.has_twin()
         if can_vote or has_twin or self._is_source:
@@ -146,6 +151,12 @@ class Branch:
         self.flood.start(self.wave, self._last_peers, owed_frames)
         self.flood.note_joined(self.parent)
         self.step()
+
+    def _vote(self) -> int:
+        """The mote's marks, or 0. Its exceptions are counted before any vote of its own can be seen."""
+        if vote := self._stakes.vote(self.wave):
+            self.own_lacking = sum_of_counts(self.own_lacking, self._stakes.lacking_in(self.wave.name))
+        return vote
 
     def stop(self) -> None:
         self.is_stopped = True
@@ -197,6 +208,16 @@ class Branch:
         own = [(group, 1) for group in self._stakes.groups.own()] if is_counted else []
         return summed(own + [one for child in self._children for one in child.groups])
 
+    def claim(self) -> bytes:
+        return max([self._own_claim] + [child.claim for child in self._children])
+
+    def lacking(self) -> bytes:
+        """For each page of the round's list, at least as many as lack it of the voters in `marks` (X3)."""
+        lacking = self.own_lacking
+        for child in self._children:
+            lacking = sum_of_counts(lacking, child.lacking)
+        return lacking
+
     def slack_s(self) -> int:
         return self._courier.slack_s()
 
@@ -206,6 +227,9 @@ class Branch:
         return 0 if has_served else min(self.motes(), self._mote.page_weight // CARGO_BYTES)
 
     def has_source(self) -> bool:
+        """Whether it wants the outcome. All want a list's, or later leaders would list those pages again."""
+        if self.terms and self.terms.has_list:
+            return True
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
 
     def _gateway_wants(self) -> int:
@@ -239,6 +263,7 @@ class Branch:
 
     def held_bytes(self) -> int:
         held = len(self.heard) + self.marks.held_bytes() + weight_of(self.cargo) + weight_of(self._lifted)
+        held += len(self.own_lacking)
         for child in self._children:
             held += child.held_bytes()
         held += GROUP_BYTES * len(self.terms.census.counts) if self.terms else 0
@@ -394,8 +419,13 @@ class Branch:
         """One that comes twice does no harm."""
         if offer.number <= self._offers and not self._overtaken_offers:
             return
+        if not self.terms and offer.terms.has_list and not offer.is_list:  # the list is lost or overtaken
+            self._offers = max(self._offers, offer.number)
+            self._say_again()
+            self.step()
+            return
         if not self.terms:
-            self.take_terms(offer.terms, offer.echo)
+            self.take_terms(offer.terms, offer.echo, offer.data * offer.is_list)
         self._timetable.compare(self.wave.turn, offer.due_in_s)
         self._overtaken_offers += max(offer.number - self._offers, 0) - 1
         if offer.number > self._offers:
@@ -408,7 +438,7 @@ class Branch:
         )
         if offer.is_heard:
             self.heard = offer.data
-        elif self.page and offer.data:
+        elif self.page and offer.data and not offer.is_list:
             self._is_awaited, self._reported_s, self.is_cut_off = True, now_s, False
             if offer.batch:
                 self._take_batches(self.page, offer)
@@ -429,7 +459,8 @@ class Branch:
             self._has_refused = True
             self._say_again()
 
-    def take_terms(self, terms: Terms, echo: int) -> None:
+    def take_terms(self, terms: Terms, echo: int, listed: bytes = b"") -> None:
+        self._stakes.late.take_list(self.wave.name, listed)
         if terms.batches:
             self.page = Page(self._mote.config, self._mote.shape, self.wave.name, terms)
         self.terms, self._echo, self.cargo = terms, echo, []
@@ -447,18 +478,18 @@ class Branch:
             self._stakes.groups.note_counted(self.wave.name, terms.census)
         self._stakes.take_terms(self.wave.name, terms, bool(echo))
 
-    def close(self, terms: Terms) -> None:
+    def close(self, terms: Terms, listed: bytes = b"") -> None:
         """For the owner. Every report so far has come before the page was closed."""
         for child in self._children:
             child.note_echo(1)
-        self.take_terms(terms, 1)
+        self.take_terms(terms, 1, listed)
 
     def step(self) -> None:
         mote, page, own, now_s = self._mote, self.page, self._mote.config.mote, self._mote.now_s()
         if page and self._wants_piece and page.has_piece(own):
             self._wants_piece = False
             self._stakes.take_piece(page, page.take_piece(own), self._as_joined if self._echo else None)
-            if vote := self._stakes.vote(self.wave):
+            if vote := self._vote():
                 self.marks.add(own, vote)
         if 0 < self._served_until_s <= now_s:  # an offer is lost
             self._say_again()
@@ -490,6 +521,9 @@ class Branch:
                 child.takes_batches |= child.gateway == WANTS_PAGE and self._can_carry()
                 if not self.wave.depth and (outcome or not self.heard):
                     self.heard = self.marks.pack_known()
+        if page and page.terms.has_list and (page.batches or now_s >= self._served_until_s):
+            for child in self._children:
+                child.serve_list(page.terms, self._echo, self._stakes.late.list_of(page.name), due_in_s)
         ahead = self._share_batches(page, now_s) if page and page.batches else []
         for child in self._children if self.terms or outcome else []:
             if child not in ahead and (child.takes_batches or now_s >= self._served_until_s):
@@ -601,12 +635,13 @@ class Branch:
             excess = self._own_sums[LOAD] - self.wave.forecast.load
             reach = self.wave.forecast.reach * self._mote.config.stripes
             report.sums, report.affords, report.visited_s = self.sums(), self.affords(), self.visited_s
-            report.groups = self.groups()
+            report.groups, report.claim = self.groups(), self.claim()
             if self._has_earned:
                 report.sums[EARNING] = 0
             report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)
         has_trains = self._mote.radio.budget.bulk_left() > _KEPT_FRAMES // 4 or not self.terms
         report.parts = self.marks.take_frame(_PARTS_BYTES_MAX if has_trains else _SHORT_PARTS_BYTES)
+        report.lacking = self.lacking() if report.parts else b""  # all so far, and not just the news (X1)
         if self.cargo:
             lifts, fresh = CARGO_BYTES * self._lifts(), fresh_in(self._lifted)
             cargo = affordable(self.cargo, lifts, self._lifted_weight, fresh)

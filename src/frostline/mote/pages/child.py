@@ -5,6 +5,7 @@ from typing import Final
 
 from frostline.formats.cargo import body_in, first_within, weight_of
 from frostline.formats.census import GROUP_BYTES
+from frostline.formats.late import highest_counts
 from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import EARNING, MOTES, SUMS, Offer, Outcome, Report, Terms
 from frostline.mote.pages.context import Context
@@ -46,6 +47,9 @@ class Child:
         self.gateway = 0  # what a gateway in its branch wants
         self._heard = b""  # the last list of motes that it has been sent for that gateway
         self.candidates: list[int] = []
+        self.claim = b""
+        self.lacking = b""  # the highest counts that it has sent, kept for as long as its votes (X2, X4)
+        self._has_list = False  # or has been sent it, if the round has one
         self.wants: list[int] = []  # the motes of its branch that have yet to be sent their pieces
         self.kept: list[bytes] = []  # the keys of the readings that it has lifted, and still has
         self._keeps = kept_max(mote.page_weight)  # the weight of the further readings that it will keep
@@ -70,9 +74,8 @@ class Child:
         return self.sums[MOTES]
 
     def held_bytes(self) -> int:
-        return (
-            _PACKED_BYTES + 2 * len(self.wants) + KEY_BYTES * len(self.kept) + GROUP_BYTES * len(self.groups)
-        )
+        held = _PACKED_BYTES + 2 * len(self.wants) + KEY_BYTES * len(self.kept)
+        return held + GROUP_BYTES * len(self.groups) + len(self.claim) + len(self.lacking)
 
     def lacks_percent(self) -> int:
         """Of a page, at most. A little more than a page may have been lifted, and keys take room too."""
@@ -146,7 +149,7 @@ class Child:
 
     def take_report(self, report: Report) -> None:
         """One that it `lacks`."""
-        self.is_sought = False
+        self.is_sought, self.lacking = False, highest_counts(self.lacking, report.lacking)
         if report.number > self.reports:
             first = max(self.reports + 1, 2, report.first, report.number - _OVERTAKEN_MAX)
             self._overtaken = (self._overtaken + list(range(first, report.number)))[-_OVERTAKEN_MAX:]
@@ -154,11 +157,12 @@ class Child:
                 self.batches, self.wants = min(report.batches, self.batches), []
                 self._overtaken = [one for one in self._overtaken if one >= report.first]
                 self.kept, self._heard = [] if self._offers else self.kept, b""
+                self._has_list = not report.sums  # it takes no terms without their list
             self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
             self._has_more, self.gateway = bool(report.has_more), report.gateway
             if report.sums:
                 self.sums, self.groups, self.affords = report.sums, report.groups, report.affords
-                self.candidates = report.candidates[-HEIRS:]
+                self.candidates, self.claim = report.candidates[-HEIRS:], report.claim
         else:
             self._overtaken.remove(report.number)
         if kept := first_within(report.cargo, self._keeps):
@@ -181,6 +185,30 @@ class Child:
     def next_batches(self, page: Page) -> list[bytes]:
         return page.batches[self.batches : self.batches + _DATA_BYTES_MAX // len(page.batches[0])]
 
+    def serve_list(self, terms: Terms, echo: int, listed: bytes, due_in_s: int) -> None:
+        """Send the round's list, if it lacks that. It goes before any of the page."""
+        if listed and self.is_ready and not (self._transfer or self._has_list):
+            offer = self._next_offer(terms, echo, due_in_s)
+            offer.is_list, offer.data, self._has_list = 1, listed, True
+            offer.has_more = int(self.takes_batches or bool(self.wants))
+            self._send(offer, bool(offer.has_more))
+
+    def _next_offer(self, terms: Terms, echo: int, due_in_s: int) -> Offer:
+        echo = min(echo, _ECHOES_MAX)
+        echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
+        offer = Offer(self.nonce, self._offers + 1, echoed, terms)
+        offer.due_in_s = due_in_s
+        return offer
+
+    def _send(self, offer: Offer, awaits_report: bool) -> None:
+        self._offers += 1
+        if awaits_report:
+            self._await()
+            self._stalls_s = self._mote.now_s() + _STALLED_S
+        data, offer.data = offer.data, b""
+        self._transfer = Transfer(self._courier, self.id, Offer, offer.pack(), self._on_end, bulk=data)
+        self._transfer.note_waiting(self.motes())
+
     def serve(
         self,
         terms: Terms | None,
@@ -193,11 +221,8 @@ class Child:
         """Send what is next, if anything is. `echo` is what the parent's own offer had."""
         if self._transfer or not self.is_ready:
             return
-        if terms:
-            echo = min(echo, _ECHOES_MAX)
-            echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
-            offer = Offer(self.nonce, self._offers + 1, echoed, terms)
-            offer.due_in_s = due_in_s
+        if terms and (self._has_list or not terms.has_list):
+            offer = self._next_offer(terms, echo, due_in_s)
             if page and page.batches and self.takes_batches:
                 self._fill_with_batches(offer, page)
             elif page and self.wants:
@@ -205,15 +230,7 @@ class Child:
             if self.gateway and not offer.data and self._heard != heard and len(heard) <= _DATA_BYTES_MAX:
                 offer.is_heard, offer.data, self._heard = 1, heard, heard
             if offer.data or not self._offers:
-                self._offers += 1
-                if offer.data and not offer.is_heard:
-                    self._await()
-                    self._stalls_s = self._mote.now_s() + _STALLED_S
-                data, offer.data = offer.data, b""
-                self._transfer = Transfer(
-                    self._courier, self.id, Offer, offer.pack(), self._on_end, bulk=data
-                )
-                self._transfer.note_waiting(self.motes())
+                self._send(offer, bool(offer.data) and not offer.is_heard)
                 return
         if outcome and not self._knows_outcome and (self.has_source or self._has_heir(terms)):
             self._knows_outcome = True

@@ -3,6 +3,7 @@
 The owner's own flash stands for any mote's. Nothing here looks at a weight, and no seal rests on any of it.
 """
 
+from contextlib import suppress
 from typing import Final
 
 from frostline.formats.batch import AGE_HOURS_MAX, BatchName, fill_batches, pack_batch
@@ -37,6 +38,7 @@ from frostline.mote.events import Obstacle
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.groups import take_census
+from frostline.mote.pages.listing import Listing, blind_allowed, bound_of, can_hold
 from frostline.mote.pages.page import BATCHES_MAX, SUMS_BYTES_MAX, receipts_max, stripe_of_page
 from frostline.mote.pages.places import gaps_among, places_for
 from frostline.mote.pages.stakes import affordable, age_minutes, fresh_in
@@ -58,6 +60,7 @@ _FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are 
 _FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
 _BACKLOG_MINUTES: Final = 3 * 60  # a younger reading may have only missed a few turns, which left it room
+_LIST_BYTES_FACTOR: Final = 3  # a list and the counts that come back for it take so many times its length
 _GAP_SHARE: Final = 8  # of the members. A shorter gap is not worth its bytes in each offer,
 _GAP_MIN: Final = 16  # nor is one of fewer places
 
@@ -93,6 +96,7 @@ class Closing:
         self._sealing = self._plan_to_seal(self._most_bytes, self._sums[DOUBTING])
         self.can_seal = self._sealing is not None
         self._is_crowded = self.can_seal and mote.source.crowds_pages()
+        self.listing: Listing | None = None  # of the round, once it is closed
 
     def _layout(self, with_absent: bool) -> tuple[int, bytes]:
         """The terms' ids and gaps. Absent members have places if that can be, since they may yet come."""
@@ -143,13 +147,21 @@ class Closing:
         return None
 
     def _plan_to_store(self) -> Plan:
-        """Any quorum of its holders decodes it. Fewer may share few rows, so each then mixes them all."""
+        """Any quorum of its holders decodes it. Fewer may share few rows, so each then mixes them all.
+
+        With motes enough, the page can be held, and can seal under the roster that a roll call would leave.
+        """
         mote, present = self._mote, max(self._tally.present(), 1)
         places, usual_bytes = self._places(self._usual), mote.state.store.room.batch_bytes
-        if present >= mote.config.quorum and (usual := self._plan_for(places, 0, usual_bytes)):
+        quorum = mote.config.quorum
+        usual = self._plan_for(places, 0, usual_bytes) if present >= quorum else None
+        blind = blind_allowed(present, quorum)
+        if can_hold(mote.config, present) and not (usual and usual.keeps_within(blind)):
+            usual = thin_bound.choose(places, blind, mote.shape, quorum, self._most_bytes) or usual
+        if usual:
             return usual
         roster = self._tally.members
-        plan = thin_bound.choose_unsealed(present, roster, mote.shape, mote.config.quorum, self._most_bytes)
+        plan = thin_bound.choose_unsealed(present, roster, mote.shape, quorum, self._most_bytes)
         return Plan(places, mote.shape, plan.number % (SLICES_MAX * SUMS_MAX))
 
     def obstacle(self) -> Obstacle:
@@ -160,28 +172,39 @@ class Closing:
         return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
 
     def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
-        """The terms and the batches."""
-        branch = self._branch
+        """The terms and the batches. A round with a list always has a page, if only of one empty batch."""
+        branch, config = self._branch, self._mote.config
+        self.listing = listing = self._list_for(branch.claim())
         plan, layout = self._sealing or (self._plan_to_store(), self._usual)
         batches = min(self._flash_batches(plan), BATCHES_MAX)
         each = self._mote.shape.readings_of(self._weight - CARGO_BYTES + PAYLOAD_BYTES)
         room = min(self._affords(), self._page_readings, batches * each)
         cargo = self._within_spare_room() if self._is_worth_storing() else []
-        cargo = first_within(affordable(cargo, self._affords() * self._weight), self._mote.page_weight)
+        most_weight = self._mote.page_weight - (_LIST_BYTES_FACTOR * len(listing.packed) if listing else 0)
+        cargo = first_within(affordable(cargo, self._affords() * self._weight), most_weight)
         cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
-        sooner_s = self._sooner_s(len(cargo))
+        sooner_s = max(self._sooner_s(len(cargo)), self._sooner_for(listing))
         terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
         terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         terms.earning, terms.visited_s = self._sums[EARNING], branch.visited_s
         if not (self.can_seal and branch.wave.forecast.can_seal):
             terms.census = self._census(plan if cargo else None)
-        if not cargo:
+        if not (cargo or listing):
             return terms, []
+        terms.has_list = int(listing is not None)
+        if not self.can_seal and can_hold(config, self._tally.present()):
+            terms.bound = bound_of(plan, config.holders)
         terms.ids, terms.gaps = layout
         terms.plan, terms.before = plan.number, before
-        terms.max_age_hours = min(-(-max([age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
+        terms.max_age_hours = min(-(-max([0] + [age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         return terms, self._pack(terms, cargo)
+
+    def _list_for(self, claim: bytes) -> Listing | None:
+        with suppress(OSError):
+            if claim and self.can_seal:
+                return Listing(claim, self._mote.state.pages.open_pages())
+        return None
 
     def _census(self, plan: Plan | None) -> Census:
         """`plan` is that of the round's page, if it has one."""
@@ -264,9 +287,18 @@ class Closing:
         is_far_behind = self._sums[FRESH] + self._sums[OLD] > 2 * taken and self._affords() >= 2 * taken
         return self._mote.soonest_s if is_far_behind and not self.can_seal else self._mote.sooner_s
 
+    def _sooner_for(self, listing: Listing | None) -> int:
+        """More lists follow a full one, and any list may leave a few pages for another leader."""
+        if not listing or self._is_strained():
+            return 0
+        return self._mote.soonest_s if listing.is_full else self._mote.sooner_s
+
+    def _is_strained(self) -> bool:
+        return self._is_foggy() or self._sums[LOAD] > _HURRIED_LOAD_MAX * self._sums[MOTES]
+
     def _should_hurry(self, taken: int) -> bool:
         mote, sums, tally = self._mote, self._sums, self._tally
-        if self._is_crowded or self._is_foggy() or sums[LOAD] > _HURRIED_LOAD_MAX * sums[MOTES]:
+        if self._is_crowded or self._is_strained():
             return False
         if self.can_seal and self._affords() < min(len(self._branch.cargo), self._page_readings // 2):
             return False  # each turn takes frames of the relay that has too few
@@ -316,7 +348,7 @@ class Closing:
         key, shape = self._mote.config.mesh_key, self._mote.shape
         batches: list[bytes] = []
         at = 0
-        for count in self._filled(cargo):
+        for count in self._filled(cargo) or [0]:
             name = BatchName.unpack(self._branch.wave.name + bytes((len(batches), terms.max_age_hours)))
             readings, at = [reading_in(one) for one in cargo[at : at + count]], at + count
             batches.append(pack_batch(key, name, readings, shape.coefficient_bytes))

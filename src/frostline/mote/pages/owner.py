@@ -13,6 +13,7 @@ from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.closing import Closing, has_poor_links, has_reboots
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
+from frostline.mote.pages.listing import Listing, is_held
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
 from frostline.mote.pages.tally import Tally
@@ -53,6 +54,8 @@ class Owner:
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news
         self._blind_max = 0
+        self._listing: Listing | None = None
+        self._sealed_s = 0  # when the page first had its votes, while its list waits for more
         self._twins: tuple[int, ...] = ()
         self._obstacle = Obstacle.NONE
         self._wave: tuple[Branch, Tally] | None = None
@@ -73,7 +76,7 @@ class Owner:
         branch = self._join(wave)
         if last and last.page:
             branch.take_terms(last.page.terms, 0)
-            branch.page, branch.marks = last.page, last.marks
+            branch.page, branch.marks, branch.own_lacking = last.page, last.marks, last.lacking()  # X5
         in_service = roster.electorate(self._stripe).in_service
         tally = Tally(branch.marks, members, in_service, config.quorum, config.holders)
         tally.begin_wave()
@@ -88,6 +91,9 @@ class Owner:
 
     def is_over(self) -> bool:
         return self._wave is None
+
+    def held_bytes(self) -> int:
+        return self._listing.held_bytes() if self._listing and self._wave else 0
 
     def look(self) -> None:
         """After each event of its wave, and now and then."""
@@ -165,8 +171,9 @@ class Owner:
             return
         self._obstacle = closing.obstacle()
         terms, batches = closing.close(self._stakes.closed_in(self._stripe))
+        self._listing = closing.listing
         terms.twins = self._note_twins(tally)
-        branch.close(terms)
+        branch.close(terms, self._listing.packed if self._listing else b"")
         if branch.page:
             for number, batch in enumerate(batches):
                 branch.page.add_batches(number, batch)
@@ -193,12 +200,25 @@ class Owner:
             if not branch.is_busy:
                 self._decide(branch, tally, False)
         elif tally.is_sealed(self._blind_max, self._spare_holders(page)):
-            self._decide(branch, tally, True)
+            if not self._awaits_late_votes(branch, tally):
+                self._decide(branch, tally, True)
         elif is_still and self._may_repeat(branch):
             self.flood()
         elif is_still and self._timetable.due_in_s() < self._mote.crossing_s // 2:  # till then votes may come
             self._obstacle = Obstacle.TOO_FEW_VOTES
             self._decide(branch, tally, False)
+
+    def _awaits_late_votes(self, branch: Branch, tally: Tally) -> bool:
+        """Listed pages may need more votes than the round's own, which waits for them a short while."""
+        if not self._listing:
+            return False
+        mote, self._sealed_s = self._mote, self._sealed_s or self._mote.now_s()
+        has_time = mote.now_s() < self._sealed_s + mote.crossing_s
+        return (
+            has_time
+            and branch.is_busy
+            and self._listing.count(tally, branch.lacking(), mote.config.holders)[1] > 0
+        )
 
     def _spare_holders(self, page: Page) -> int:
         return spare_holders(self._mote.config.holders, page.plan.coding)
@@ -210,6 +230,10 @@ class Owner:
         outcome, page = Outcome(self.name, int(is_sealed), tally.holders(), lacking), branch.page
         self._wave, outcome.twins = None, self._note_twins(tally)
         if page:
+            config = self._mote.config
+            outcome.is_held = int(is_held(config, page.terms.bound, tally.holders()))
+            if self._listing and is_sealed:  # and so under the roster that stood at the close (L4)
+                outcome.late = self._listing.count(tally, branch.lacking(), config.holders)[0]
             reach = tally.members - tally.absent()
             outcome.reach = reach * (reach > page.terms.forecast.reach)
             self._tell(

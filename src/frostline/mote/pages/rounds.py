@@ -5,6 +5,7 @@ branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a b
 stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
 courier.py    getting a message to a neighbour;  ways.py, search.py  round a link that fails
 groups.py     counting newcomers while nothing seals
+late.py       voting on pages that were stored earlier;  listing.py  the leader's part in that
 lifted.py     leaving out of a batch what the child has already
 """
 
@@ -193,7 +194,8 @@ class PageRounds(Round):
         self._make_room()
 
     def held_bytes(self) -> int:
-        held = self._courier.held_bytes()
+        held = self._courier.held_bytes() + self._stakes.late.held_bytes()
+        held += self._owner.held_bytes() if self._owner else 0
         for branch in self._branches:
             held += branch.held_bytes()
         return held

@@ -17,6 +17,7 @@ from frostline.mote.events import RoundEnded
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.groups import Groups
 from frostline.mote.pages.hearsay import Hearsay
+from frostline.mote.pages.late import LateSeals
 from frostline.mote.pages.order import VoteOrder
 from frostline.mote.pages.page import Page, stripe_of_page
 from frostline.mote.store.store import NoRoom
@@ -83,6 +84,7 @@ class _Stake:
         self.receipted: list[OwnReading] | None = None  # once its piece has come
         self.plan: Plan | None = None  # likewise
         self.positions: list[int] = []  # of its share
+        self.has_list = False  # so a vote for the page is one for the list too
         self.batches = 0  # as a bitmap, if the page could seal
         self.outcome: Outcome | None = None
 
@@ -95,6 +97,7 @@ class Stakes:
         self._has_counted = False  # the fresh readings of any page, in this boot
         self.groups = Groups(mote.config, mote.state.store.registers)
         self.hearsay = Hearsay(mote.state)
+        self.late = LateSeals(mote)
         self.failures = 0  # pages in a row that did not seal
         self.may_have_twin = False  # a page has named its id, and no other mote's has heard it alone since
         self._mote = mote
@@ -113,7 +116,7 @@ class Stakes:
 
     def forget(self) -> None:
         """Its receipts and outcomes may be forged."""
-        self._stakes = []
+        self._stakes, self.late = [], LateSeals(self._mote)
 
     def outcome_of(self, name: bytes) -> Outcome | None:
         for stake in reversed(self._stakes):
@@ -211,12 +214,12 @@ class Stakes:
 
     def _chosen(self, forecast: Forecast) -> "tuple[list[OwnReading], int]":
         """And how many young ones were left out. A backlog goes for its seal only while there is room."""
-        source, state = self._mote.source, self._mote.state
+        source, state, can_seal = self._mote.source, self._mote.state, bool(forecast.can_seal)
         has_room = not forecast.can_seal or state.store.can_take_backlog(state.now_s)
         if not forecast.can_seal:
             source.expect_company(forecast.reach)
         try:
-            chosen, backlog = source.choose(bool(forecast.can_seal), float(has_room))
+            chosen, backlog = source.choose(can_seal, float(has_room))
         except OSError:
             return [], 0
         return chosen, max(source.pending_count - backlog - len(chosen), 0)
@@ -280,6 +283,10 @@ class Stakes:
                 return HOLDS if self._mote.roster.is_in_doubt else HOLDS | SURE
         return 0
 
+    def lacking_in(self, name: bytes) -> bytes:
+        """The exceptions to its vote, if that round has a list."""
+        return self.late.lacking_in(name) if self._stake_in(name).has_list else b""
+
     def take_terms(self, name: bytes, terms: Terms, is_echoed: bool) -> None:
         stake = self._stake_in(name)
         stake.is_echoed |= is_echoed
@@ -320,12 +327,13 @@ class Stakes:
             )
         has_share = page.has_share(self._mote.config.mote) and self._can_store(page.name)
         if has_share and self.order.take_turn(page.name, terms.before, early, state.pages.visits):
-            can_seal = bool(terms.forecast.can_seal)
+            can_seal, stake.has_list = bool(terms.forecast.can_seal), bool(terms.has_list)
             with suppress(OSError, NoRoom):
                 stake.positions = state.pages.add_share(
-                    page.name, page.shares_in(piece), can_seal, state.now_s
+                    page.name, page.shares_in(piece), can_seal, state.now_s, True, terms.bound, stake.has_list
                 )
                 stake.batches = ((1 << terms.batches) - 1) * can_seal
+                self.late.vote(page.name)
         self._note_fresh(page.name, terms)
         self._settle(stake)
 
@@ -365,6 +373,8 @@ class Stakes:
     def _settle(self, stake: _Stake) -> None:
         """The outcome and the piece may come in either order."""
         mote, outcome, receipted = self._mote, stake.outcome, stake.receipted
+        if outcome:
+            self.late.settle(outcome)
         if outcome is None or receipted is None:
             return
         offered, batches = stake.offered, stake.batches

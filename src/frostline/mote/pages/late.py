@@ -1,0 +1,59 @@
+"""A mote's own part in late seals: its vote on a round's list, and its claims as a source.
+
+journal/late-seal.md has the rules that the comments here name, and model/late.pml checks them.
+"""
+
+from contextlib import suppress
+from typing import Final
+
+from frostline.formats.late import LISTED_MAX, pack_counts, parse_counts, parse_list
+from frostline.formats.waves import Outcome
+from frostline.mote.pages.context import Context
+from frostline.mote.store.store import NoRoom
+
+_LACKS_ALL: Final = pack_counts([1] * LISTED_MAX)
+
+
+class LateSeals:
+    """It keeps the newest list only. Of any other, the mote says that it lacks every page."""
+
+    def __init__(self, mote: Context) -> None:
+        self._mote = mote
+        self._round = b""
+        self._list = b""
+        self._lacking = _LACKS_ALL
+        self._is_settled = False
+
+    def held_bytes(self) -> int:
+        return len(self._list) + len(self._lacking) if self._list else 0
+
+    def take_list(self, name: bytes, packed: bytes) -> None:
+        """The list of a page that has just been closed, which is mostly empty. It may raise `Malformed`."""
+        if name != self._round:
+            parse_list(packed)
+            self._round, self._list, self._lacking, self._is_settled = name, packed, _LACKS_ALL, False
+
+    def list_of(self, name: bytes) -> bytes:
+        return self._list if name == self._round else b""
+
+    def vote(self, name: bytes) -> None:
+        """Read the listed shares back, and record that. The round's own share has just been stored (L1)."""
+        if names := parse_list(self.list_of(name)):
+            state, self._lacking = self._mote.state, _LACKS_ALL
+            with suppress(OSError, NoRoom):
+                has = state.pages.vote_late(name, names, state.now_s)  # L2 and L3
+                self._lacking = pack_counts([1 - (has >> at & 1) for at in range(len(names))])
+
+    def lacking_in(self, name: bytes) -> bytes:
+        """The exceptions to its vote in a round that has a list, as counts."""
+        return self._lacking if name == self._round else _LACKS_ALL
+
+    def settle(self, outcome: Outcome) -> None:
+        """Seal what the outcome has of the list, page by page (L6)."""
+        mote = self._mote
+        if outcome.late is None or self._is_settled or not (names := parse_list(self.list_of(outcome.name))):
+            return
+        self._is_settled = True
+        if sealed := [name for name, has_sealed in zip(names, parse_counts(outcome.late)) if has_sealed]:
+            with suppress(OSError):
+                mote.state.pages.note_sealed(sealed)
