@@ -74,6 +74,7 @@ class _Read(NamedTuple):
     is_from_birth: bool  # it is all that the mote has written, and the mote has booted only once
     is_partial: bool = False  # it begins a little before the mote's last visit
     met_s: float = inf  # when its present boot was met, by a visit that left no time on its flash
+    offered: bytes = b""  # as `Starts.offered_by` gave it before this visit
 
 
 class Collector:
@@ -87,12 +88,13 @@ class Collector:
         self.window_start_s = window_start_s(survey, at_s)
         self.certain_frontier: list[bytes] = []  # as of `certain_since_s`
         self.untold_boots: dict[int, tuple[bytes, int]] = {}  # for the record, once the clock is trusted
+        self.joins_from_s = inf  # as in a `CoverChain`, and as of `cover`
         self._survey = survey
         self._rosters = rosters
         self._archive = archive
         self._flight = flight
         self._at_s = at_s
-        self._haul = Haul(survey, archive, self._hours_of)
+        self._haul = Haul(survey, archive, self._hours_of, rosters.deadline.note_sealed_late)
         self.suspects = self._haul.suspects
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._indexes: dict[int, _Read] = {}
@@ -109,7 +111,7 @@ class Collector:
         """How far back to read. That changes if an earlier flight loses its date."""
         archive, flight = self._archive, self._flight
         self.needed_s = needed_s(archive, flight)
-        self._starts = Starts(self._survey, archive, flight)
+        self._starts = Starts(self._survey, archive, flight, self._rosters.devices)
         earlier = self._earlier = earlier_frontiers(archive, flight)
         self._joining = {page for one in earlier if one.horizon_s <= self.needed_s for page in one.pages}
 
@@ -125,10 +127,11 @@ class Collector:
             self.heard[mote] = None
             self.reaching.discard(mote)
             self._whole.discard(mote)
+        offered, is_retired = self._starts.offered_by(mote), mote in self._rosters.members.retired
         for tick in self._starts.tick_for(mote), 0:
             index = yield from self._sections.read_index(client, tick)
             read_s = date_of(client.now_s())
-            log = MoteLog.of(index.items, read_s, self.window_start_s, mote in self._rosters.members.retired)
+            log = MoteLog.of(index.items, read_s, self.window_start_s, is_retired, offered)
             pages = [page for series in log.series for page in series]
             if self._starts.is_far_enough(mote, tick, log):
                 break
@@ -137,9 +140,8 @@ class Collector:
         )
         if counts:
             mark, met_s = self._rosters.devices.untold_boots.get(mote, (None, inf))
-            read = _Read(
-                index.items, read_s, is_from_birth, bool(tick), met_s if mark == client.mark else inf
-            )
+            met_s = met_s if mark == client.mark else inf
+            read = _Read(index.items, read_s, is_from_birth, bool(tick), met_s, offered)
             self._indexes[mote], self._logs[mote] = read, log
             has_stored_the_time = client.was_told_time and log.runs[-1].has_visit
             if client.mark not in (b"", mark) and not has_stored_the_time and log.runs[-1].since_s >= read_s:
@@ -153,6 +155,8 @@ class Collector:
         self._sections.remember(index)
         for listing, places in zip(index.listings, wanted, strict=True):
             yield from read_records(client, listing, places, partial(self._take_shares, mote))
+        if counts and not client.is_another_board:
+            self._starts.note_offered(mote, log, read_s)
         if client.freshness.marks & HAS_COPIES:
             request = LogRequest(COPIES, 0, WHOLE, max(tick - _COPIED_WITHIN_S // TICK_S, 0))
             copies = yield from read_stream(client, request, self._survey.flash_bytes)
@@ -265,6 +269,7 @@ class Collector:
         """Whether the mote's log shows no loss, so that it needs no other mote's index to be current."""
         *earlier, _ = self._logs[mote].runs
         has_lost_earlier = self._rosters.devices.behind_s.get(mote, 0) > self.window_start_s
+        has_lost_earlier |= any(one.since_s > self.window_start_s for one in self._logs[mote].void)
         return not (has_lost_earlier or any(run.pages for run in earlier))
 
     def finish_decoding(self) -> None:
@@ -281,10 +286,9 @@ class Collector:
         self.heard |= heard.ends
         self._indexes = msgspec.msgpack.decode(zlib.decompress(heard.indexes), type=dict[int, _Read])
         with self._archive.saving():
-            for mote, (items, read_s, *_) in self._indexes.items():
-                self._logs[mote] = MoteLog.of(
-                    items, read_s, self.window_start_s, mote in self._rosters.members.retired
-                )
+            for mote, (items, read_s, *_, offered) in self._indexes.items():
+                is_retired = mote in self._rosters.members.retired
+                self._logs[mote] = MoteLog.of(items, read_s, self.window_start_s, is_retired, offered)
                 self._date_birth(mote)
                 heads = page_log.parse_items(items)
                 unfinished = [one for one in heads if not self._haul.is_finished(page_log.name_in(one[0]))]
@@ -306,7 +310,7 @@ class Collector:
         is_due |= self._survey.is_quorum(self._whole)
         if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
             return False
-        is_sure = self.cover().since_s <= self.needed_s
+        is_sure = max(self.cover().since_s, self.joins_from_s) <= self.needed_s
         self._judged_at = 0 if is_sure else len(self.reaching)
         return is_sure
 
@@ -314,8 +318,9 @@ class Collector:
         """Later covers join it through its frontier, or at a time that is surely before that."""
         ends = {mote: end for mote, end in self.heard.items() if end}
         on_rosters_s = {mote: end.horizon_s for mote, end in ends.items()}
-        stripes, since_s = self._judge(self._logs, on_rosters_s, self._frontiers())
+        stripes, since_s = self._judge(self._logs_for_the_archive(), on_rosters_s, self._frontiers())
         by_stripe = [frontier_pages(one) if since_s < inf else [] for one in stripes]
+        self.joins_from_s = max(since_s, self._joins_from_s(on_rosters_s, by_stripe))
         self._frontier = [page for pages in by_stripe for page in pages]
         visited_s = self._starts.visited_s
         until_s = min(
@@ -325,7 +330,27 @@ class Collector:
 
     def _frontiers(self) -> list[Frontier]:
         earlier = earlier_frontiers(self._archive, self._flight)
-        return [Frontier(page, one.horizon_s) for one in earlier for page in one.pages]
+        return [Frontier(page, one.since_s) for one in earlier for page in one.pages]
+
+    def _logs_for_the_archive(self, to_join: bool = False) -> dict[int, MoteLog]:
+        return {mote: log.for_the_archive(to_join) for mote, log in self._logs.items()}
+
+    def _joins_from_s(self, on_rosters_s: dict[int, float], by_stripe: Sequence[list[bytes]]) -> float:
+        """The cover's horizon if no void late vote counts at all, or 0 if it counts none.
+
+        It must also hold up to the frontier, of which `by_stripe` has the pages.
+        """
+        logs, earlier = self._logs_for_the_archive(True), earlier_frontiers(self._archive, self._flight)
+        if not any(log.void for log in logs.values()) and all(
+            one.since_s == one.horizon_s for one in earlier
+        ):
+            return 0
+        frontiers = [Frontier(page, one.horizon_s) for one in earlier for page in one.pages]
+        stripes, since_s = self._judge(logs, on_rosters_s, frontiers)
+        ends = ((one, pages[-1]) for one, pages in zip(stripes, by_stripe, strict=True) if pages)
+        voted_s = max((one.horizon_up_to_s(page) for one, page in ends), default=0)
+        now_s = max((one.at_s for one in self._indexes.values()), default=0)
+        return max(since_s, undated_s(min(voted_s, now_s), self._rosters.clocks.slow_clocks))
 
     def _judge(
         self, logs: dict[int, MoteLog], on_rosters_s: dict[int, float], frontiers: Sequence[Frontier]
@@ -361,7 +386,7 @@ class Collector:
             for page in one.pages
             if page in certain_s
         ]
-        stripes = certain_coverages(survey, self._logs, on_rosters_s, now_s, frontiers)
+        stripes = certain_coverages(survey, self._logs_for_the_archive(True), on_rosters_s, now_s, frontiers)
         self.certain_frontier = [page for one in stripes for page in frontier_pages(one)]
         return undated_s(
             max((one.horizon_s for one in stripes), default=inf), self._rosters.clocks.slow_clocks
@@ -427,7 +452,7 @@ class Collector:
 
     def _log_as_claimed(self, mote: int, booted_s: float) -> MoteLog:
         """A board may have been set up again, so it vouches for no earlier time in which one could seal."""
-        log = self._logs[mote]
+        log = self._logs[mote].for_the_archive()
         if not self._indexes[mote].is_from_birth or len(log.runs) < 2:
             return log
         _, first, *later = log.runs  # the boot's first record opens the second

@@ -79,7 +79,11 @@ def _passed_s(horizons_s: Sequence[float], count: int) -> float:
 
 
 class CoverChain:
-    """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken."""
+    """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken.
+
+    A flight in `joins_from_s` may lack an older page that sealed late. So it joins only the covers that end
+    at that time or later, and not all that end after its own begins.
+    """
 
     def __init__(
         self,
@@ -87,7 +91,9 @@ class CoverChain:
         unwatched_s: int = 0,
         fetched_s: float = 0,
         undated: Container[int] = (),
+        joins_from_s: Mapping[int, float] | None = None,
     ) -> None:
+        self.joins_from_s = joins_from_s or {}
         self.undated = undated  # flights. Each was at some time after that at which it is filed
         self.covers = covers
         self.unwatched_s = unwatched_s  # no flight can cover the hours before a real survey's first
@@ -95,8 +101,8 @@ class CoverChain:
         self.backs_s: list[float] = []
         ends_s: list[float] = []  # of the covers that no other outdoes at both ends, in order
         reaches_s: list[float] = []  # how far back each of those reaches, which is then in order too
-        for cover in covers:
-            first = bisect_left(ends_s, cover.since_s)
+        for flight, cover in enumerate(covers):
+            first = bisect_left(ends_s, self.joins_s(flight))
             back_s = min([cover.since_s, *reaches_s[first : first + 1]])
             self.backs_s.append(back_s)
             place = bisect_left(ends_s, cover.until_s)
@@ -104,15 +110,18 @@ class CoverChain:
                 outdone = slice(bisect_left(reaches_s, back_s, hi=place), place)
                 ends_s[outdone], reaches_s[outdone] = [cover.until_s], [back_s]
 
+    def joins_s(self, flight: int) -> float:
+        """The flight has all that sealed in the rounds after this time, however old the pages."""
+        return max(self.covers[flight].since_s, self.joins_from_s.get(flight, -inf))
+
     @property
     def hours(self) -> range:
         return range(floor(self.covers[-1].at_s / HOUR_S) + 1 if self.covers else 0)
 
     def without_those_before(self, flight: int) -> "CoverChain":
         """As if the earlier flights had made sure of nothing."""
-        return CoverChain(
-            [*(Cover(cover.at_s) for cover in self.covers[:flight]), *self.covers[flight:]], self.unwatched_s
-        )
+        covers = [*(Cover(cover.at_s) for cover in self.covers[:flight]), *self.covers[flight:]]
+        return CoverChain(covers, self.unwatched_s, joins_from_s=self.joins_from_s)
 
     def complete_until(self, hour: int) -> int | None:
         """The last flight before which every seal of this hour is known to be archived, if there is one."""

@@ -444,6 +444,8 @@ class Flight:
         if self._is_dated and self.rosters.deadline.unwatched_s is None:
             self._note_first_flight()
         self.rosters.note_ids(self._survey)
+        self.rosters.deadline.note_join(self.number, cover.since_s, decoder.joins_from_s)
+        self.rosters.deadline.note_lacking(archive.lacking_pages())
         if cover.since_s < inf and certain_s < inf:
             self.rosters.deadline.note_certain(self.number, certain_s, decoder.certain_frontier)
         awaited = self._note_fetched(cover)

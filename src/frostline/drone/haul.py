@@ -74,7 +74,8 @@ class _Page:
     decoded: int = 0  # the rebuilt, and those that too few motes agree on for that
     said_sealed: _Tally = field(default_factory=_Tally)
     said_unsealed: _Tally = field(default_factory=_Tally)
-    witnesses: set[int] = field(default_factory=set)
+    witnesses: set[tuple[int, bool]] = field(default_factory=set)  # motes, and whether of a late seal
+    is_open: bool = False  # its own round could not seal, so only a later one can have
     sealed_by_s: float = inf
     awaited: int = 0  # the archive knows that they sealed, and that it lacks them
     ages: dict[int, int] = field(default_factory=dict)  # by batch: the `max_age_hours` of its name
@@ -103,11 +104,19 @@ def head_in(raw: bytes) -> Head | None:
 
 
 class Haul:
-    """`hours_of` gives the hours whose readings a batch may hold, as far as the motes have shown."""
+    """`hours_of` gives the hours whose readings a batch may hold, as far as the motes have shown.
+
+    `note_sealed_late` gets the name of each page that a later round has sealed, and that the archive lacks.
+    """
 
     def __init__(
-        self, survey: Survey, archive: Archive, hours_of: Callable[[BatchName], range] = BatchName.hours
+        self,
+        survey: Survey,
+        archive: Archive,
+        hours_of: Callable[[BatchName], range] = BatchName.hours,
+        note_sealed_late: Callable[[bytes], None] = lambda _: None,
     ) -> None:
+        self._note_sealed_late = note_sealed_late
         self.suspects: set[int] = set()
         self._hours_of = hours_of
         self._survey = survey
@@ -138,12 +147,15 @@ class Haul:
     def _page(self, name: bytes) -> _Page:
         return self._known(name) or self._pages.setdefault(name, _Page(name))
 
-    def is_finished(self, name: bytes) -> bool:
-        """Whether all of it that any mote has listed is rebuilt, and its outcome is known."""
-        page = self._known(name)
-        return page is not None and not page.held & ~(
-            page.rebuilt & (page.marked_sealed | page.said_unsealed.twice)
-        )
+    def is_finished(self, name: bytes, has_voted_late: bool = False) -> bool:
+        """Whether all of it that any mote has listed is rebuilt, and its outcome is known.
+
+        A mote that `has_voted_late` may know that a page has sealed, though others have said that it did not.
+        """
+        if (page := self._known(name)) is None:
+            return False
+        unsealed = 0 if has_voted_late and page.is_open else page.said_unsealed.twice
+        return not page.held & ~(page.rebuilt & (page.marked_sealed | unsealed))
 
     def has_sealed(self, name: bytes) -> bool:
         page = self._known(name)
@@ -161,6 +173,7 @@ class Haul:
                     page.held, page.unknowns = page.held | new, head.unknowns
                 if not marks & UNSURE:
                     held[head.page] |= head.held
+                    page.is_open |= bool(raw[0] & CANNOT_SEAL)
                     if marks & FLAGGED or raw[0] & CANNOT_SEAL:
                         sealed[head.page] |= head.held * bool(marks & FLAGGED)
             elif raw and raw[0] & KIND_BITS == OUTCOME and not marks & UNSURE:
@@ -170,10 +183,15 @@ class Haul:
         for name in sorted(may_decode):
             self._decode_copies(name, at_any_cost=False)
         for name, batches in held.items():
-            page, told = self._pages[name], outcomes.get(name, sealed.get(name))
-            is_news = batches & ~(page.said_sealed.twice | page.said_unsealed.twice)
-            if told is not None and is_news and mote not in page.witnesses:
-                page.witnesses.add(mote)
+            page = self._pages[name]
+            told = sealed.get(name) or outcomes.get(name, sealed.get(name))
+            settled = page.said_sealed.twice | (0 if told and page.is_open else page.said_unsealed.twice)
+            witness = (
+                mote,
+                bool(told and page.is_open),
+            )  # a mote may give its word before a late seal and after
+            if told is not None and batches & ~settled and witness not in page.witnesses:
+                page.witnesses.add(witness)
                 page.said_sealed.add(batches & told)
                 page.said_unsealed.add(batches & ~told)
                 if page.said_sealed.twice:
@@ -363,6 +381,8 @@ class Haul:
             name = page.name_of(number)
             self._archive.note_lacking(name, self._hours_of(name))
             page.awaited |= 1 << number
+            if page.is_open:
+                self._note_sealed_late(page.name)
 
 
 def _numbers_in(batches: int) -> list[int]:

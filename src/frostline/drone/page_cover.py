@@ -14,6 +14,7 @@ from frostline.drone.archive import Archive
 from frostline.drone.coverage import date_of
 from frostline.drone.runs import FRONTIER_PAGES, Coverage, Frontier, MoteLog
 from frostline.drone.slow_clocks import SlowClocks
+from frostline.drone.state.devices import Devices, Offered
 from frostline.drone.verdicts import WITNESSES_OF_A_SEAL
 from frostline.formats import page_log
 from frostline.formats.reading import tick_of
@@ -130,18 +131,21 @@ class Earlier(NamedTuple):
     """The frontier of an earlier flight."""
 
     at_s: float
-    horizon_s: float
+    horizon_s: float  # for all that sealed in the rounds since, with the older pages that those listed
     pages: list[bytes]
+    since_s: float  # for the pages that were assigned since. It is earlier only after a void late vote
 
 
 def earlier_frontiers(archive: Archive, flight: int) -> list[Earlier]:
     """Those before damage are left out, since the archive may have lost what they fetched."""
-    covers, first = archive.chain_if_upheld().covers, archive.first_sound_flight()
-    pages = defaultdict(list)
+    chain, first = archive.chain_if_upheld(), archive.first_sound_flight()
+    covers, pages = chain.covers, defaultdict(list)
     for number, name in archive.frontiers():
         if first <= number < flight and covers[number].since_s < inf:
             pages[number].append(name.pack())
-    return [Earlier(covers[number].at_s, covers[number].since_s, pages[number]) for number in sorted(pages)]
+    return [
+        Earlier(covers[at].at_s, chain.joins_s(at), pages[at], covers[at].since_s) for at in sorted(pages)
+    ]
 
 
 def _sound_visits_s(archive: Archive, flight: int) -> dict[int, float]:
@@ -165,9 +169,11 @@ class Starts:
     So every share of every mote is offered to some flight, whether or not its page can seal.
     A mote's standing rests on what earlier flights made of the part that is not read. So all is read of a
     mote whose last visit was by a flight that judged nobody by a quorum, such as one that never landed.
+    All is also read of a mote whose late vote covers shares from further back.
     """
 
-    def __init__(self, survey: Survey, archive: Archive, flight: int) -> None:
+    def __init__(self, survey: Survey, archive: Archive, flight: int, devices: Devices) -> None:
+        self._devices = devices
         self._survey = survey
         enough_s = archive.needed_s()
         enough = [one for one in earlier_frontiers(archive, flight) if one.horizon_s <= enough_s]
@@ -191,4 +197,21 @@ class Starts:
         has_frontier = not self._pages.isdisjoint(pages)
         self._whole[self._survey.stripe_of(mote)] += has_frontier and not tick
         has_visit = min(log.dates_s.values(), default=inf) <= date_of(self.visited_s.get(mote, 0))
-        return (has_frontier and has_visit) or not tick
+        needs_all = log.reaches_further or (log.has_open_pages and not self.offered_by(mote))
+        return (has_frontier and has_visit and not needs_all) or not tick
+
+    def offered_by(self, mote: int) -> bytes:
+        """The page up to which the mote has offered all its shares, unless damage may have taken them."""
+        at_s, page = self._devices.offered.get(mote, (0, b""))
+        return page if at_s >= self.visited_s.get(mote, inf) else b""
+
+    def note_offered(self, mote: int, log: MoteLog, at_s: int) -> None:
+        """The mote has now given what was wanted of that index, which was far enough.
+
+        Shares that it loses from now on cost no verdict, even if it votes for them late. That is not so of a
+        share in a hole, which may be read again later.
+        """
+        is_wanted = log.has_open_pages or self.offered_by(mote)
+        is_whole = not (log.has_inner_hole or log.for_the_archive().void or mote in self._devices.twins)
+        last = [page for run in log.runs for page in run.pages[-1:]]
+        self._devices.note_offered(mote, Offered(at_s, last[-1]) if is_wanted and is_whole and last else None)

@@ -7,12 +7,16 @@ A seal takes the votes of most of a roster. So where the runs of half of all mot
 them names each such page, and any other mote that has all of those has lost none of its votes there either.
 
 A *horizon* is a true time. No sealed page that was assigned after it can be missing.
+
+A page that seals late does so in the stretch of the round that listed it. A mote whose vote in that round is
+void (late_votes.py) counts there only for the pages that it stored after its loss.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from graphlib import CycleError, TopologicalSorter
 from itertools import islice, pairwise
 from math import inf
@@ -21,6 +25,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from frostline.drone.late_votes import LateVoteReader, VoidVote
 from frostline.formats import page_log
 from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KIND_BITS, OPENS_SHARE
 from frostline.mote.store.stream import LOSS, NOTHING
@@ -44,26 +49,39 @@ class MoteLog:
     runs: list[Run] = field(default_factory=lambda: [Run()])
     series: list[list[bytes]] = field(default_factory=lambda: [[]])  # of pages that are surely in order
     dates_s: dict[bytes, float] = field(default_factory=dict)  # by page: it was assigned by then
-    unsealed: set[bytes] = field(default_factory=set)  # pages of which it knows that no batch sealed
+    unsealed: set[bytes] = field(
+        default_factory=set
+    )  # pages of which it knows that no batch sealed in their round
     is_witness: bool = True  # of the order of pages, for other motes
     boot: Run | None = None  # the last run that begins with the first record of a boot
+    void: list[VoidVote] = field(default_factory=list)
+    reaches_further: bool = False  # a late vote may cover a share from before the first item
+    has_open_pages: bool = False  # of rounds that could not seal
+    has_inner_hole: bool = False  # an entry may be missing between two of its shares
 
     @classmethod
     def of(
-        cls, items: bytes, visited_s: int, window_start_s: float = inf, is_retired: bool = False
+        cls,
+        items: bytes,
+        visited_s: int,
+        window_start_s: float = inf,
+        is_retired: bool = False,
+        offered: bytes = b"",
     ) -> "MoteLog":
         """`visited_s` is the latest true time at which the items can have been read.
 
         If a run's visits are out of order, one drone's clock was wrong. The later time then stands, until
         the earlier has left the window. A mote that `is_retired` may be stolen, and speaks only for itself.
+        Earlier visits have offered the archive all of the mote's shares up to the page named `offered`.
         """
-        log, undated, opened = cls(), list[bytes](), b""
+        log, undated, opened, late = cls(), list[bytes](), b"", LateVoteReader()
         for record, item_marks in page_log.parse_items(items):
             before, is_unsure = item_marks & page_log.BEFORE_BITS, item_marks & page_log.UNSURE
             marks = record[0] if record else page_log.VISIT
             if before != NOTHING or is_unsure or marks & AFTER_BOOT:
                 log.runs.append(Run(follows_a_boot=before == NOTHING and not is_unsure))
                 opened = b""
+                late.note_break(len(log.runs) - 1, is_hole=not log.runs[-1].follows_a_boot)
             if before >= LOSS:  # what follows may be of another history, and earlier
                 log.series.append([])
                 undated = []
@@ -86,9 +104,29 @@ class MoteLog:
                         pages.append(name)
                 if marks & CANNOT_SEAL:
                     log.unsealed.add(name)
+                late.note_share(record)
             elif kind == page_log.OUTCOME and not page_log.sealed_in(record):
                 log.unsealed.add(name)
-        return cls(log.runs, log.series, is_witness=False) if is_retired else log
+            elif kind == page_log.LATE_VOTE:
+                late.note_vote(record)
+        log._note_late_votes(late, offered)
+        return replace(log, dates_s={}, unsealed=set(), is_witness=False, boot=None) if is_retired else log
+
+    def _note_late_votes(self, late: LateVoteReader, offered: bytes) -> None:
+        for name, first in late.void.items():
+            runs = self.runs[first:]
+            was_offered = any(offered in run.pages for run in runs)
+            self.void.append(VoidVote(name, min(run.since_s for run in runs), was_offered))
+        self.reaches_further, self.has_open_pages = late.reaches_further, late.has_open_pages
+        self.has_inner_hole = late.has_inner_hole
+
+    def for_the_archive(self, to_join: bool = False) -> "MoteLog":
+        """Without the void votes whose lost shares the archive was offered while the mote still had them.
+
+        A cover that is `to_join` an earlier one speaks of older pages too, so no other void vote counts.
+        """
+        void = [one._replace(since_s=inf) if to_join else one for one in self.void if not one.was_offered]
+        return replace(self, void=void) if self.void else self
 
     def date_birth(self, items: bytes, met_s: float) -> None:
         """The mote has booted only once, and had by then. So that dates its first run as a visit would."""
@@ -178,13 +216,21 @@ class Coverage:
         counted_s = np.stack([np.maximum(own_s, self._on_rosters_s[mote]) for mote, own_s in since_s.items()])
         if self._half < self._quorum:
             named_s = np.partition(counted_s, self._half - 1, axis=0)[self._half - 1]
-            stretches = self._stretches_of_pages()
+            stretches = self._stretches_of_pages
             for own_s, mote in zip(counted_s, since_s, strict=True):
                 cleared_s = np.maximum(named_s, self._on_rosters_s[mote])
                 np.minimum(own_s, _where_it_has_all(self._logs[mote], stretches, cleared_s), out=own_s)
+        for own_s, mote in zip(counted_s, since_s, strict=True):
+            self._apply_void_votes(self._logs[mote], own_s)
         counted_s.partition(self._quorum - 1, axis=0)
         quorum_s: NDArray[np.float64] = counted_s[self._quorum - 1]
         return np.minimum(self._dates_s, quorum_s)
+
+    def _apply_void_votes(self, log: MoteLog, since_s: NDArray[np.float64]) -> None:
+        """Raise the mote's times, which are by stretch, wherever it may have cast such a vote."""
+        for one in log.void:
+            own_s = since_s[self._stretches_of_pages.get(one.round, slice(None))]
+            np.maximum(own_s, one.since_s, out=own_s)
 
     def _carried(self, horizons_s: NDArray[np.float64]) -> NDArray[np.float64]:
         """By stretch: the horizon of all up to its end, with what earlier flights fetched."""
@@ -205,10 +251,17 @@ class Coverage:
         It must hold for pages that seal later too. A mote that has not voted for a page of the chain may
         still be in an earlier round, so here no run reaches beyond its last vote.
         """
-        voted_s = {mote: self._covered_since(log, False) for mote, log in self._logs.items()}
-        horizons_s = self._carried(self._horizons_of_stretches(voted_s))[:-1]
+        horizons_s = self._voted_horizons_s()
         places = np.flatnonzero(horizons_s <= self.horizon_s)
         return Frontier(self.chain[places[-1]], float(horizons_s[places[-1]])) if len(places) else None
+
+    def horizon_up_to_s(self, page: bytes) -> float:
+        """The horizon that a frontier at this page would have."""
+        return float(self._voted_horizons_s()[self._places[page]]) if page in self._places else inf
+
+    def _voted_horizons_s(self) -> NDArray[np.float64]:
+        voted_s = {mote: self._covered_since(log, False) for mote, log in self._logs.items()}
+        return self._carried(self._horizons_of_stretches(voted_s))[:-1]
 
     def horizons_s(self, with_frontiers: bool = False) -> dict[int, float]:
         """By mote: it counts towards the quorum for every page that was assigned after this.
@@ -216,7 +269,7 @@ class Coverage:
         Outside its runs, or off a roster, it does if the quorum shows all that sealed there and it has that.
         `with_frontiers`, it need not count for what earlier flights fetched.
         """
-        stretches = self._stretches_of_pages()
+        stretches = self._stretches_of_pages
         unsealed = set[bytes]().union(*(log.unsealed for log in self._logs.values()))
         may_have_sealed = {page: stretches[page] for page in stretches.keys() - unsealed}
         horizons_s = {}
@@ -224,11 +277,14 @@ class Coverage:
             cleared_s = _where_it_has_all(log, may_have_sealed, self._horizons_s)
             on_rosters_s = self._on_rosters_s[mote]
             own_s = np.maximum(self._since_s[mote], on_rosters_s)
-            own_s = np.minimum(np.minimum(own_s, self._dates_s), cleared_s)
+            own_s = np.minimum(own_s, cleared_s)
+            self._apply_void_votes(log, own_s)
+            own_s = np.minimum(own_s, self._dates_s)
             own_s = self._carried(own_s) if with_frontiers else own_s
             horizons_s[mote] = float(own_s.max()) if on_rosters_s < inf else inf
         return horizons_s
 
+    @cached_property
     def _stretches_of_pages(self) -> dict[bytes, slice]:
         """Those in which each may have been assigned."""
         stretches = {page: slice(place, place + 1) for page, place in self._places.items()}

@@ -16,6 +16,7 @@ from frostline.formats.page_log import (
     FLAGGED,
     HEADS,
     KIND_BITS,
+    LATE_VOTE,
     OUTLINE,
     PAGES,
     ROWS,
@@ -155,9 +156,9 @@ class _Known(NamedTuple):
 
 
 class Sections:
-    """Reads indexes, and remembers their sections. `is_finished` says whether a page needs no more."""
+    """Reads indexes, and remembers their sections. `is_finished` is as in `Haul`."""
 
-    def __init__(self, flash_bytes: int, is_finished: Callable[[bytes], bool]) -> None:
+    def __init__(self, flash_bytes: int, is_finished: Callable[[bytes, bool], bool]) -> None:
         self._flash_bytes = flash_bytes
         self._is_finished = is_finished
         self._known: dict[bytes, _Known] = {}
@@ -167,7 +168,8 @@ class Sections:
         counts = (page_log.parse_section(record)[1] for record, _ in outline if _is_section(record))
         if sum(counts) > self._flash_bytes // OVERHEAD_BYTES:
             raise Malformed("an outline has more entries than a flash")
-        parts = [self._heads_if_finished(*item) for item in outline]
+        has_voted_late = any(record and record[0] & KIND_BITS == LATE_VOTE for record, _ in outline)
+        parts = [self._heads_if_finished(*item, has_voted_late) for item in outline]
         listings, listed = [], {}
         for first, stop, form in self._spans_to_list(outline, parts):
             sections = [page_log.parse_section(record) for record, _ in outline[first:stop]]
@@ -192,12 +194,16 @@ class Sections:
             heads = [(head, marks & ~FLAGGED) for head, marks in index.sections[digest]]
             self._known[digest] = _Known(heads, {page_log.name_in(head) for head, _ in heads})
 
-    def _heads_if_finished(self, record: bytes, marks: int) -> list[Item]:
+    def _heads_if_finished(self, record: bytes, marks: int, has_voted_late: bool) -> list[Item]:
         """Nothing, if the mote must be asked for them."""
         if not _is_section(record):
             return [(record, marks)]
         known = self._known.get(page_log.parse_section(record)[2])
-        return known.heads if known and all(map(self._is_finished, known.pages)) else []
+        return (
+            known.heads
+            if known and all(self._is_finished(one, has_voted_late) for one in known.pages)
+            else []
+        )
 
     def _spans_to_list(self, outline: Sequence[Item], parts: Sequence[list[Item]]) -> list[_Span]:
         """Of the sections that have no heads yet, as many together as one request can pick."""

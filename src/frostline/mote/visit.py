@@ -269,10 +269,10 @@ def cut_entries(entries: Iterator[Entry], part_of: Callable[[bytes], bytes]) -> 
 
 
 def _outline(heads: Iterator[Entry]) -> Iterator[Entry]:
-    """Visits, which differ from mote to mote, are given as they are. So is the end."""
+    """Visits and late votes, which differ from mote to mote, are given as they are. So is the end."""
     section = None
     for one in heads:
-        is_alone = not one.record or one.record[0] & KIND_BITS == page_log.VISIT
+        is_alone = not one.record or one.record[0] & KIND_BITS in (page_log.VISIT, page_log.LATE_VOTE)
         if section and (section.is_full or is_alone or one.before):
             yield Entry(section.position, section.record(), False, section.marks & BEFORE_BITS)
             section = None

@@ -41,6 +41,7 @@ class Dates:
 
     def __init__(self, stored: Sequence[StoredFlight], rosters: SurveyState) -> None:
         self.covers: list[Cover] = []
+        self.joins_from_s: dict[int, float] = {}  # as in a `CoverChain`
         self.undated: dict[int, float] = {}  # when it is filed
         self.misdated: set[int] = set()  # of those: its clock has proved wrong
         self.without_times: set[int] = set()  # of those: all but the ones whose row damage has taken
@@ -87,6 +88,8 @@ class Dates:
                     )
                 since_s = doubts.latest_s(one.since_s, date_of(at_s))
                 self.covers.append(Cover(at_s, since_s, one.in_round_s))
+                if joins_s := rosters.deadline.joins_from_s.get(flight):
+                    self.joins_from_s[flight] = doubts.latest_s(joins_s, date_of(at_s))
 
     def _was_never_trusted(self, flight: StoredFlight) -> bool:
         """A real flight that was killed, or is still waiting for the motes to agree with its clock."""

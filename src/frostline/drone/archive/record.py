@@ -33,6 +33,7 @@ from frostline.formats.batch import BatchName
 from frostline.formats.dates import Calendar
 from frostline.formats.frames import RoundName
 from frostline.formats.health import Link
+from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey, mac
 from frostline.geo.geography import UNKNOWN, Geography
@@ -211,13 +212,14 @@ class Record:
         chains = {first: chain.without_those_before(first) for first in set(since.values())}
         ranks = Counter[int]()
         due: dict[int, int] = {}  # by hour: the first flight that lacked a batch which had sealed before it
-        sealed_by = cache(self._last_hour_before)
+        sealed_by, sealed_late = cache(self._last_hour_before), self._rosters().deadline.sealed_late
         query = "SELECT name, first_hour, last_hour, iif(spoils, 0, due_at_flight), rank FROM missing"
         for name, first_hour, last_hour, flight, rank in self._run(query).fetchall():
             if flight and last_hour > (by_hour := sealed_by(flight)) + 1:  # so its owner's clock was fast
                 first_hour, last_hour = first_hour - (last_hour - by_hour), by_hour
             was_rebuilt = self._is_batch_in_doubt(name)
-            if flight and not was_rebuilt and since.keys().isdisjoint(range(first_hour, last_hour + 1)):
+            may_be_slow = flight and not was_rebuilt and name[:PAGE_NAME_BYTES] not in sealed_late
+            if may_be_slow and since.keys().isdisjoint(range(first_hour, last_hour + 1)):
                 # An earlier flight fetched all that had sealed until three hours after the time in its name.
                 # So its leader's clock was slow, and it sealed after that flight.
                 earlier = chain.confirmed_before(last_hour, flight)
@@ -310,7 +312,7 @@ class Record:
         has_emptied_all = all(mote in emptied for (mote,) in self._run("SELECT mote FROM motes").fetchall())
         fetched_s = self.dates().fetched_s(rosters.in_doubt_from_s, has_emptied_all)
         covers = doubted(chain.covers, rosters.in_doubt_from_s, rosters)
-        return CoverChain(covers, chain.unwatched_s, fetched_s, chain.undated)
+        return CoverChain(covers, chain.unwatched_s, fetched_s, chain.undated, chain.joins_from_s)
 
     @remembered("flights", "rosters")
     def chain_if_upheld(self) -> CoverChain:
@@ -318,9 +320,8 @@ class Record:
         rosters, covers = self._rosters(), self.dates().covers
         if rosters.deadline.reopened_s is not None:  # as a merge leaves it, for the next flight to write
             covers = doubted(covers, rosters.deadline.reopened_s, rosters)
-        return CoverChain(
-            covers, rosters.deadline.unwatched_s or 0, self.dates().fetched_s(), self.undated_flights()
-        )
+        unwatched_s, dates = rosters.deadline.unwatched_s or 0, self.dates()
+        return CoverChain(covers, unwatched_s, dates.fetched_s(), dates.undated, dates.joins_from_s)
 
     def given_up_s(self) -> float:
         """A flight that called every mote has failed to close any gap before this."""
@@ -436,6 +437,10 @@ class Record:
         """The batches that the last flight failed to decode, and that nobody knew to have sealed."""
         rows = self._run(f"{select('missing')} WHERE NOT spoils AND due_at_flight IS NULL")
         return [MissingBatch(BatchName.unpack(name), *others) for name, *others in rows]
+
+    def lacking_pages(self) -> set[bytes]:
+        """The names of the pages of which some batch is missing."""
+        return {name[:PAGE_NAME_BYTES] for (name,) in self._run("SELECT name FROM missing")}
 
     def first_sound_flight(self) -> int:
         """Damage may have taken some of what the flights before it fetched."""

@@ -28,6 +28,8 @@ class Deadline(Struct):
     certain_since_s: dict[int, float] = {}  # by flight: the start of its cover under any roster
     certain_frontiers: list[tuple[bytes, float]] = []  # the last pages of the latest such cover
     certain_ids: int = 0  # how many motes those flights knew of
+    joins_from_s: dict[int, float] = {}  # by flight that may lack a page which sealed late (`CoverChain`)
+    sealed_late: set[bytes] = set()  # the names of the missing pages that a later round has sealed
     holders: set[int] | None = None  # motes that may hold what no flight has fetched. None is all in service
     emptied_s: float = 0  # by when each of the holders had last given all that it held
     claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
@@ -56,6 +58,19 @@ class Deadline(Struct):
         self.certain_since_s[flight] = since_s
         self.certain_frontiers = [(page, since_s) for page in pages]
 
+    def note_join(self, flight: int, since_s: float, joins_from_s: float) -> None:
+        """`since_s` is the start of that flight's cover."""
+        self.joins_from_s.pop(flight, None)
+        if joins_from_s > since_s:
+            self.joins_from_s[flight] = joins_from_s
+
+    def note_sealed_late(self, page: bytes) -> None:
+        self.sealed_late.add(page)
+
+    def note_lacking(self, pages: set[bytes]) -> None:
+        """The archive lacks no other pages."""
+        self.sealed_late &= pages
+
     def note_claimed(self, take_off_s: float) -> None:
         self.claimed_s = take_off_s
 
@@ -81,14 +96,18 @@ class Deadline(Struct):
 
     def renumber(self, numbers: Sequence[int]) -> None:
         """`numbers` has each flight's number in a merged archive."""
-        old_s = self.certain_since_s
-        self.certain_since_s = {new: old_s[old] for old, new in enumerate(numbers) if old in old_s}
+        self.certain_since_s, self.joins_from_s = (
+            {new: old_s[old] for old, new in enumerate(numbers) if old in old_s}
+            for old_s in (self.certain_since_s, self.joins_from_s)
+        )
 
     def merge(self, teams: Sequence["Deadline"]) -> None:
         if (ids := max(team.certain_ids for team in teams)) > self.certain_ids:
             self.certain_frontiers, self.certain_ids = [], ids
         certain = (team.certain_since_s for team in teams if team.certain_ids == ids)
         self.certain_since_s = {flight: since_s for some in certain for flight, since_s in some.items()}
+        self.joins_from_s = dict(sorted(pair for team in teams for pair in team.joins_from_s.items()))
+        self.sealed_late = set[bytes]().union(*(team.sealed_late for team in teams))
         holders = [team.holders for team in teams if team.holders is not None]
         self.holders = set[int]().union(*holders) if len(holders) == len(teams) else None
         self.emptied_s = min(team.emptied_s for team in teams)

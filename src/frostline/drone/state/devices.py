@@ -33,6 +33,13 @@ class Boards(NamedTuple):
     dismissal: bytes = b""  # the name of the last whose board a dated visit has read through
 
 
+class Offered(NamedTuple):
+    """A mote has offered the archive all its shares up to this page, and all that its late votes covered."""
+
+    at_s: int  # by the drone's clock
+    page: bytes
+
+
 class Devices(Struct):
     """What the drone knows of each real device. Every table is by mote."""
 
@@ -42,6 +49,7 @@ class Devices(Struct):
     newly_replaced: set[int] = set()  # motes that were found with another flash since a flight last landed
     untold_boots: dict[int, tuple[bytes, int]] = {}  # the mark of a boot that was told no time, and its visit
     behind_s: dict[int, int] = {}  # if it was `behind` at its last visit: since when it has lost nothing
+    offered: dict[int, Offered] = {}  # only of motes that have held a page which could not seal
     twins: set[int] = set()  # motes that only relayed at their last visit, as another device had their id
     boards: dict[int, Boards] | UnsetType = UNSET  # a testbed has none, and its record leaves this out
     sightings: dict[int, list[Sighting]] = {}  # of other boards and flashes
@@ -58,6 +66,7 @@ class Devices(Struct):
         """
         if is_news := is_another or self.lives.get(mote, 0) != life:
             self.reflashed.update({mote} & self.lives.keys())
+            self.offered.pop(mote, None)
             self.lives[mote], self.replaced_s[mote] = life, LAST_S if now_s is None else date_of(now_s)
         return is_news
 
@@ -75,6 +84,11 @@ class Devices(Struct):
         self.behind_s.pop(mote, None)
         if horizon_s is not None:
             self.behind_s[mote] = horizon_s
+
+    def note_offered(self, mote: int, offered: Offered | None) -> None:
+        self.offered.pop(mote, None)
+        if offered:
+            self.offered[mote] = offered
 
     def bring_back_to(self, now_s: float) -> None:
         bring_back(self.replaced_s, now_s)
@@ -176,6 +190,7 @@ class Devices(Struct):
         if mote in self.replaced_s and mote not in self.reflashed:  # so all have met the same flash
             self.replaced_s[mote] = min(team.replaced_s[mote] for team in teams if mote in team.replaced_s)
         self.note_twin(mote, mote in last.twins)
+        self.note_offered(mote, last.offered.get(mote))
         if last.boards is not UNSET and mote in last.boards:
             every = [team.boards_of(mote) for team in teams]
             left = {board for one in every for board in (one.own, *one.left)} - {last.boards[mote].own, b""}
