@@ -15,8 +15,8 @@ from contextlib import ExitStack, closing, suppress
 
 from checks.bench.air import DRONE, Air
 from checks.bench.record import SPOILS_FLASH, BenchRecord, Fault, Flight, Offer, Probe
-from checks.devices.daemons import answers, wait_until
-from checks.program import PATIENCE_S, PROGRAM, call, read_as_of, read_table, read_verdicts, start
+from checks.daemons import Daemons
+from checks.program import PATIENCE_S, PROGRAM, call, read_as_of, read_table, read_verdicts
 from checks.record import NEVER
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted, Sensor
 
@@ -41,41 +41,22 @@ _DRONE_WAIT_S = 3
 _ROUND_FRAMES = 60, 240  # within a second; no fewer show a round, and one takes several times as many
 
 
-class Daemons:
-    """The motes whose folders are in `folder`, on `air`."""
+class GridDaemons(Daemons):
+    """The daemons of the motes whose folders are in `folder`, on `air`."""
 
     def __init__(self, folder, air):
-        self.folder = folder
-        self.running = {}
-        self._air = air
+        super().__init__(
+            folder, folder, lambda mote: (PROGRAM, "mote", folder / str(mote), "--radio", air.radio(mote))
+        )
 
     def sensor(self, mote):
-        return Sensor(self.folder / str(mote), _REPLY_WITHIN_S)
-
-    def start(self, motes):
-        for mote in motes:
-            words = "mote", self.folder / str(mote), "--radio", self._air.radio(mote)
-            self.running[mote] = start(self.folder / f"{mote}.log", *words)
-        for mote in motes:
-            wait_until(lambda mote=mote: answers(self, mote), f"mote {mote} answers")
+        return Sensor(self.folders / str(mote), _REPLY_WITHIN_S)
 
     def kill(self, motes):
         """The file of fates goes too, so that whatever a sensor is told later comes from the flash."""
+        super().kill(motes)
         for mote in motes:
-            self.running[mote].kill()
-        for mote in motes:
-            self.running.pop(mote).wait()
-            (self.folder / str(mote) / "fates.txt").unlink(missing_ok=True)
-
-    def signal(self, motes, number):
-        for mote in motes:
-            self.running[mote].send_signal(number)
-
-    def close(self):
-        self.kill(list(self.running))
-
-    def log(self, mote):
-        return (self.folder / f"{mote}.log").read_text()
+            (self.folders / str(mote) / "fates.txt").unlink(missing_ok=True)
 
 
 class Rig(ExitStack):
@@ -98,7 +79,7 @@ class Rig(ExitStack):
         self._start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
         links = {mote: self._neighbours(mote) for mote in self._places}
         self.air = self.enter_context(closing(Air(links, seed)))
-        self.daemons = self.enter_context(closing(Daemons(folder / "motes", self.air)))
+        self.daemons = self.enter_context(closing(GridDaemons(folder / "motes", self.air)))
         self.callback(self._is_over.set)
 
     def _neighbours(self, mote):
@@ -138,7 +119,7 @@ class Rig(ExitStack):
     def _offer_readings(self):
         rng = random.Random(self.rng.random())
         while not self._is_over.wait(3600 / SPEED / HOURLY):
-            mote = rng.choice([mote for mote in self._places if (self.daemons.folder / str(mote)).is_dir()])
+            mote = rng.choice([mote for mote in self._places if (self.daemons.folders / str(mote)).is_dir()])
             offer = Offer(self.hour, mote, rng.randbytes(64).hex())
             self.record.offers.append(offer)
             threading.Thread(target=self._submit, args=(offer,), daemon=True).start()
@@ -207,7 +188,7 @@ class Rig(ExitStack):
         self._note_end({"cut"}, motes)
 
     def flash(self, mote):
-        return self.daemons.folder / str(mote) / "flash"
+        return self.daemons.folders / str(mote) / "flash"
 
     def back_up(self, motes):
         """The hour, and their flashes as of one instant."""
@@ -241,7 +222,7 @@ class Rig(ExitStack):
 
     def add(self, *motes):
         self._note("added", motes)
-        call("provision", self.survey, "--add", len(motes), "--out", self.daemons.folder)
+        call("provision", self.survey, "--add", len(motes), "--out", self.daemons.folders)
         self.start(*motes)
 
     # The drone
@@ -328,7 +309,7 @@ class Rig(ExitStack):
         """The copies hear nobody but the drone, so they cannot repair."""
         for mote, image in images.items():
             (folder / str(mote)).mkdir(parents=True)
-            shutil.copy(self.daemons.folder / str(mote) / "mote.toml", folder / str(mote))
+            shutil.copy(self.daemons.folders / str(mote) / "mote.toml", folder / str(mote))
             (folder / str(mote) / "flash").write_bytes(image)
         upset = {mote: len(self.record.hit(mote, hour - WINDOW, hour)) for mote in images}
         orders = {
@@ -336,7 +317,7 @@ class Rig(ExitStack):
             "most-upset": sorted(images, key=lambda mote: -upset[mote]),
             "random": self.rng.sample(sorted(images), len(images)),
         }
-        with closing(Air(dict.fromkeys(images, ()), 0)) as air, closing(Daemons(folder, air)) as daemons:
+        with closing(Air(dict.fromkeys(images, ()), 0)) as air, closing(GridDaemons(folder, air)) as daemons:
             daemons.start(list(images))
             for way, order in orders.items():
                 air.let_the_drone_reach(order[:QUORUM])

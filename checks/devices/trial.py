@@ -19,7 +19,8 @@ from dataclasses import astuple, dataclass
 from itertools import combinations
 from pathlib import Path
 
-from checks.devices.daemons import Daemons, wait_until
+from checks.daemons import wait_until
+from checks.devices.daemons import KernelDaemons
 from checks.devices.hardware import ONE_LOST_IN, Air, make_partitions
 from checks.program import attempt, call, read_table, start, write_table
 from frostline.device.flash import open_flash
@@ -67,7 +68,7 @@ class Trial:
                 self._air.link(one, other)
         (WORK / "logs").mkdir(parents=True)
         *flashes, self._spare_flash = make_partitions(MOTES + 1)
-        self._daemons = Daemons(WORK / "motes", flashes, WORK / "logs")
+        self._daemons = KernelDaemons(WORK / "motes", flashes, WORK / "logs")
         options = "--motes", MOTES, "--readings-per-hour", READINGS_PER_HOUR, "--speed", speed
         call("survey", "new", self._survey.parent, *options)
         rows = "".join(f"{mote},{self._air.eui64(mote)}\n" for mote in range(MOTES))

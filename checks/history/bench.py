@@ -14,6 +14,7 @@ import traceback
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from checks.daemons import launch, wait_until
 from checks.history.board import Board, eui64_of
 from checks.history.record import EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
 from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
@@ -23,14 +24,6 @@ SPARES = 3  # motes that may be added
 _PARENT = rb"RoundJoined: round \d+, parent (\d+)\n"
 _STALL_S = 100  # of survey time. A mote that wakes up to 120 late must see no gap
 _EMULATOR_SLOWER = 5  # times than the survey's speed, on a busy machine
-
-
-def wait_until(holds, what, real_s):
-    limit = time.time() + real_s
-    while not holds():
-        if time.time() > limit:
-            raise TimeoutError(f"waited in vain for {what}")
-        time.sleep(0.05)
 
 
 def _waits_of(process):
@@ -179,6 +172,10 @@ class Bench(ExitStack):
         process = subprocess.Popen(
             [program or self.program, *map(str, words)], **{"cwd": self.root} | options
         )
+        return self._kept(process)
+
+    def _kept(self, process):
+        """It is killed when the bench closes."""
         self.callback(process.wait)
         self.callback(process.kill)
         return process
@@ -214,23 +211,24 @@ class Bench(ExitStack):
         before = self._hour
         with (self.root / "radios.log").open("a") as log:
             self.emulator = self.spawn(*words, stdout=log, stderr=log)
-        wait_until(lambda: self.hour() > before, "the emulator", 30)
+        wait_until(lambda: self.hour() > before, "the emulator runs", 30)
 
     def launch(self, board, is_twin=False):
         words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board)
         shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
-        with board.log.open("a") as log:
-            if board.mote < self.options.micro:
-                words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"
-                return self.spawn(*words, program=sys.executable, cwd=Path(__file__).parents[2], stderr=log)
-            return self.spawn(*words, stderr=log, env=os.environ | shim)
+        if board.mote < self.options.micro:
+            words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"
+            return self._kept(launch((sys.executable, *words), board.log, cwd=Path(__file__).parents[2]))
+        return self._kept(launch((self.program, *words), board.log, cwd=self.root, env=os.environ | shim))
 
     def start(self, *boards):
         began = self.now()
         for board in boards:
             board.process = self.launch(board)
         for board in boards:
-            wait_until(lambda one=board: one.process.poll() is not None or one.answers(), "a daemon", 60)
+            wait_until(
+                lambda one=board: one.process.poll() is not None or one.answers(), "a daemon answers", 60
+            )
             self.note("start", began, mote=board.mote, status=board.process.poll())
 
     def kill(self, *boards, how=signal.SIGKILL):

@@ -4,7 +4,7 @@ import random
 import shutil
 import signal
 
-from checks.history.bench import wait_until
+from checks.daemons import wait_until
 from checks.history.board import POWER
 from checks.program import PROGRAM, call
 
@@ -31,7 +31,7 @@ def upgrade(bench, faults, drone):
     """Fly, upgrade in three groups, and fly again. Each daemon is killed as it takes its flash over."""
     rng = random.Random(f"{bench.options.seed} upgrade")
     faults.strike_until(bench.hour() + bench.options.earlier_hours, "earlier faults", "kill,pause,cut")
-    wait_until(lambda: not faults.busy, "the faults to end", 600)
+    wait_until(lambda: not faults.busy, "the faults end", 600)
     drone.fly("--trust-clock")
     bench.sleep(rng.uniform(1, 3))
     bench.program, order = PROGRAM, rng.sample(bench.boards, len(bench.boards))

@@ -7,7 +7,7 @@ import subprocess
 from contextlib import ExitStack, closing
 
 from checks.bench.air import DRONE
-from checks.history.bench import wait_until
+from checks.daemons import wait_until
 from checks.history.record import FRAMES_FILE, rows_of
 from checks.history.relays import Air
 from checks.program import PROGRAM, attempt
@@ -161,11 +161,11 @@ def _fly_over(bench, copies, folder):
             radios, wait_s = {address: air.radio(address) for address in (*motes, DRONE)}, 2
         else:
             run("radios", bench.survey, "--socket", line, "--loss", 0)
-            wait_until(line.exists, "an emulator", 30)
+            wait_until(line.exists, "an emulator listens", 30)
             radios, wait_s = dict.fromkeys((*motes, DRONE), f"socket:{line}"), _WAIT_ON_LINES_S
         for copy in copies:
             run("mote", copy.folder, "--radio", bench.with_eui64(radios[copy.mote], copy))
         for copy in copies:
-            wait_until(copy.answers, "a copy", 60)
+            wait_until(copy.answers, "a copy answers", 60)
         words = "--radio", radios[DRONE], "--out", folder / "drone", "--wait", wait_s
         run("fly", folder / "survey.toml", *words).wait(_PATIENCE_S)

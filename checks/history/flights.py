@@ -6,8 +6,9 @@ import signal
 import time
 from contextlib import suppress
 
+from checks.daemons import wait_until
 from checks.history import keeping
-from checks.history.bench import SPARES, wait_until
+from checks.history.bench import SPARES
 
 KINDS = "plain,plain,aimed,part,rollcall,killed,sigterm,paused,lossy,sorties,newkey,replace"
 
@@ -77,7 +78,7 @@ class Flights:
     def _signal_in_the_air(self, mishap, signals, options, rng):
         def strike(process):
             with suppress(TimeoutError):
-                wait_until((self._drone.folder / "archive.sqlite-wal").exists, "an open archive", 20)
+                wait_until((self._drone.folder / "archive.sqlite-wal").exists, "the archive is open", 20)
             time.sleep(rng.uniform(0, 1.5))
             for number in signals:
                 process.send_signal(number)

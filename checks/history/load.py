@@ -4,7 +4,8 @@ import random
 from contextlib import suppress
 from threading import Event
 
-from checks.history.bench import Bench, wait_until
+from checks.daemons import wait_until
+from checks.history.bench import Bench
 from checks.history.changes import raise_the_rate, upgrade
 from checks.history.drone import Drone, probe
 from checks.history.faults import Faults
@@ -42,7 +43,7 @@ def play(root, options):
             bench.go(_probe_until, end, bench, faults),
         ):
             thread.join()
-        wait_until(lambda: not faults.busy, "the faults to end", 600)
+        wait_until(lambda: not faults.busy, "the faults end", 600)
 
         drone.fly("--roll-call", "--trust-clock")
         if drone.keyless:  # as `fly` advises, or their readings would rightly stay pending

@@ -11,9 +11,8 @@ from dataclasses import asdict, dataclass
 from typing import NamedTuple
 
 from checks.bench.air import DRONE, Air
-from checks.devices.daemons import answers, wait_until
+from checks.daemons import Daemons
 from checks.program import read_table
-from frostline.device.sensor import Sensor
 
 SPEED = 120  # an hour takes 30 s, and the window 24 minutes
 _SEALS_WITHIN_HOURS = 12  # far more than is promised, since a busy machine makes seals late
@@ -67,7 +66,9 @@ class Site(ExitStack):
         self.quorums = motes[: size.quorum], motes[-size.quorum :]  # bare ones, which lack some sources
         self.survey = folder / "survey" / "survey.toml"
         self.archive = folder / "drone" / "archive.sqlite"
-        self.running = {}
+        self._program = None  # of the daemons that are being started
+        self._daemons = Daemons(folder / "motes", folder, lambda mote: (*self._program, *self.daemon(mote)))
+        self.running = self._daemons.running
         record = folder / "readings.json"
         self.readings = [Reading(**one) for one in json.loads(record.read_text())] if record.exists() else []
         links = {mote: [other for other in motes if other != mote and is_linked] for mote in motes}
@@ -94,26 +95,20 @@ class Site(ExitStack):
         return "mote", self.home(mote), "--radio", self.air.radio(mote)
 
     def start(self, program, motes):
-        for mote in motes:
-            with (self.folder / f"{mote}.log").open("w") as log:
-                command = list(map(str, (*program, *self.daemon(mote))))
-                self.running[mote] = subprocess.Popen(command, stdout=log, stderr=log)
-        wait_until(lambda: all(answers(self, mote) for mote in motes), "the daemons answer")
+        self._program = program
+        self._daemons.start(motes)
 
     def kill(self, motes):
-        for mote in motes:
-            self.running[mote].kill()
-        for mote in motes:
-            self.running.pop(mote).wait()
+        self._daemons.kill(motes)
         (self.folder / "readings.json").write_text(json.dumps(list(map(asdict, self.readings)), indent=1))
 
     def log(self, mote):
-        return (self.folder / f"{mote}.log").read_text()
+        return self._daemons.log(mote)
 
     # Sensors
 
     def sensor(self, mote):
-        return Sensor(self.home(mote))
+        return self._daemons.sensor(mote)
 
     def offer(self, motes):
         for mote in motes:

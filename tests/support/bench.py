@@ -1,15 +1,13 @@
 """A bench of real daemons on UDP, made and started by the commands that a person would use."""
 
 import socket
-import subprocess
-import threading
-import time
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
+from checks import daemons
 from frostline.device.image_flash import ImageFlash
-from frostline.device.sensor import NoDaemon, NoReply, Sensor
+from frostline.device.sensor import Sensor
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.store import streams_on
 from tests.support.commands import PROGRAM, frostline
@@ -20,10 +18,7 @@ PATIENCE_S = 300  # only a test that fails waits so long
 
 
 def wait_until(holds: Callable[[], object], what: str) -> None:
-    deadline_s = time.monotonic() + PATIENCE_S
-    while not holds():
-        assert time.monotonic() < deadline_s, f"gave up waiting until {what}"
-        time.sleep(0.02)
+    daemons.wait_until(holds, what, PATIENCE_S)
 
 
 def free_radio() -> str:
@@ -42,8 +37,9 @@ class Bench:
         self.motes = folder / "motes"
         self.radio = radio or free_radio()
         self.launcher: list[str] = []  # a command to put before each daemon's
-        self.daemons: dict[int, subprocess.Popen[str]] = {}
-        self._logs: dict[int, list[str]] = {}
+        self._logs = TemporaryDirectory()  # apart, since tests compare what is in the folder
+        self.rig = daemons.Daemons(self.motes, Path(self._logs.name), self._command, PATIENCE_S)
+        self.daemons = self.rig.running
         frostline("survey", "new", self.survey.parent, *options, "--speed", speed)
         frostline("provision", self.survey, "--out", self.motes)
 
@@ -61,40 +57,19 @@ class Bench:
 
     def start(self, *motes: int) -> None:
         """Returns once each of them answers its sensor."""
-        self._launch(motes)
-        wait_until(lambda: all(map(self._answers, motes)), "the daemons answer")
+        self.rig.start(motes)
 
-    def _launch(self, motes: Iterable[int]) -> None:
-        for mote in motes:
-            command = [*self.launcher, PROGRAM, "mote", self.folder(mote), "--radio", self.radio]
-            daemon = self.daemons[mote] = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
-            lines = self._logs.setdefault(mote, [])
-            threading.Thread(target=_collect, args=(daemon, lines), daemon=True).start()
+    def _command(self, mote: int) -> list[object]:
+        return [*self.launcher, PROGRAM, "mote", self.folder(mote), "--radio", self.radio]
 
     def kill(self, *motes: int) -> None:
-        for mote in motes:
-            daemon = self.daemons.pop(mote)
-            daemon.kill()
-            daemon.wait()
+        self.rig.kill(motes)
 
     def log(self, mote: int) -> str:
-        return "".join(self._logs[mote])
+        return self.rig.log(mote)
 
     def wait_for_log(self, mote: int, words: str) -> None:
         wait_until(lambda: words in self.log(mote), f"mote {mote} logs {words!r}")
-
-    def _answers(self, mote: int) -> bool:
-        assert self.daemons[mote].poll() is None, self.log(mote)
-        with suppress(NoDaemon, NoReply):
-            return bool(self.sensor(mote).status())
-        return False
-
-
-def _collect(daemon: subprocess.Popen[str], lines: list[str]) -> None:
-    assert daemon.stderr
-    with daemon.stderr:
-        for line in daemon.stderr:
-            lines.append(line)
 
 
 def blocks_of_stream(image: bytes, stream: str) -> list[int]:

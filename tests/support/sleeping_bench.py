@@ -39,10 +39,10 @@ class SleepingBench(Bench):
         A second between two daemons' starts is a quarter of an hour, so the radios wait for the last.
         """
         self.radios.send_signal(signal.SIGSTOP)
-        self._launch(motes)
+        self.rig.launch(motes)
         wait_until(lambda: all(self.sensor(mote).socket.exists() for mote in motes), "the daemons listen")
         self.radios.send_signal(signal.SIGCONT)
-        wait_until(lambda: all(map(self._answers, motes)), "the daemons answer")
+        wait_until(lambda: all(map(self.rig.is_up, motes)), "the daemons answer")
 
     def kill_radios(self) -> None:
         with self.radios:

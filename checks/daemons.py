@@ -1,0 +1,97 @@
+"""The rig for real daemons, which every test and check uses to start, watch and kill them.
+
+It knows nothing of radios or surveys. Its user says which command starts each mote.
+"""
+
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from checks.program import PATIENCE_S
+from frostline.device.sensor import NoDaemon, NoReply, Sensor
+
+
+def wait_until(holds: Callable[[], object], what: str, patience_s: float = PATIENCE_S) -> None:
+    deadline_s = time.monotonic() + patience_s
+    while not holds():
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(0.02)
+
+
+def answers(sensor: Sensor) -> bool:
+    with suppress(NoDaemon, NoReply):
+        return bool(sensor.status())
+    return False
+
+
+def launch(command: Iterable[object], log: Path, **options: object) -> subprocess.Popen[bytes]:
+    """Start a program, and add all that it prints to the log. `options` are those of `Popen`."""
+    with log.open("a") as output:
+        return subprocess.Popen(list(map(str, command)), stdout=output, stderr=output, **options)
+
+
+class Daemons:
+    """The daemons of the motes in `folders`. Mote n has the folder `n` there, and `n.log` in `logs`."""
+
+    def __init__(
+        self,
+        folders: Path,
+        logs: Path,
+        command_of: Callable[[int], Iterable[object]],
+        patience_s: float = PATIENCE_S,
+    ) -> None:
+        self.running: dict[int, subprocess.Popen[bytes]] = {}
+        self.folders = folders
+        self._logs = logs
+        self._command_of = command_of
+        self._patience_s = patience_s
+
+    def sensor(self, mote: int) -> Sensor:
+        return Sensor(self.folders / str(mote))
+
+    def log_path(self, mote: int) -> Path:
+        return self._logs / f"{mote}.log"
+
+    def log(self, mote: int) -> str:
+        """Of all its starts."""
+        return self.log_path(mote).read_text()
+
+    def launch(self, motes: Iterable[int]) -> None:
+        for mote in motes:
+            self.running[mote] = launch(self._command_of(mote), self.log_path(mote))
+
+    def start(self, motes: Iterable[int], at_once: int | None = None) -> None:
+        """Launch them, no more than `at_once` booting together, and return when each answers its sensor."""
+        waiting, booting = list(motes), []
+
+        def are_all_up() -> bool:
+            booting[:] = [mote for mote in booting if not self.is_up(mote)]
+            while waiting and (at_once is None or len(booting) < at_once):
+                booting.append(waiting.pop(0))
+                self.launch(booting[-1:])
+            return not booting
+
+        wait_until(are_all_up, "the daemons answer", self._patience_s)
+
+    def is_up(self, mote: int) -> bool:
+        """Whether its daemon answers the sensor yet. One that has exited is an error."""
+        if self.running[mote].poll() is not None:
+            raise RuntimeError(f"mote {mote} has exited: {self.log(mote)[-600:]}")
+        return answers(self.sensor(mote))
+
+    def signal(self, motes: Iterable[int], number: int) -> None:
+        for mote in motes:
+            self.running[mote].send_signal(number)
+
+    def kill(self, motes: Sequence[int]) -> None:
+        """All are killed before any is waited for, so that they die together."""
+        for mote in motes:
+            self.running[mote].kill()
+        for mote in motes:
+            self.running.pop(mote).wait()
+
+    def close(self) -> None:
+        self.kill(list(self.running))
