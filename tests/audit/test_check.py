@@ -91,12 +91,14 @@ def with_shares(change: Callable[[int, bytes, Share], bytes]) -> Callable[[Answe
     return rewrite
 
 
+@pytest.mark.tour
 def test_a_sound_run_keeps_and_tests_every_promise(sound_run: Path) -> None:
     result = frostline("check", sound_run, "--json", "--jobs", "1")
     assert result.exit_code == 0
     assert [finding["verdict"] for finding in json.loads(result.output)["promises"]] == ["kept"] * 9
 
 
+@pytest.mark.tour
 def test_a_breach_is_printed_and_exits_1(run: Path) -> None:
     rewrite_rows(run / "radio.csv", 3, flash_bytes=262_145)
     result = frostline("check", run, "--jobs", "1")
@@ -141,6 +143,7 @@ def test_absent_motes_count_as_holders_only_if_they_could_have_been(
     assert ("fewer than 40" in breaches_of(run, "1")) == is_caught
 
 
+@pytest.mark.tour
 def test_rank_collapse_that_only_the_coefficients_show(run: Path) -> None:
     survey, pages = read_survey(run / "survey.toml"), {}
     for path in run.glob("flights/0/*.bin"):
@@ -190,6 +193,7 @@ def test_readings_that_expire_or_are_never_heard_of_again(run: Path) -> None:
     assert "its sensor was never told" in found
 
 
+@pytest.mark.tour
 @pytest.mark.parametrize(("cells", "flaw"), [({"payload": "00" * 64}, "payload"), ({"at": 0.5}, "is dated")])
 def test_a_wrong_value(run: Path, cells: dict[str, object], flaw: str) -> None:
     rewrite_rows(run / "ledger.csv", 0, **cells)

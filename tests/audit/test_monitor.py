@@ -83,6 +83,7 @@ def test_a_seal_before_its_time_that_the_next_round_makes_good(tmp_path: Path) -
     assert not check_run(tmp_path)["2"].breaches
 
 
+@pytest.mark.tour
 def test_a_pledge_before_the_sync(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     assert not monitored(tmp_path / "sound", hours=1)  # which also makes the first image, while syncs work
     monkeypatch.setattr(*BUGS["skip_the_sync"])

@@ -66,6 +66,7 @@ def assert_has_all_that_sealed(run: Path, out: Path) -> None:
     assert {key for key, at in ledger.items() if at and float(at) <= 4.9} <= found <= ledger.keys()
 
 
+@pytest.mark.tour
 def test_two_flights_fill_one_archive_and_leave_their_visits(run: Path, tmp_path: Path) -> None:
     first = facts(run, tmp_path, "--flight", "0", "--roll-call")
     second = facts(run, tmp_path, "--route", "lawnmower")

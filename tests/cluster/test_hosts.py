@@ -85,6 +85,7 @@ def test_the_observer_has_the_whole_record_whatever_befell_the_hosts(tmp_path: P
         assert all(at_s <= (metered.hour + 1) * 3_600 for sent, *_ in metered.radio.values() for at_s in sent)
 
 
+@pytest.mark.tour
 def test_a_host_that_comes_back_has_had_each_fault_once(tmp_path: Path) -> None:
     faults = [
         {"at": 0.01, "kind": "wipe", "motes": [0], "until": 0.02},

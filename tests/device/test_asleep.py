@@ -89,6 +89,7 @@ def test_readings_wait_for_coprocessors_that_are_down(tmp_path: Path) -> None:
         assert "the radio is up again" in bench.log(0)
 
 
+@pytest.mark.tour
 def test_sorties_make_one_quorum_and_one_roll_call_over_coprocessors(tmp_path: Path) -> None:
     with SleepingBench(tmp_path) as bench:
         bench.deploy(*range(6))

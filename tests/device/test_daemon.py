@@ -31,6 +31,7 @@ def bench(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Bench]:
         yield made
 
 
+@pytest.mark.tour
 def test_a_bench_of_six_seals_and_a_fate_outlasts_restarts(bench: Bench) -> None:
     bench.start(2)
     readings = {2: bench.sensor(2).submit(b"before a crash")}

@@ -77,6 +77,7 @@ class Passing:
         return None
 
 
+@pytest.mark.tour
 def test_a_flight_over_a_lossy_radio_finds_the_motes_as_they_come_into_reach(sealed, tmp_path, monkeypatch):
     bench, readings = sealed
     monkeypatch.setattr(flying_by_radio, "open_radio", lambda *given: Passing(open_radio(*given)))

@@ -39,6 +39,7 @@ def copy_of(path, name):
     return shutil.copyfile(path, path.with_name(name))
 
 
+@pytest.mark.tour
 def test_three_teams_give_what_one_drone_would_have(path):
     teams = [add_flight(copy_of(path, f"{hour}"), hour, since=hour - 12) for hour in (36, 48, 60)]
     assert any(one.is_gap for one in told(teams[-1])["judged"])

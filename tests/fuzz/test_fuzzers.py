@@ -61,6 +61,7 @@ def test_hostile_frames_do_no_harm_to_a_refill():
     assert (+reached).keys() == {"NoCopy", "CopyRequest", "Copy", "copied"}
 
 
+@pytest.mark.tour
 def test_hostile_frames_at_every_state_do_no_harm():
     reached = frames.run(seed=1, cases=60_000)
     assert reached.keys() >= {"random", "mutated", "replayed", "between rounds", "by a detour"}

@@ -77,6 +77,7 @@ def test_another_folder_is_left_alone(tmp_path: Path, command: str) -> None:
     assert [path.name for path in tmp_path.iterdir()] == ["notes.txt"]
 
 
+@pytest.mark.tour
 def test_every_kind_of_fault_strikes_and_is_recorded(tmp_path: Path) -> None:
     def fault(words: str) -> dict[str, object]:
         return told_in_json("fault", mesh.run, *words.split())

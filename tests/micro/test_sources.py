@@ -10,6 +10,7 @@ pytestmark = pytest.mark.slow
 BYTECODE_BYTES_MAX = 150_000  # what an nRF52840 has room for beside MicroPython
 
 
+@pytest.mark.tour
 @pytest.mark.parametrize("name", sources.needed())
 def test_a_file_suits_a_board(name):
     assert sources.faults(name) == []

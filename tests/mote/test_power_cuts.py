@@ -182,6 +182,7 @@ def assert_kept(host: MoteHost, promised: Promised) -> None:
     assert not answer.current
 
 
+@pytest.mark.tour
 @pytest.mark.parametrize("protocol", protocol_names())
 def test_motes_that_lose_power_in_a_write_seal_again(tmp_path: Path, protocol: str) -> None:
     """Mote m loses power in its (m + 1)-th operation, so between them they cover the first rounds."""

@@ -71,6 +71,7 @@ def test_the_batches_of_a_round_that_lost_its_root_do_not_keep_the_basin_refilli
     assert sent[CopyRequest] < 2 * MOST_ASKS_A_PASS * MOTES
 
 
+@pytest.mark.tour
 def test_a_mote_that_was_cut_off_through_its_first_passes_refills_once_it_is_not(tmp_path: Path) -> None:
     faults = [
         {"at": 1.5, "kind": "wipe", "motes": [0], "until": 1.6},

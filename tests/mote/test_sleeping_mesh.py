@@ -53,6 +53,7 @@ def test_a_mesh_keeps_step_through_a_day_of_drift(tmp_path: Path) -> None:
     assert max(energies_mj(tmp_path, 3, 26).values()) < 100
 
 
+@pytest.mark.tour
 def test_every_sleeping_mote_answers_the_drone_even_in_the_middle_of_a_round(tmp_path: Path) -> None:
     flights = [{"at": 0.965 + turn * 0.002, "fraction": 1.0} for turn in range(12)]
     play(tmp_path, 1.1, flight=flights)

@@ -77,6 +77,7 @@ def test_ground_out_of_range_is_counted() -> None:
     assert site_of(LOBE, shapely.box(0, 0, 880, 330)).covered == pytest.approx(0.25, abs=0.01)
 
 
+@pytest.mark.tour
 def test_a_landslide_on_the_neck_fails_a_plan_that_is_sound_when_calm(made: dict) -> None:
     assert made["as_given"]["holds"] and not made["holds"]
     assert made["landslide"]["cut_off"] > len(LOBE) / 3

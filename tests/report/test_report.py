@@ -34,6 +34,7 @@ def words_of(report: RunReport) -> str:
     return words
 
 
+@pytest.mark.tour
 def test_the_promises_are_the_checkers_own(landslide: RunReport) -> None:
     assert landslide.findings == list(check_run(landslide.record.path).values())
     assert all(finding.margin in words_of(landslide) for finding in landslide.findings)

@@ -29,6 +29,7 @@ def facts(folder: Path) -> dict[str, Any]:
     return json.loads((folder / "run" / "run.json").read_text())
 
 
+@pytest.mark.tour
 def test_the_record_of_a_run(tmp_path: Path) -> None:
     offers = traffic(tmp_path, (0.1, 0, READING), (0.2, 0, bytes(64)), (1.5, 1, READING), (3.0, 2, READING))
     faults = [

@@ -159,6 +159,7 @@ def test_damage_costs_only_what_it_hit_and_brings_doubt_if_that_may_be_the_last_
     assert doubts(host_on(image[: last - 4] + bytes(4) + image[last:], config)) == {True}
 
 
+@pytest.mark.tour
 @pytest.mark.slow
 def test_sealing_goes_on_from_full_flashes_of_format_2_and_the_window_stays_whole(tmp_path, monkeypatch):
     """Six motes at 28 readings an hour, with the longest window that 0.2.0 allowed. No flight has come."""

@@ -27,6 +27,7 @@ def destroyed_in(run: Path) -> set[int]:
     return {int(row["mote"]) for row in rows_of(run / "faults.csv") if row["kind"] == "destroy"}
 
 
+@pytest.mark.tour
 def test_the_page_and_the_metrics_agree_with_the_ledger(run: Path) -> None:
     watched, dead = Watched(run), destroyed_in(run)
     accepted = [row for row in rows_of(run / "ledger.csv") if row["outcome"] == "accepted"]

@@ -58,6 +58,7 @@ def test_the_readings_of_an_owner_that_dies_as_it_closes_seal_in_a_later_turn(tm
     assert not breaches(tmp_path / "run")
 
 
+@pytest.mark.tour
 def test_two_halves_seal_nothing_apart_and_have_one_timetable_once_they_meet(tmp_path):
     split = {"at": 1, "kind": "partition", "motes": list(range(7)), "until": 3}
     keys = BENCH | {
@@ -85,6 +86,7 @@ def test_sealing_resumes_after_all_have_been_down(tmp_path, kind):
     assert not breaches(tmp_path)
 
 
+@pytest.mark.tour
 def test_after_a_landslide_readings_wait_for_the_roll_call(tmp_path):
     slide = {"at": 1, "kind": "destroy", "motes": list(range(9, 15))}
     keys = BENCH | {"quorum": 5, "k": 15, "neighbours": 14, "hours": 6, "flight": [{"at": 4}, {"at": 5.9}]}
