@@ -1,13 +1,15 @@
-"""The rig for real daemons, which every test and check uses to start, watch and kill them.
+"""The rig for real daemons, with which the tests and the checks start, watch and kill them.
 
 It knows nothing of radios or surveys. Its user says which command starts each mote.
 """
 
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import IO
 
 from checks.program import PATIENCE_S
 from frostline.device.sensor import NoDaemon, NoReply, Sensor
@@ -27,10 +29,10 @@ def answers(sensor: Sensor) -> bool:
     return False
 
 
-def launch(command: Iterable[object], log: Path, **options: object) -> subprocess.Popen[bytes]:
-    """Start a program, and add all that it prints to the log. `options` are those of `Popen`."""
-    with log.open("a") as output:
-        return subprocess.Popen(list(map(str, command)), stdout=output, stderr=output, **options)
+def _copy(pipe: IO[bytes], log: IO[bytes]) -> None:
+    with pipe, log:
+        for line in pipe:
+            log.write(line)
 
 
 class Daemons:
@@ -46,6 +48,7 @@ class Daemons:
         self.running: dict[int, subprocess.Popen[bytes]] = {}
         self.folders = folders
         self._logs = logs
+        self._copiers: dict[int, threading.Thread] = {}
         self._command_of = command_of
         self._patience_s = patience_s
 
@@ -60,8 +63,14 @@ class Daemons:
         return self.log_path(mote).read_text()
 
     def launch(self, motes: Iterable[int]) -> None:
+        """Each logs through a pipe, so that a daemon whose writes to files are made to fail still logs."""
         for mote in motes:
-            self.running[mote] = launch(self._command_of(mote), self.log_path(mote))
+            words = list(map(str, self._command_of(mote)))
+            daemon = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            log = self.log_path(mote).open("ab", buffering=0)
+            self.running[mote] = daemon
+            self._copiers[mote] = threading.Thread(target=_copy, args=(daemon.stdout, log), daemon=True)
+            self._copiers[mote].start()
 
     def start(self, motes: Iterable[int], at_once: int | None = None) -> None:
         """Launch them, no more than `at_once` booting together, and return when each answers its sensor."""
@@ -79,6 +88,7 @@ class Daemons:
     def is_up(self, mote: int) -> bool:
         """Whether its daemon answers the sensor yet. One that has exited is an error."""
         if self.running[mote].poll() is not None:
+            self._finish_log(mote)
             raise RuntimeError(f"mote {mote} has exited: {self.log(mote)[-600:]}")
         return answers(self.sensor(mote))
 
@@ -92,6 +102,11 @@ class Daemons:
             self.running[mote].kill()
         for mote in motes:
             self.running.pop(mote).wait()
+            self._finish_log(mote)
+
+    def _finish_log(self, mote: int) -> None:
+        if copier := self._copiers.pop(mote, None):
+            copier.join(self._patience_s)
 
     def close(self) -> None:
         self.kill(list(self.running))

@@ -14,7 +14,7 @@ import traceback
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from checks.daemons import launch, wait_until
+from checks.daemons import wait_until
 from checks.history.board import Board, eui64_of
 from checks.history.record import EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
 from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
@@ -172,10 +172,6 @@ class Bench(ExitStack):
         process = subprocess.Popen(
             [program or self.program, *map(str, words)], **{"cwd": self.root} | options
         )
-        return self._kept(process)
-
-    def _kept(self, process):
-        """It is killed when the bench closes."""
         self.callback(process.wait)
         self.callback(process.kill)
         return process
@@ -216,10 +212,11 @@ class Bench(ExitStack):
     def launch(self, board, is_twin=False):
         words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board)
         shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
-        if board.mote < self.options.micro:
-            words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"
-            return self._kept(launch((sys.executable, *words), board.log, cwd=Path(__file__).parents[2]))
-        return self._kept(launch((self.program, *words), board.log, cwd=self.root, env=os.environ | shim))
+        with board.log.open("a") as log:
+            if board.mote < self.options.micro:
+                words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"
+                return self.spawn(*words, program=sys.executable, cwd=Path(__file__).parents[2], stderr=log)
+            return self.spawn(*words, stderr=log, env=os.environ | shim)
 
     def start(self, *boards):
         began = self.now()
