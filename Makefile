@@ -15,6 +15,7 @@ setup: .venv/ready compiled
 
 # The program and what it needs to run.
 .venv/program: pyproject.toml constraints.txt setup.py $(wildcard src/frostline/*/native*.c)
+	@echo "Installing Frostline and its libraries into .venv. That takes about a minute."
 	$(PYTHON) -m venv .venv
 	$(PIP) --editable .
 	touch $@

@@ -9,8 +9,12 @@ _LOGGED_EVERY_S = 20
 
 
 @contextmanager
-def progress_bar(name: str, hours: float) -> Iterator[Callable[[float], None]]:
-    """Yields a function that takes the survey hour reached."""
+def progress_bar(name: str, hours: float, is_logged: bool = False) -> Iterator[Callable[[float], None]]:
+    """Yields a function that takes the survey hour reached. Off a terminal, it prints if it `is_logged`."""
+    if is_logged and not sys.stderr.isatty():
+        with status_line(is_logged) as say:
+            yield lambda hour: say(f"{name}, hour {hour:.1f} of {hours:g}")
+        return
     with _bar(name, "hour {task.completed:.1f} of {task.total:g}", hours) as show:
         yield lambda hour: show(hour, hours)
 

@@ -185,9 +185,11 @@ def demo(out: Path | None, overwrite: bool, hour_seconds: float | None) -> None:
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/demo-{number}")).exists())
     resolved = load_scenario(_DEMO)
-    click.echo(f"{len(resolved.basin):,} mote processes, {resolved.hours:g} survey hours")
+    click.echo(f"Starting {len(resolved.basin):,} mote processes, for {resolved.hours:g} survey hours.")
     with claimed(out, overwrite) as make_way:
-        _play_on_processes(resolved, out, make_way, DEFAULT_PROTOCOL, hour_seconds=hour_seconds)
+        _play_on_processes(
+            resolved, out, make_way, DEFAULT_PROTOCOL, hour_seconds=hour_seconds, is_logged=True
+        )
     print_summary(out)
 
     motes = len(resolved.basin)
@@ -201,13 +203,15 @@ def demo(out: Path | None, overwrite: bool, hour_seconds: float | None) -> None:
         key=lambda path: -sum(resolved.basin.positions_m[int(path.stem)]),
     )
     quorum = resolved.quorum
+    click.echo("Decoding what the motes gave it.")
     recoveries = {
         f"all {len(answers)} motes that answered": recover(out, answers),
         f"only the {len(answers[:quorum])} in the north-east, a quorum": recover(out, answers[:quorum]),
     }
     for source, (exact, sealed) in recoveries.items():
         click.echo(f"{exact} of {sealed} sealed readings came back exact from {source}.")
-    click.echo(f"\nSee what happened, hour by hour: open {RunReport(out).write().resolve().as_uri()}")
+    click.echo("\nWriting the report.")
+    click.echo(f"See what happened, hour by hour: open {RunReport(out).write().resolve().as_uri()}")
     if not all(0 < exact == sealed for exact, sealed in recoveries.values()):
         click.echo("frostline: the demo failed: sealed readings are missing, or none sealed", err=True)
         sys.exit(1)
@@ -276,6 +280,7 @@ def _play_on_processes(
     hour_seconds: float | None = None,
     port: int | None = None,
     pcap: Path | None = None,
+    is_logged: bool = False,
 ) -> None:
     from frostline.mote.mote import Mote
     from frostline.testbed.pcap import capture
@@ -288,7 +293,7 @@ def _play_on_processes(
             signal.signal(number, _stop)
     title = f"{resolved.name}: {len(resolved.basin):,} mote processes"
     try:
-        with capture(pcap, resolved.link_layer) as sniff, progress_bar(title, hours) as show_hour:
+        with capture(pcap, resolved.link_layer) as sniff, progress_bar(title, hours, is_logged) as show_hour:
             lag = run_on_processes(
                 resolved, out, protocol, Mote, hour_seconds, hours, port, show_hour, sniff, make_way
             )
