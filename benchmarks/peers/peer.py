@@ -47,6 +47,10 @@ class Peer(ABC):
         self._spread(name + payload, clock_s)
         return name.hex()
 
+    def submit_urgent_reading(self, payload: bytes, clock_s: float) -> str:
+        """No peer has a use for the mark."""
+        return self.submit_reading(payload, clock_s)
+
     def handle_timer(self, clock_s: float) -> None:
         timers = self._timers
         while timers and timers[0][0] <= clock_s:

@@ -204,15 +204,25 @@ class Mote:
         self._finish_call()
 
     def submit_reading(
-        self, payload: bytes, clock_s: float, ago_s: float = 0.0, will_retry: bool = False
+        self,
+        payload: bytes,
+        clock_s: float,
+        ago_s: float = 0.0,
+        will_retry: bool = False,
+        is_urgent: bool = False,
     ) -> str:
         """It was offered `ago_s` before that."""
         self._read_clock(clock_s)
         self.state.save_minute()
         try:
-            return self.source.accept(payload, ago_s, will_retry)
+            reading = self.source.accept(payload, ago_s, will_retry, is_urgent)
+            self.rounds.note_reading(is_urgent)
+            return reading
         finally:
             self._finish_call()
+
+    def submit_urgent_reading(self, payload: bytes, clock_s: float) -> str:
+        return self.submit_reading(payload, clock_s, is_urgent=True)
 
     def doubt_clock(self) -> None:
         """The host may have set it wrong. Readings are marked until the drone has set it."""

@@ -59,6 +59,9 @@ class MoteProtocol(Protocol):
     def submit_reading(self, payload: bytes, clock_s: float) -> str:
         """Take a reading from the sensor and return its id once it is on flash, or raise `Refused`."""
 
+    def submit_urgent_reading(self, payload: bytes, clock_s: float) -> str:
+        """As `submit_reading`, for a reading that the sensor has marked as urgent."""
+
     def handle_request(self, request: bytes, clock_s: float) -> Iterable[bytes]:
         """The frames that answer one from the drone (formats/call.py and visit.py), if it deserves any.
         Each is made as it is taken, and the host takes them all before it calls anything else."""

@@ -83,6 +83,9 @@ class Round:
         """Return None if the frame is not the round's, or else whether it held a whole message."""
         return None
 
+    def note_reading(self, is_urgent: bool) -> None:
+        """The mote has accepted a reading from its sensor."""
+
     def note_hello(self, sender: int) -> None:
         """That neighbour has said hello."""
 

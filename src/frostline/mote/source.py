@@ -15,7 +15,7 @@ from frostline.formats.config import MoteConfig
 from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
-from frostline.formats.reading import describe_reading, reading_id, sign_reading
+from frostline.formats.reading import URGENT, describe_reading, reading_id, sign_reading
 from frostline.mote.events import Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.notices import LateNotices, id_in
@@ -24,7 +24,7 @@ from frostline.mote.refusals import Refusals
 from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
-from frostline.mote.store.readings import READING_FOOTPRINT, age_s
+from frostline.mote.store.readings import READING_FOOTPRINT, age_s, is_urgent_in
 from frostline.mote.store.room import READING_SEGMENTS_MIN
 from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import NoRoom
@@ -95,18 +95,20 @@ class Source:
 
     # With the sensor
 
-    def accept(self, payload: bytes, ago_s: float = 0.0, will_retry: bool = False) -> str:
+    def accept(
+        self, payload: bytes, ago_s: float = 0.0, will_retry: bool = False, is_urgent: bool = False
+    ) -> str:
         """Return the reading's id once it is durable, or raise `Refused`.
 
         If the sensor `will_retry`, a refusal is forgiven once that reading is taken (see `Refusals`).
         """
         try:
-            return self._accept(payload, ago_s)
+            return self._accept(payload, ago_s, is_urgent)
         except Refused as refusal:
             self.note_refusal(payload, str(refusal), ago_s, will_retry)
             raise
 
-    def _accept(self, payload: bytes, ago_s: float) -> str:
+    def _accept(self, payload: bytes, ago_s: float, is_urgent: bool) -> str:
         if len(payload) != PAYLOAD_BYTES:
             raise Refused(f"a reading is {PAYLOAD_BYTES} bytes, not {len(payload)}")
         if not (self._state.works() and succeeds(self._readings.stream.settle, tries=1)):
@@ -116,7 +118,7 @@ class Source:
         is_in_doubt = clock.is_in_doubt or not -_RIGHT_WITHIN_S < clock.wall_s < LAST_S
         follows_refusal = self._has_refused or bool(self._refusals.awaited_beside(payload))
         salt, at_s = self.stamps.stamp(numbers.salt_of(self.next_number, follows_refusal), ago_s, is_in_doubt)
-        raw = sign_reading(self._config.own_key, self._config.mote, salt, at_s, payload)
+        raw = sign_reading(self._config.own_key, self._config.mote, salt | URGENT * is_urgent, at_s, payload)
         try:
             if self.crowds_pages():
                 raise NoRoom
@@ -202,7 +204,9 @@ class Source:
         count = young = 0
         for kind, one in self._wanted(can_seal, backlog_share):
             if one.position not in self._owed:
-                kinds[kind].append(OwnReading(now_s - self._age_s(one), one.position))
+                kinds[kind].append(
+                    OwnReading(now_s - self._age_s(one), one.position, is_urgent_in(one.record))
+                )
                 count, young = count + 1, young + (kind == _YOUNG)
                 if count > CHOSEN_MAX:
                     last = kinds[_STORED] or kinds[_WAITING] or kinds[_YOUNG]

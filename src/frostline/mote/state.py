@@ -43,7 +43,8 @@ _Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
 class OwnReading:
     """When one of the mote's pending readings was accepted, in monotonic time, and its position on flash."""
 
-    def __init__(self, created: int, address: int) -> None:
+    def __init__(self, created: int, address: int, is_urgent: bool = False) -> None:
+        self.is_urgent = is_urgent
         self.created = created
         self.address = address
 

@@ -18,6 +18,10 @@ class Offer(NamedTuple):
     payload: bytes
 
 
+class UrgentOffer(Offer):
+    """An offer that the sensor marks as urgent. In the ledger, the reading's id has the mark."""
+
+
 class LedgerEntry(NamedTuple):
     """One offer, and all that came of it so far."""
 

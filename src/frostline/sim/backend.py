@@ -36,7 +36,9 @@ class Backend(Protocol):
         The runner has something to do at `next_s`, and does it as soon as this returns.
         """
 
-    def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
+    def submit(
+        self, mote: int, payload: bytes, done: Callable[[Receipt], None], is_urgent: bool = False
+    ) -> None:
         """Offer a reading. `done` is called once, now or during a later `advance`."""
 
     def exchange(

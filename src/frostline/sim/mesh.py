@@ -88,7 +88,9 @@ class Mesh:
         """Nothing happens but what is in the queue, so there is nothing to wait for."""
         return stop_s
 
-    def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
+    def submit(
+        self, mote: int, payload: bytes, done: Callable[[Receipt], None], is_urgent: bool = False
+    ) -> None:
         now_s = self.now_s()
         if self._is_stopped[mote] or mote in self._unbooted:
             done(refusal_of_stopped(now_s, mote in self._destroyed))
@@ -97,8 +99,9 @@ class Mesh:
             done(Receipt(now_s, "unknown"))
             return
         core = self.cores[mote]
+        submit = core.submit_urgent_reading if is_urgent else core.submit_reading
         try:
-            done(Receipt(now_s, "accepted", core.submit_reading(payload, self.clock_s(mote))))
+            done(Receipt(now_s, "accepted", submit(payload, self.clock_s(mote))))
         except Refused as refusal:
             done(Receipt(now_s, "refused", refusal=str(refusal)))
         except PowerCut:

@@ -51,7 +51,11 @@ class Runner:
         heappush(self._pauses_s, at_s)
 
     def offer(
-        self, mote: int, payload: bytes, done: Callable[[Receipt], None] = lambda receipt: None
+        self,
+        mote: int,
+        payload: bytes,
+        done: Callable[[Receipt], None] = lambda receipt: None,
+        is_urgent: bool = False,
     ) -> None:
         """Be a mote's sensor. The offer is in the record before the mote sees it, and so is its answer
         before `done` does."""
@@ -63,7 +67,7 @@ class Runner:
                 self._record.add(OfferAnswered(receipt.at_s, number, receipt.outcome, receipt.reading))
             done(receipt)
 
-        self.backend.submit(mote, payload, answered)
+        self.backend.submit(mote, payload, answered, is_urgent)
 
     def _open_hour(self) -> None:
         low_motes = self._meter.low_batteries(self.backend.now_s()) - self.faults.dead

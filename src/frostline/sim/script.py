@@ -10,7 +10,7 @@ from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
 from frostline.inputs.layouts import MOTES_FILE, Layout, write_layout
 from frostline.record.events import Flown, Started
-from frostline.record.ledger import Offer
+from frostline.record.ledger import Offer, UrgentOffer
 from frostline.record.run_folder import RunFolder
 from frostline.sim import faults
 from frostline.sim.backend import Backend
@@ -32,11 +32,14 @@ class Script:
         """All of the scenario, from its start."""
         runner = self._runner
         runner.pause_at(0.0)
-        self.schedule_offers(0, lambda offer: runner.offer(offer.mote, offer.payload), runner.faults.dead)
+        self.schedule_offers(0, self.make_offer, runner.faults.dead)
         for flight in self._scenario.flights:
             runner.pause_at(flight.at_s)
             runner.queue.add(flight.at_s, Priority.FLIGHT, fly, flight)
         runner.faults.schedule(self._scenario)
+
+    def make_offer(self, offer: Offer) -> None:
+        self._runner.offer(offer.mote, offer.payload, is_urgent=isinstance(offer, UrgentOffer))
 
     def schedule_offers(self, hour: int, make: Callable[[Offer], None], dead: Container[int] = ()) -> None:
         """From this hour on. Each hour's are drawn as it opens, among the motes not `dead` by then."""

@@ -11,7 +11,7 @@ from frostline.mote.ports import Flash, MoteFactory, MoteProtocol
 from frostline.mote.protocols import protocol_names, with_shape
 from frostline.sim.bytecodes import Bytecodes
 
-_CALLS = "handle_radio", "handle_timer", "submit_reading"
+_CALLS = "handle_radio", "handle_timer", "submit_reading", "submit_urgent_reading"
 
 
 def provisioned(factory: MoteFactory) -> MoteFactory:

@@ -13,6 +13,7 @@ from contextlib import suppress
 
 from frostline.coding.primitives import crc32
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
+from frostline.formats.reading import is_urgent
 from frostline.mote.store.chip import ROOM_START, Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.fetched import DIGESTS_MAX, Fetched, with_entry
@@ -34,8 +35,12 @@ def reading_in(record: bytes) -> bytes:
     return whole_reading(record[MINUTE_BYTES:])
 
 
+def is_urgent_in(record: bytes) -> bool:
+    return is_urgent(record[MINUTE_BYTES:])
+
+
 def age_s(record: bytes, now_s: int) -> int:
-    """To a minute. It starts again after 45 days, so it may only say which readings are urgent."""
+    """To a minute. It starts again after 45 days, so it may only say which readings are young."""
     return (now_s // 60 - int.from_bytes(record[:MINUTE_BYTES], "big")) % _MINUTES * 60
 
 

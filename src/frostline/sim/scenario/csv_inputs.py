@@ -6,7 +6,7 @@ from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.inputs.tables import Row, mote_id, read_columns
 from frostline.inputs.text import read_text
-from frostline.record.ledger import Offer
+from frostline.record.ledger import Offer, UrgentOffer
 
 _LINES_MAX = 1_000_000
 
@@ -22,10 +22,14 @@ def _payload_in(row: Row) -> bytes:
     return payload
 
 
+def _is_urgent(row: Row) -> bool:
+    return bool(row.text("urgent") and row.number("urgent", "0 or 1", lambda mark: mark in (0, 1)))
+
+
 def read_traffic(path: Path, named_by: str, motes: int) -> dict[int, list[Offer]]:
     """Offers by hour. Those of one instant keep the file's order."""
     offers = [
-        Offer(
+        (UrgentOffer if _is_urgent(row) else Offer)(
             row.number("at", "0 or more hours", lambda at: 0 <= at < 1e9) * HOUR_S,
             row.mote("mote", motes),
             _payload_in(row),

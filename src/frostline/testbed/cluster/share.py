@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
-from frostline.record.ledger import Offer
+from frostline.record.ledger import Offer, UrgentOffer
 from frostline.sim.event_queue import EventQueue, Priority
 from frostline.sim.flash import ERASED
 from frostline.sim.meter import Meter, Tally
@@ -152,7 +152,7 @@ class ShareRunner:
     def _offer(self, offer: Offer) -> None:
         """One that fell due while the host was away gets no reply."""
         if offer.mote in self._pool.addresses and offer.at_s >= self._resumed_s:
-            self._runner.offer(offer.mote, offer.payload)
+            self._runner.offer(offer.mote, offer.payload, is_urgent=isinstance(offer, UrgentOffer))
 
     def _between_steps(self) -> bool:
         config = self._cluster.config

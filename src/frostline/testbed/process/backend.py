@@ -62,7 +62,9 @@ class ProcessBackend(PoolBackend):
             self.watch()
         self._pass_on_frames()
 
-    def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
+    def submit(
+        self, mote: int, payload: bytes, done: Callable[[Receipt], None], is_urgent: bool = False
+    ) -> None:
         def answered(reply: wire.Reply | None) -> None:
             if reply is None:
                 done(Receipt(self.now_s(), "unknown"))
@@ -72,7 +74,7 @@ class ProcessBackend(PoolBackend):
                 done(Receipt(reply.at_s, "refused", refusal=reply.body.decode()))
 
         if self._shared.is_up(mote):
-            self.rpc.call(mote, wire.OFFER, payload, answered)
+            self.rpc.call(mote, wire.URGENT_OFFER if is_urgent else wire.OFFER, payload, answered)
         else:
             done(refusal_of_stopped(self.now_s(), mote in self._destroyed))
 

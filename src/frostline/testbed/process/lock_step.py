@@ -72,6 +72,9 @@ class MoteProxy:
     def submit_reading(self, payload: bytes, clock_s: float) -> str:
         return self._ask(wire.OFFER, clock_s, payload).decode()
 
+    def submit_urgent_reading(self, payload: bytes, clock_s: float) -> str:
+        return self._ask(wire.URGENT_OFFER, clock_s, payload).decode()
+
     def handle_request(self, request: bytes, clock_s: float) -> list[bytes]:
         return [self._ask(wire.SERVE, clock_s, request)]
 
@@ -137,8 +140,10 @@ class LockStepBackend(PoolBackend):
         self._mesh.start([mote for mote in up if mote not in self._mesh.cores])
         self.watch()
 
-    def submit(self, mote: int, payload: bytes, done: Callable[[Receipt], None]) -> None:
-        self._mesh.submit(mote, payload, done)
+    def submit(
+        self, mote: int, payload: bytes, done: Callable[[Receipt], None], is_urgent: bool = False
+    ) -> None:
+        self._mesh.submit(mote, payload, done, is_urgent)
 
     def exchange(
         self, motes: Sequence[int], request_for: Callable[[int], bytes]

@@ -102,6 +102,8 @@ class LockStepProcess:
             self._core.handle_timer(clock_s)
         elif verb == wire.OFFER:
             return self._core.submit_reading(argument, clock_s).encode()
+        elif verb == wire.URGENT_OFFER:
+            return self._core.submit_urgent_reading(argument, clock_s).encode()
         elif verb == wire.SERVE:
             return b"".join(self._core.handle_request(argument, clock_s))
         return b""

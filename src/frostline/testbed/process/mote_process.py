@@ -140,7 +140,7 @@ class MoteProcess:
     def _answer(self, call: Call, client: Address, clock_s: float) -> None:
         if call.boot != self._boot or (call.verb == wire.SERVE and call.number < self._served.number):
             return
-        if call.verb == wire.OFFER:
+        if call.verb in (wire.OFFER, wire.URGENT_OFFER):
             if call.number not in self._offers:
                 self._offers[call.number] = self._offer(call, clock_s)
             reply = self._offers[call.number]
@@ -154,8 +154,10 @@ class MoteProcess:
         self._link.sendto(wire.pack(wire.REPLY, reply), client)
 
     def _offer(self, call: Call, clock_s: float) -> Reply:
+        core = self._core
+        submit = core.submit_urgent_reading if call.verb == wire.URGENT_OFFER else core.submit_reading
         try:
-            reading = self._core.submit_reading(call.body, clock_s)
+            reading = submit(call.body, clock_s)
         except Refused as refusal:
             return Reply(call.number, self._clock.true_s, False, str(refusal).encode())
         return Reply(call.number, self._clock.true_s, True, reading.encode())

@@ -28,7 +28,7 @@ LOOPBACK = "127.0.0.1"
 DATAGRAM_BYTES = 65_507
 REPEAT_WALL_S = 0.25  # before an unanswered call or notice is sent again
 AIR, CALL, REPLY, NOTICE, RECEIPT = (bytes([kind]) for kind in range(5))
-OFFER, SERVE, PING, BOOT, TIMER, RADIO, WRITE_OUT = range(7)
+OFFER, SERVE, PING, BOOT, TIMER, RADIO, WRITE_OUT, URGENT_OFFER = range(8)
 
 _FRAME = struct.Struct("<IdB")
 _FRAMES_MAX = (DATAGRAM_BYTES - len(AIR)) // (_FRAME.size + FRAME_BYTES)
@@ -55,7 +55,7 @@ def send_frames(link: socket.socket, packed: list[bytes], to: Address) -> None:
 
 
 class Call(NamedTuple):
-    """`verb` is OFFER, SERVE or PING, or in lock step also BOOT, TIMER, RADIO or WRITE_OUT."""
+    """`verb` is OFFER, URGENT_OFFER, SERVE or PING, or in lock step also BOOT, TIMER, RADIO or WRITE_OUT."""
 
     number: int
     boot: int

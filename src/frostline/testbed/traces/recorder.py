@@ -91,6 +91,9 @@ class _RecordedMote:
     def submit_reading(self, payload: bytes, clock_s: float) -> str:
         return str(self._call("submit_reading", payload, clock_s))
 
+    def submit_urgent_reading(self, payload: bytes, clock_s: float) -> str:
+        return str(self._call("submit_urgent_reading", payload, clock_s))
+
     def take_order(self) -> Order | None:
         order: Order | None = self._mote.take_order()
         write(self._file, ORDER, order)
