@@ -19,6 +19,7 @@ class StartReason(StrEnum):
 
     ITS_TURN = "its_turn"  # the last decision named it
     ELECTED = "elected"  # no round came when one was due, and its random back-off ran out first
+    OWN_READINGS = "own_readings"  # none was due, but its sensor marked a reading as urgent or sped up
 
 
 class LeaveReason(StrEnum):

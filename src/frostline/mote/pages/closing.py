@@ -39,9 +39,10 @@ from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.groups import take_census
 from frostline.mote.pages.listing import Listing, blind_allowed, bound_of, can_hold
+from frostline.mote.pages.pace import Load
 from frostline.mote.pages.page import BATCHES_MAX, SUMS_BYTES_MAX, receipts_max, stripe_of_page
 from frostline.mote.pages.places import gaps_among, places_for
-from frostline.mote.pages.stakes import affordable, age_minutes, fresh_in
+from frostline.mote.pages.stakes import affordable, age_minutes, fresh_in, urgent_in
 from frostline.mote.pages.tally import Tally
 from frostline.mote.seal_bound import spare_for_zeros, usual_slack
 from frostline.mote.store.spreading import has_grown
@@ -55,6 +56,7 @@ _LEFT_SHARE: Final = 8  # of a page. If more readings than that are left behind,
 _MISSED_SHARE: Final = 25  # of the motes: likewise
 _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
+_STRAINED_SHARE: Final = 6  # of a page. Relays that can afford fewer readings are short of frames
 _SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many are out
 _FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are fading
 _FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker
@@ -171,8 +173,11 @@ class Closing:
             return Obstacle.FLASH_FULL
         return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
 
-    def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
-        """The terms and the batches. A round with a list always has a page, if only of one empty batch."""
+    def close(self, before: list[bytes], announced_s: int = 0) -> tuple[Terms, list[bytes]]:
+        """The terms and the batches. A round with a list always has a page, if only of one empty batch.
+
+        `announced_s` is the period that the wave announced, if that is not the usual one.
+        """
         branch, config = self._branch, self._mote.config
         self.listing = listing = self._list_for(branch.claim())
         plan, layout = self._sealing or (self._plan_to_store(), self._usual)
@@ -183,9 +188,13 @@ class Closing:
         most_weight = self._mote.page_weight - (_LIST_BYTES_FACTOR * len(listing.packed) if listing else 0)
         cargo = first_within(affordable(cargo, self._affords() * self._weight), most_weight)
         cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
-        sooner_s = max(self._sooner_s(len(cargo)), self._sooner_for(listing))
-        terms = Terms(self._forecast(room, len(cargo), self._mote.period_s - sooner_s))
-        terms.sooner_s, terms.tag = sooner_s, branch.wave.name[-TAG_BYTES:]
+        announced_s = announced_s or self._mote.period_s
+        period_s = self._mote.period_s - max(self._sooner_s(len(cargo)), self._sooner_for(listing))
+        terms = Terms(self._forecast(room, len(cargo), period_s))
+        terms.forecast.is_strained = int(self._lacks_frames())
+        if (paced_s := self._paced_s(cargo, announced_s)) < self._mote.period_s:
+            terms.forecast.period_s = paced_s
+        terms.sooner_s, terms.tag = announced_s - min(period_s, paced_s), branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         terms.earning, terms.visited_s = self._sums[EARNING], branch.visited_s
         if not (self.can_seal and branch.wave.forecast.can_seal):
@@ -280,6 +289,18 @@ class Closing:
             return affords // 3
         has_worsened = self._is_fading() and not self._branch.wave.forecast.is_fading
         return affords * (5 - 2 * has_worsened) // 5
+
+    def _lacks_frames(self) -> bool:
+        wanted = max(2 * len(self._branch.cargo), self._page_readings // _STRAINED_SHARE)
+        return self._is_crowded or self._is_foggy() or self._affords() < min(wanted, self._page_readings)
+
+    def _paced_s(self, cargo: list[bytes], announced_s: int) -> int:
+        """The period that the load calls for. Each turn takes frames, so a mesh that has none slows down."""
+        if not cargo or self._is_crowded or self._is_foggy() or 2 * self._affords() < len(self._branch.cargo):
+            return announced_s
+        ages = [age_minutes(one) for one in cargo if fresh_in([one])]
+        load = Load(self._sums[EARNING], ages, urgent_in(cargo), self._lacks_frames())
+        return min(self._mote.pace.period_s(self._branch.wave.forecast, load), announced_s)
 
     def _sooner_s(self, taken: int) -> int:
         if not self._should_hurry(taken):

@@ -6,7 +6,9 @@ from typing import TYPE_CHECKING, Final
 
 from frostline.formats.cargo import usual_weight
 from frostline.formats.limits import HOUR_S
-from frostline.mote.pages.page import BATCHES_MAX
+from frostline.formats.share import WIDTH_BYTES_MAX
+from frostline.mote.pages.pace import USUAL_PERCENT, Pace
+from frostline.mote.pages.page import BATCHES_MAX, SUMS_BYTES_MAX
 from frostline.mote.pages.standstill import Standstill
 
 if TYPE_CHECKING:
@@ -21,8 +23,8 @@ HELD_BYTES_MAX: Final = 41_000  # of a mote's 64 KB: all that its waves hold, an
 ARRIVING_BYTES_MIN: Final = 2_400  # of that, which are kept free
 _TREE_BYTES: Final = 2_400  # that an owner's children and their wants mostly take
 _ID_BITS: Final = 5  # for the marks of each mote of a stripe, and one more for any mote
-_USUAL_PERCENT: Final = 85  # of a page, so that chance seldom overfills one
 _HURRIED_PERCENT: Final = 50  # the rest clears a backlog within its wait
+_SMALL_QUORUM: Final = 100  # above which batches are so wide that RAM limits a page first
 _AIR_BYTES_PER_MJ: Final = 555
 
 
@@ -34,13 +36,16 @@ def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
         - _TREE_BYTES
         - (_ID_BITS * config.stripe_motes + config.deployed) // 8
     )
+    # A mote's shares of a page must fit one message. With a small quorum each is a whole symbol.
+    share_bytes = shape.symbol_bytes if config.quorum < _SMALL_QUORUM else 0
+    batches = min(BATCHES_MAX, SUMS_BYTES_MAX // (share_bytes + WIDTH_BYTES_MAX))
     record_bytes = config.record_bytes
-    return min(free // usual_weight(record_bytes), BATCHES_MAX * shape.readings_of(record_bytes))
+    return min(free // usual_weight(record_bytes), batches * shape.readings_of(record_bytes))
 
 
 def usual_period_s(config: "MoteConfig", shape: "BatchShape") -> int:
     """From one turn to the next, unless that is hurried."""
-    filled_s = _USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
+    filled_s = USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
     return min(max(filled_s, _PERIOD_MIN_S), PERIOD_MAX_S)
 
 
@@ -61,13 +66,14 @@ class Context:
         self.page_weight = self.page_readings * usual_weight(config.record_bytes)  # of its cargo, in bytes
         self.period_s = period_s
         self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
-        hurried_s = max(self.period_s * _HURRIED_PERCENT // _USUAL_PERCENT, _HURRIED_MIN_S)
+        hurried_s = max(self.period_s * _HURRIED_PERCENT // USUAL_PERCENT, _HURRIED_MIN_S)
         self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind
         self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin
         # After one that could not seal and left over a page, all of which is due within three hours.
         self.soonest_s = max(
             self.period_s - max(hurried_s // 2, _HURRIED_MIN_S, 4 * self.crossing_s), self.sooner_s
         )
+        self.pace = Pace(parts, period_s, period_s - self.sooner_s, self.crossing_s, self.page_readings)
 
     def now_s(self) -> int:
         return int(self.timers.now_s)

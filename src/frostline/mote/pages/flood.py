@@ -7,7 +7,7 @@ from typing import Final
 from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Wave
 from frostline.mote.pages.context import Context
-from frostline.mote.pages.courier import AWAKE_S, Courier, Transfer
+from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S, Courier, Transfer
 
 DOZING_S: Final = 4.0  # between samples, at a leaf of the tree
 _HOP_MS: Final = 600  # so that fewer hops win among equals
@@ -84,6 +84,8 @@ class Flood:
             if (wave.repeat or wave.is_closed or forecast.is_early) and not ways.is_fading
             else AWAKE_S
         )
+        if forecast.is_asked and not wave.repeat:
+            self._period_s = ASLEEP_S
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = max(mote.radio.budget.spent() + owed_frames - forecast.load, 0) if wave.depth else 0

@@ -31,10 +31,18 @@ _LATE_SHARE: Final = 100  # of the members, as promise 7 has it of the readings
 
 
 class Owner:
-    """`join` makes the mote's own branch of a wave, which has yet to be started."""
+    """`join` makes the mote's own branch of a wave, which has yet to be started.
+
+    The turn `is_asked` if it is not due, and the mote starts it for its own readings (alarm.py).
+    """
 
     def __init__(
-        self, mote: Context, stakes: Stakes, timetable: Timetable, join: Callable[[Wave], Branch]
+        self,
+        mote: Context,
+        stakes: Stakes,
+        timetable: Timetable,
+        join: Callable[[Wave], Branch],
+        is_asked: bool = False,
     ) -> None:
         stripes, last = mote.config.stripes, timetable.forecast
         self._mote = mote
@@ -50,6 +58,7 @@ class Owner:
         self._could_seal = bool(last.can_seal)  # the last turn, by its terms
         self._forecast = last.copy()
         self._forecast.can_seal, self._forecast.is_early = can_seal, int(timetable.is_early)
+        self._forecast.is_asked, self._period_s = int(is_asked), mote.pace.longest_s(last)
         self._began_s = self._news_s = self._looked_s = mote.now_s()
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news
@@ -72,7 +81,7 @@ class Owner:
         )
         wave.roster_version, wave.roster_mark = roster.version, roster.mark
         wave.is_closed = int(last is not None and last.page is not None)
-        wave.due_in_s = self._timetable.due_in_s() if last else mote.period_s
+        wave.due_in_s = self._timetable.due_in_s() if last else self._period_s
         branch = self._join(wave)
         if last and last.page:
             branch.take_terms(last.page.terms, 0)
@@ -170,7 +179,7 @@ class Owner:
             self.flood()
             return
         self._obstacle = closing.obstacle()
-        terms, batches = closing.close(self._stakes.closed_in(self._stripe))
+        terms, batches = closing.close(self._stakes.closed_in(self._stripe), self._period_s)
         self._listing = closing.listing
         terms.twins = self._note_twins(tally)
         branch.close(terms, self._listing.packed if self._listing else b"")

@@ -4,6 +4,7 @@ timetable.py  when a turn is due;  owner.py, closing.py, tally.py  a turn at its
 branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a branch;  marks.py  its sets
 stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
 courier.py    getting a message to a neighbour;  ways.py, search.py  round a link that fails
+pace.py       a shorter period under load;  alarm.py  a turn that a source starts for its own readings
 groups.py     counting newcomers while nothing seals
 late.py       voting on pages that were stored earlier;  listing.py  the leader's part in that
 lifted.py     leaving out of a batch what the child has already
@@ -33,6 +34,7 @@ from frostline.formats.waves import (
 )
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import LeaveReason, RoundJoined, RoundStarted, StartReason
+from frostline.mote.pages.alarm import Alarm
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.callers import Callers
 from frostline.mote.pages.child import RELAYED_MIN, SILENCE_S
@@ -70,6 +72,7 @@ class PageRounds(Round):
         self._courier = Courier(mote.radio, mote.timers, mote.rng, self._take_message)
         self._stakes = Stakes(mote, parts.on_missed)
         self._timetable = Timetable(mote, self._start_turn, self._ask_if_due)
+        self._alarm = Alarm(mote, self._timetable, self._stakes, lambda: self._start_turn(True))
         self._branches: list[Branch] = []  # by rank, the highest last
         self._owner: Owner | None = None
         self._unasked: list[int] = []  # for their lists
@@ -132,6 +135,9 @@ class PageRounds(Round):
             with suppress(OSError):
                 mote.state.write(HintRecord(tuple([to_unsigned(field) for field in hint])))
                 self._hinted = hint
+
+    def note_reading(self, is_urgent: bool) -> None:
+        self._alarm.note_reading(is_urgent)
 
     def note_hello(self, sender: int) -> None:
         """Two motes that meet long after their boots measure their link now."""
@@ -368,7 +374,7 @@ class PageRounds(Round):
 
     # Waves
 
-    def _start_turn(self) -> None:
+    def _start_turn(self, is_asked: bool = False) -> None:
         mote, timetable = self._mote, self._timetable
         if mote.state.is_disowned:  # its flash does not show how much room the others have
             return
@@ -376,7 +382,9 @@ class PageRounds(Round):
             timetable.start()
             return
         reason = StartReason.ITS_TURN if timetable.is_heir else StartReason.ELECTED
-        self._owner = Owner(mote, self._stakes, timetable, lambda wave: self._join(wave, mote.config.mote))
+        reason = StartReason.OWN_READINGS if is_asked else reason
+        own = mote.config.mote
+        self._owner = Owner(mote, self._stakes, timetable, lambda wave: self._join(wave, own), is_asked)
         timetable.start()  # in case the flash fails
         self._owner.flood()
         mote.telemetry.report(RoundStarted(number_of(self._owner.name), reason))
@@ -398,6 +406,7 @@ class PageRounds(Round):
         )
         self._drop(self._branches[: 1 - _WAVES_MAX])
         self._timetable.follow(wave)
+        self._alarm.note_joined(wave)
         self._courier.ways.renew()
         self._unasked, self._asks = self._courier.ways.unlisted(), 1
         if self._unasked:

@@ -35,9 +35,13 @@ _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
 _HELD_BACK_CROSSINGS: Final = 3  # and so much longer
 _FADING_CROSSINGS: Final = 4  # and longer still, where links fade
-# A rank has these two bits, and below them the age in minutes, which is counted down if either is set.
-_IS_OLD: Final = 1 << 15
-_OLDEST_FIRST: Final = 1 << 14
+URGENT_CROSSINGS: Final = 3  # after which an urgent reading goes again, if its page has not been decided
+_URGENT_MIN: Final = 8  # readings of one source that go first in a page. The rest take their usual places
+# A rank is a kind, plus the reading's age in minutes. The lowest goes first.
+_URGENT: Final = 0  # only of a fresh reading
+_NEWEST_FIRST: Final = 128
+_OLDEST_FIRST: Final = 1 << 14  # its age is counted down
+_IS_OLD: Final = 1 << 15  # added to either of those two
 
 
 def number_of(name: bytes) -> int:
@@ -50,8 +54,22 @@ def word_for(outcome: Outcome) -> str:
 
 
 def age_minutes(cargo: bytes) -> int:
-    rank = int.from_bytes(cargo[:RANK_BYTES], "big")
-    return rank if rank < _OLDEST_FIRST else _OLDEST_FIRST - 1 - rank % _OLDEST_FIRST
+    rank = int.from_bytes(cargo[:RANK_BYTES], "big") % _IS_OLD
+    if rank >= _OLDEST_FIRST:
+        return _IS_OLD - 1 - rank
+    return rank - _NEWEST_FIRST * (rank >= _NEWEST_FIRST)
+
+
+def _rank_of(kind: int, minutes: int) -> int:
+    """A clock that has jumped can make an urgent reading too old for its kind."""
+    minutes = min(max(minutes, 0), _OLDEST_FIRST - 1 - _NEWEST_FIRST)
+    if kind & _OLDEST_FIRST:
+        return kind + _OLDEST_FIRST - 1 - minutes
+    return max(kind, _NEWEST_FIRST * (minutes >= _NEWEST_FIRST)) + minutes
+
+
+def urgent_in(cargo: list[bytes]) -> int:
+    return len([one for one in cargo if not one[0] and one[1] < _NEWEST_FIRST])
 
 
 def fresh_in(cargo: list[bytes]) -> int:
@@ -150,13 +168,12 @@ class Stakes:
         ranked = self._ranked(wave.forecast, sums)
         cargo: list[bytes] = []
         offered, room = [], mote.page_weight
-        for bits, reading in ranked:
+        for kind, reading in ranked:
             if room < CARGO_BYTES and cargo:
                 break
             offered.append(reading)
             if raw := mote.state.readable(reading):
-                minutes = min(max(int(mote.source.age_max_s(reading)) // 60 + 1, 0), _OLDEST_FIRST - 1)
-                rank = bits + (_OLDEST_FIRST - 1 - minutes if bits & _OLDEST_FIRST else minutes)
+                rank = _rank_of(kind, int(mote.source.age_max_s(reading)) // 60 + 1)
                 cargo.append(cargo_of(rank, raw))
                 room -= weight_of(cargo[-1:])
         self._make_room(len(offered), stake)
@@ -166,11 +183,11 @@ class Stakes:
         return sorted(cargo)
 
     def _ranked(self, forecast: Forecast, sums: list[int]) -> "list[tuple[int, OwnReading]]":
-        """The readings to offer, the best first, each with the bits of its rank. Relays keep that order.
+        """The readings to offer, the best first, each with the kind of its rank. Relays keep that order.
 
         Fresh readings go first: the oldest of them, or the newest if not all can be in time. While nothing
         can seal, that is so only of those which no other mote has, and every such reading goes before any
-        repeat, however fresh that is.
+        repeat, however fresh that is. Before all go the newest urgent ones, up to the mote's part of a page.
         """
         mote = self._mote
         chosen, left_out = self._chosen(forecast)
@@ -189,6 +206,9 @@ class Stakes:
         sums[FRESH], sums[OLD] = len(fresh) + len(unstored), len(old)
         if 2 * len(fresh) > len(chosen):  # so those from the middle are fresh too
             sums[FRESH] += left_out
+        most = max(mote.page_readings // mote.config.deployed, _URGENT_MIN)
+        urgent = [one for one in fresh if one.is_urgent][-most:]
+        fresh = [one for one in fresh if one not in urgent]
         if forecast.is_overloaded:
             fresh.reverse()
         if forecast.can_seal:
@@ -198,10 +218,11 @@ class Stakes:
             ]
             fresh = newest + self._admit([one for one in fresh if one not in newest], forecast.fresh)
             old.reverse()
-        ranked = [(0 if forecast.is_overloaded else _OLDEST_FIRST, one) for one in fresh]
+        ranked = [(_URGENT, one) for one in urgent]
+        ranked += [(_NEWEST_FIRST if forecast.is_overloaded else _OLDEST_FIRST, one) for one in fresh]
         if not forecast.can_seal:
             unstored.reverse()
-            ranked += [(_IS_OLD, one) for one in self._admit(unstored, forecast.fresh)]
+            ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in self._admit(unstored, forecast.fresh)]
         ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in self._admit(old, forecast.old)[: self._old_max]]
         return ranked[: max(OFFERED_MAX - len(held), _OFFERED_MIN)]
 
@@ -232,9 +253,9 @@ class Stakes:
         since_s = mote.now_s() - _HELD_BACK_S - crossings * mote.crossing_s
         for stake in self._stakes:
             if stake.offered_s > since_s and not (stake.outcome or forecast.is_early):
-                held.update(
-                    [one.address for one in (stake.offered if stake.receipted is None else stake.receipted)]
-                )
+                is_overdue = mote.now_s() >= stake.offered_s + URGENT_CROSSINGS * mote.crossing_s
+                waiting = stake.offered if stake.receipted is None else stake.receipted
+                held.update([one.address for one in waiting if not (one.is_urgent and is_overdue)])
         return held
 
     def _admit(self, readings: "list[OwnReading]", chance: int) -> "list[OwnReading]":

@@ -60,11 +60,12 @@ class Timetable:
         self.precedence = 0  # that its own wave would have
         self.is_heir = False
         self.is_early = False  # the turn that it is starting
+        self.has_terms = False  # of the last turn that it joined
         self._rank = -1  # among the heirs of the last terms that it heard
         self.is_new = True  # it has heard no terms since its boot
         self._mote = mote
         self._on_due = on_due
-        self._due_s = self._delay_s = 0
+        self.due_s = self._delay_s = 0
         self._soonest_s = 0  # before which no sound clock starts the next turn
         self.is_sudden = False  # this turn came before then
         self._is_timely = False  # or it came since, and is the next that the mote expected
@@ -77,44 +78,48 @@ class Timetable:
 
     def start(self) -> None:
         """It knows of no turn. If others do, they answer its wave with theirs."""
-        self._due_s = self._mote.now_s() + (_HELLOS_S if self._mote.radio.says_hellos else _DISCOVERY_S)
+        self.due_s = self._mote.now_s() + (_HELLOS_S if self._mote.radio.says_hellos else _DISCOVERY_S)
         self.is_early = False
         self._mote.timers.cancel(self._start_early)
-        self._wait(self._election_s())
+        self._wait(self.election_s())
 
     def hint(self) -> tuple[int, ...]:
-        return self.turn, self._due_s, self._delay_s
+        return self.turn, self.due_s, self._delay_s
 
     def resume(self, hint: tuple[int, ...]) -> None:
         """After a short outage. The time that it gives is no surer than a neighbour's word."""
         mote = self._mote
         self.turn, due_s, delay_s = max(hint[0], 0), hint[1], max(hint[2], 0)
         if due_s + delay_s < mote.now_s():  # it may have died of starting that turn, and would again
-            due_s, delay_s = mote.now_s() + mote.period_s, HEIRS * mote.crossing_s + self._election_s()
-        self._due_s = min(max(due_s, mote.now_s()), mote.now_s() + mote.period_s)
+            due_s, delay_s = mote.now_s() + mote.period_s, HEIRS * mote.crossing_s + self.election_s()
+        self.due_s = min(max(due_s, mote.now_s()), mote.now_s() + mote.period_s)
         self.is_heir = self.turn > 0 and delay_s < HEIRS * mote.crossing_s  # others wait longer
         self._wait(min(delay_s, (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s))
 
     def due_in_s(self) -> int:
-        return max(self._due_s - self._mote.now_s(), 0)
+        return max(self.due_s - self._mote.now_s(), 0)
 
     def follow(self, wave: Wave) -> None:
         mote = self._mote
         if wave.turn != self.turn:
             self.callers.note_turn(mote.now_s())
-            self._is_overdue = mote.now_s() > self._due_s + mote.period_s // 2
-            self.is_sudden = mote.now_s() < self._soonest_s
+            self._is_overdue = mote.now_s() > self.due_s + mote.period_s // 2
+            soonest_s = (
+                mote.pace.joined_s + mote.crossing_s // 4 if wave.forecast.is_asked else self._soonest_s
+            )
+            self.is_sudden, self.has_terms = mote.now_s() < soonest_s, False
+            mote.pace.note_turn(mote.now_s(), wave.turn == self.turn + 1)
             self._is_timely = wave.turn == self.turn + 1 and not self.is_sudden
         self.turn, self.forecast, self.is_heir = wave.turn, wave.forecast, False
-        self._due_s = mote.now_s() + min(wave.due_in_s, mote.period_s)
-        self._soonest_s = self._due_s - mote.sooner_s - mote.crossing_s
-        self._wait(HEIRS * mote.crossing_s + self._election_s())
+        self.due_s = mote.now_s() + min(wave.due_in_s, mote.period_s)
+        self._soonest_s = self.due_s - mote.sooner_s - mote.crossing_s
+        self._wait(HEIRS * mote.crossing_s + self.election_s())
         self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
 
     def compare(self, turn: int, due_in_s: int) -> None:
         """With a neighbour's time for the turn after that. A call that was slow has told too late a one."""
         if turn == self.turn and 0 < due_in_s < self.due_in_s() - _LEAD_S:
-            self._due_s = self._mote.now_s() + due_in_s
+            self.due_s = self._mote.now_s() + due_in_s
             self._wait(self._delay_s)
 
     def _watch(self, wave: Wave, forecast: Forecast, rank: int) -> None:
@@ -154,22 +159,24 @@ class Timetable:
             mote.radio.layer.note_too_few()
         if wave.turn == self.turn:
             self.forecast, self.new_readings, was_fast = forecast, terms.earning, self._is_fast
+            self.has_terms = True
             if forecast.is_sudden:
                 self._is_fast |= self._is_timely
             elif forecast.reach >= mote.config.quorum:  # or its owner may be as fast, and have heard too few
                 self._is_fast &= self._is_overdue
             if not wave.is_closed:  # or it told the new time itself
-                self._due_s -= min(terms.sooner_s, mote.sooner_s if forecast.can_seal else mote.soonest_s)
-                self._soonest_s = min(self._soonest_s, self._due_s - mote.crossing_s)
+                most_s = mote.sooner_s if forecast.can_seal else mote.soonest_s
+                self.due_s -= min(terms.sooner_s, mote.period_s if forecast.period_s else most_s)
+                self._soonest_s = min(self._soonest_s, self.due_s - mote.crossing_s)
             self.is_heir = mote.config.mote in terms.heirs[:HEIRS]
             self._rank = terms.heirs.index(mote.config.mote) if self.is_heir else -1
             self._watch(wave, forecast, 0 if self._rank == 0 and terms.batches and wave.depth else -1)
             if self.is_heir:
                 self._wait(self._rank * mote.crossing_s)
             elif terms.sooner_s or self._is_fast or was_fast:
-                self._wait(HEIRS * mote.crossing_s + self._election_s())
+                self._wait(HEIRS * mote.crossing_s + self.election_s())
 
-    def _election_s(self) -> int:
+    def election_s(self) -> int:
         """So few are early that the first is mostly alone."""
         mote = self._mote
         share = 1 + log(1 - mote.rng.random()) / log(mote.config.deployed + 1)
@@ -206,11 +213,15 @@ class Timetable:
             self._is_fast = False
             self._start_early()
 
+    def may_ask(self) -> bool:
+        """Whether it may start a turn that is not due. It must trust its clock, and have had company."""
+        return self.turn > 0 and self.forecast.reach > 1 and not self._is_fast
+
     def take_answer(self, is_due: bool) -> None:
         self._nays, self._unanswered = self._nays + (-1 if is_due else 1), 0
         if not (is_due or self._is_fast) and self._is_timely:  # unasked, so its own turn was sudden
             self._is_fast, self.is_heir = True, False
-            self._wait(HEIRS * self._mote.crossing_s + self._election_s())
+            self._wait(HEIRS * self._mote.crossing_s + self.election_s())
 
     def candidacy(self, forecast: Forecast) -> list[int]:
         """As a report has it. A mote that cannot trust its roster or its clock does not stand."""

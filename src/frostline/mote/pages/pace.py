@@ -1,0 +1,101 @@
+"""How soon one turn may follow another, and the period that the load calls for.
+
+A mesh that is offered far more than its k closes a page whenever the usual page's readings have gathered.
+A reading then costs the same frames and flash as at the usual rate, and only waits less. The period shrinks
+at once, and grows back by half in each turn. journal/rounds-follow-the-load.md has the reasons.
+"""
+
+from typing import TYPE_CHECKING, Final
+
+from frostline.formats.limits import HOUR_S
+
+if TYPE_CHECKING:
+    from frostline.formats.waves import Forecast
+    from frostline.mote.rounds import RoundParts
+
+USUAL_PERCENT: Final = 85  # of a page, so that chance seldom overfills one
+_SUSTAINED_CROSSINGS: Final = 2  # between turns on average, so that their calls take a third of a budget
+_BURST_TURNS: Final = 3  # that may come sooner than that
+_HEAVY_PERCENT: Final = 200  # of k, above which the period shrinks
+_STILL_HEAVY_PERCENT: Final = 150  # of k, above which a period that has shrunk stays short
+_CHANCE_READINGS: Final = 8  # by which a small survey's turn may exceed that by chance
+_SPREAD_MINUTES: Final = 2  # between the quartiles of the readings' ages. Less is loggers that read at once
+
+
+class Load:
+    """What a leader has found in its turn."""
+
+    def __init__(self, readings: int, ages: list[int], urgent: int, is_strained: bool) -> None:
+        self.readings = readings  # that the whole mesh has accepted since the last turn
+        self.ages = ages  # of the page's fresh readings, in minutes
+        self.urgent = urgent  # readings in the page
+        self.is_strained = is_strained  # some relay is short of frames
+
+
+class Pace:
+    """Every mote counts the turns that it joins, so all agree on this without any message.
+
+    `usual_s` is the survey's period, `hurried_s` the one that clears a backlog, and `crossing_s` the time
+    that a flood may take. A page has `page_readings` at most.
+    """
+
+    def __init__(
+        self, parts: "RoundParts", usual_s: int, hurried_s: int, crossing_s: int, page_readings: int
+    ) -> None:
+        self.joined_s = -1  # when the mote joined the last turn, or -1 if it has joined none in this boot
+        self._elapsed_s = 0  # from the turn before that one, or 0 if the mote does not know
+        self._paid_s = 0  # when the turns so far would have ended, at the shortest period
+        self._shortest_s = min(_SUSTAINED_CROSSINGS * crossing_s, usual_s)
+        self._usual_s = usual_s
+        self._hurried_s = hurried_s
+        self._crossing_s = crossing_s
+        self._page_readings = page_readings
+        self._readings_per_hour = parts.config.readings_per_hour
+        self._store = parts.state.store
+
+    def note_turn(self, now_s: int, is_next: bool) -> None:
+        """The mote joins a new turn, which `is_next` unless the mote has missed some."""
+        self._elapsed_s = (now_s - self.joined_s) * (is_next and self.joined_s >= 0)
+        self.joined_s = now_s
+        owed_s = min(max(self._paid_s - now_s, 0), _BURST_TURNS * self._shortest_s)
+        self._paid_s = now_s + owed_s + self._shortest_s
+
+    def earliest_s(self, forecast: "Forecast") -> int:
+        """When a source may start a turn that is not due."""
+        gap_s = self._shortest_s if forecast.period_s else self._crossing_s // 2
+        gap_s = self._hurried_s if forecast.is_strained else gap_s
+        return max(self.joined_s + gap_s, self._paid_s - _BURST_TURNS * self._shortest_s)
+
+    def has_spare_flash(self) -> bool:
+        """Beyond the window's room, which no extra turn may take."""
+        return self._store.spare_bytes() > self._store.room.hour_bytes
+
+    def longest_s(self, last: "Forecast") -> int:
+        """The period that a wave announces, after a turn with that forecast. Its terms may shorten it."""
+        if not (last.period_s and self.has_spare_flash()):
+            return self._usual_s
+        return min(max(3 * last.period_s // 2, self._shortest_s), self._usual_s)
+
+    def period_s(self, last: "Forecast", load: Load) -> int:
+        """The period that this load calls for, after a turn with that forecast."""
+        # A reading counts as new in the first wave that it is offered to, which may have been a rival's.
+        new = max(load.readings, len([age for age in load.ages if 60 * age <= self._elapsed_s]))
+        if load.urgent > (not last.period_s) and not load.is_strained:
+            wanted_s = self._shortest_s
+        elif self._is_heavy(new, sorted(load.ages) or [0], bool(last.period_s)):
+            readings = self._readings_per_hour * self._usual_s // HOUR_S
+            if load.is_strained:  # full pages take the fewest frames
+                readings = max(readings, self._page_readings * USUAL_PERCENT // 100)
+            wanted_s = max(readings * self._elapsed_s // new, self._shortest_s)
+        else:
+            return self._usual_s
+        return wanted_s if self.has_spare_flash() else self._usual_s
+
+    def _is_heavy(self, new: int, ages: list[int], was_heavy: bool) -> bool:
+        if not self._elapsed_s:
+            return False
+        usual = self._readings_per_hour * self._elapsed_s  # times the seconds of an hour
+        if was_heavy:
+            return 100 * new * HOUR_S > _STILL_HEAVY_PERCENT * usual
+        is_lasting = ages[3 * len(ages) // 4] - ages[len(ages) // 4] >= _SPREAD_MINUTES
+        return is_lasting and 100 * (new - _CHANCE_READINGS) * HOUR_S > _HEAVY_PERCENT * usual
