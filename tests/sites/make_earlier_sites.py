@@ -14,7 +14,6 @@ from functools import partial
 from pathlib import Path
 
 import pytest
-
 from tests.sites.camp import ONE, Camp, iso, table
 
 SWAP = f'{ONE}logger = "old"\nuntil = {iso(24)}\n[[borehole.deployment]]\nmote = 0\ndepths_m = [0, 0.5, 2]\n'

@@ -13,8 +13,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
-
 from tests.drone.archives import close_early
+
 from tests.support.commands import frostline
 from tests.support.desk import Desk
 

@@ -14,8 +14,8 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
-
 from tests.drone.teams import Teams
+
 from tests.support.statements import Killed, killed_at_commit
 
 with TemporaryDirectory() as scratch, pytest.MonkeyPatch.context() as patch:
