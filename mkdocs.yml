@@ -42,6 +42,7 @@ nav:
       - docs/loggers.md
       - docs/drone.md
       - docs/archive.md
+      - docs/gateway.md
       - docs/data.md
       - docs/upgrading.md
       - docs/simulate.md

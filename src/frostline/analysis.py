@@ -17,8 +17,9 @@ from typing import TYPE_CHECKING, Any, NamedTuple, get_args
 import numpy as np
 
 from frostline.assessment.whole_periods import are_whole
-from frostline.drone.archive import Archive, HourVerdict, Readings, open_archive
+from frostline.drone.archive import Archive, HourVerdict, Readings
 from frostline.drone.archive.sources import HourDoubts, accounts_of, doubts_by_hour, source_lines
+from frostline.drone.archive.with_office import open_with_office
 from frostline.drone.coverage import name_spans
 from frostline.drone.decode import HourSummary, Recovered
 from frostline.drone.verdicts import Verdict
@@ -110,7 +111,7 @@ class SurveyData:
         site_of: Callable[[Archive, Callable[[str], None]], Site | None] = lambda *_: None,
         survey: Survey | None = None,
     ) -> None:
-        with open_archive(path, survey=survey) as archive, archive.snapshot():
+        with open_with_office(path, survey=survey) as archive, archive.snapshot():
             was_a_copy = archive.tables.is_a_copy
             self._metadata = given.or_else(archive.start(), archive.depths_m())
             site = site_of(archive, lambda line: warnings.warn(line, SurveyWarning, stacklevel=5))

@@ -3,8 +3,9 @@
 Every view takes its answers from here: the live page, the metrics, both reports, `status` and `fly`.
 They choose how to show an answer, and work nothing out for themselves.
 
-- `watcher.py` reads what is on disk, and makes a `View` (`view.py`). That joins up to three sources of news:
-  the archive (`archive_view.py`), a site file (`site_view.py`) and the testbed's record (`mesh_view.py`).
+- `watcher.py` reads what is on disk, and makes a `View` (`view.py`). That joins up to four sources of news:
+  the archive (`archive_view.py`), the office (`office_view.py`), a site file (`site_view.py`) and the
+  testbed's record (`mesh_view.py`).
 - `losses.py` says which readings are missing, and `stations.py` which records each borehole lacks.
 - `risks.py` says whether all is well. Its answer is "unknown" once the latest news is old.
 

@@ -119,6 +119,11 @@ class ArchiveView:
         self.unlinked = {mote for mote in measured - linked if self.motes[mote].state not in _UNHEARD}
 
     @property
+    def found_gone(self) -> dict[int, float]:
+        """The motes that flights have found silent, or have retired, each with the last flight's hour."""
+        return {row.mote: self.hour for row in self.motes if row.state in _UNHEARD}
+
+    @property
     def is_sure_since_first_met(self) -> bool:
         """Whether a quorum lacked nothing since then. They are `behind` for a window all the same."""
         return any(0 < cover.since_s <= self.chain.unwatched_s for cover in self.chain.covers[-1:])

@@ -10,8 +10,11 @@ from frostline.assessment.view import View
 from frostline.assessment.wording import counted, some_of
 from frostline.drone.coverage import name_spans
 from frostline.formats.dates import minute_of
+from frostline.office.alarms import name_motes
+from frostline.office.core import region_motes
 from frostline.sites.gaps import Gap, may_lack_more
 
+_LOSSES_MAX = 4  # that are told, of the times at which motes fell silent
 MADE_GOOD = (
     "Even so, no borehole or sensor of the site file has a gap on {motes}. Rows that were submitted again are"
     " home under other numbers."
@@ -41,7 +44,8 @@ class Answer(NamedTuple):
 
 def answer_of(view: View) -> Answer:
     outlook = outlook_of(view)
-    risks = [*_of_the_mesh(view, outlook), *_of_the_sources(view, outlook), *_of_the_site(view)]
+    risks = [*_of_the_silent(view), *_of_the_mesh(view, outlook), *_of_the_office(view)]
+    risks += [*_of_the_sources(view, outlook), *_of_the_site(view)]
     if view.archive and view.archive.was_first_flight_late:
         why = "It came over a window after hour 0, so the motes may have erased their oldest readings."
         risks.append(Risk("late_first_flight", "The first flight was late", [why]))
@@ -49,11 +53,17 @@ def answer_of(view: View) -> Answer:
     if risks:
         return Answer("trouble", risks[0].headline, risks, notes)
     if view.known_at is None:
-        return Answer("unknown", "Not known until a flight", risks, notes)
+        return Answer("unknown", f"Not known until a flight{' or a round' * bool(view.office)}", risks, notes)
     if outlook.unopened:
         return Answer("unknown", "Not all was looked at", risks, notes)
     if view.mesh:
         return Answer("fine", "No sign of trouble", risks, notes)
+    if view.office and view.office.heard and view.office.unknown and not view.are_visits_current:
+        return Answer(
+            "unknown", f"Nothing is known of {counted(len(view.office.unknown), 'mote')}", risks, notes
+        )
+    if view.is_current and view.has_sealing_stopped is None:
+        return Answer("unknown", "It is not known whether the mesh seals", risks, notes)
     then = (
         f"{view.calendar.date(view.known_at)} UTC"
         if view.calendar.start
@@ -77,8 +87,9 @@ def _of_the_mesh(view: View, outlook: Outlook) -> Iterator[Risk]:
         yield Risk("overdue", "Readings may be erased", [why], [alarm])
     if view.stoppage:
         cause = ". ".join(view.stoppage)
-        details = [f"Sealing {'is' if mesh else 'may be'} held up. {cause}"]
-        headline = "Sealing has stopped" if mesh else "Sealing may have stopped"
+        is_sure = mesh or view.is_sealing_by_the_office is False
+        details = [f"Sealing {'is' if is_sure else 'may be'} held up. {cause}"]
+        headline = "Sealing has stopped" if is_sure else "Sealing may have stopped"
         if mesh and mesh.split:
             headline, details = "The mesh is split", [*details, f"There is {mesh.split}."]
         yield Risk("not_sealing", headline, details, [f"NOT SEALING: {cause}"])
@@ -120,6 +131,70 @@ def _of_the_mesh(view: View, outlook: Outlook) -> Iterator[Risk]:
         yield Risk("few_sound", "No mote to spare", [why])
     elif outlook.has_too_few_sound:
         yield Risk("few_sound", "Too few motes are sound", [_unsound(outlook)])
+
+
+def _of_the_silent(view: View) -> Iterator[Risk]:
+    """Motes that fell together are one sentence. A few are a risk, and a region is an alarm."""
+    if not (office := view.office):
+        return
+    for kind, losses, words in (
+        ("silent", office.silent, "silent"),
+        ("out_of_reach", office.lost, "silent or out of the gateways' reach"),
+    ):
+        if count := sum(len(one.motes) for one in losses):
+            lines = [
+                f"{counted(len(motes), 'mote')}, {_last_heard(view, at)}: {name_motes(motes, view.geography)}"
+                for motes, at in sorted(losses, key=lambda one: -len(one.motes))[:_LOSSES_MAX]
+            ]
+            if others := len(losses) - len(lines):
+                lines.append(f"Others fell at {counted(others, 'more time')}")
+            is_a_region = count >= region_motes(len(office.states))
+            alarms = [f"{kind.replace('_', ' ').upper()}: {line}" for line in lines if is_a_region]
+            headline = f"{counted(count, 'mote')} {'are' if count > 1 else 'is'} {words}"
+            yield Risk(kind, headline, [f"{line}." for line in lines], alarms)
+
+
+def _last_heard(view: View, hour: float | None) -> str:
+    return "never heard" if hour is None else f"last heard at {view.calendar.when(hour)}"
+
+
+def _of_the_office(view: View) -> Iterator[Risk]:
+    if not (office := view.office) or not office.gateways:
+        return
+    label = view.geography.label
+
+    def risk(kind: str, headline: str, label: str, lines: list[str]) -> list[Risk]:
+        details = [f"{line[0].upper()}{line[1:]}." for line in lines]
+        return [Risk(kind, headline, details, [f"{label}: {line}" for line in lines])] if lines else []
+
+    if not office.is_running:
+        since = "" if office.saved_at is None else f" since {view.calendar.when(office.saved_at)}"
+        why = f"the office has saved nothing{since}, so it has stopped or its disk is full"
+        yield from risk("office_stopped", "The office is not running", "OFFICE STOPPED", [why])
+    unheard = [
+        f"gateway {label(one.mote)} was {_last_heard(view, one.called_at)}"
+        for one in office.gateways
+        if not one.is_heard and one.called_at is not None
+    ]
+    yield from risk("gateway_unheard", f"{counted(len(unheard), 'gateway')} not heard", "NOT HEARD", unheard)
+    full = [
+        f"the disk of gateway {label(one.mote)} is full, so new readings must wait for a flight"
+        for one in office.gateways
+        if one.is_disk_full
+    ]
+    yield from risk("gateway_full", "A gateway's disk is full", "DISK FULL", full)
+    held_up = [
+        f"{one.name} has {counted(one.waiting, 'message')} waiting: {one.trouble}"
+        for one in office.publishing
+        if one.trouble and one.waiting
+    ]
+    yield from risk("not_publishing", "Publishing is held up", "NOT PUBLISHING", held_up)
+    if false := [one.mote for one in office.gateways if one.false_batches]:
+        why = (
+            f"Gateway {name_motes(false, view.geography)} has sent false readings, which were dropped. It or"
+            " another mote may be captured. Once that is settled, withdraw the gateway and admit it anew."
+        )
+        yield Risk("false_readings", "False readings have come", [why])
 
 
 def _of_the_sources(view: View, outlook: Outlook) -> Iterator[Risk]:
@@ -216,9 +291,13 @@ def _notes(view: View, outlook: Outlook) -> Iterator[str]:
         unsealed = f", of which {outlook.unsealed:,} can be lost with one mote until sealed"
         how = unsealed if outlook.unsealed else "" if view.losses else ", all sealed"
         yield f"Still on the motes: {counted(outlook.on_the_motes, 'reading')}{how}."
+    elif not view.mesh and view.office and view.office.heard:
+        yield "New readings come through the gateways. Only a flight can show that none is lacking."
     elif not view.mesh:
         since = "the start" if view.known_at is None else view.calendar.when(view.known_at)
         yield f"All that was measured since {since} is only on the motes, and cannot be seen from here."
+    if view.office and (new := [one.mote for one in view.office.gateways if one.called_at is None]):
+        yield f"Gateway {name_motes(new, view.geography)} is admitted, and has never called."
     is_a_risk = outlook.lacks_a_quorum or outlook.has_too_few_sound
     if outlook.spare:
         when = "are sound" if view.mesh else "were sound when last heard"

@@ -6,7 +6,8 @@ from pathlib import Path
 
 from frostline.assessment.profiles import ShownReading
 from frostline.assessment.stations import StationStatus
-from frostline.drone.archive import Readings, open_archive
+from frostline.drone.archive import Readings
+from frostline.drone.archive.with_office import open_with_office
 from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.formats.limits import HOUR_S
 from frostline.sites import records, tables
@@ -67,6 +68,6 @@ class SiteView:
         if self._archive is None:
             yield Holdings(lambda _: Readings(), (), {}, 0, SurveyMetadata())
             return
-        with open_archive(self._archive) as archive, archive.snapshot():
+        with open_with_office(self._archive) as archive, archive.snapshot():
             archive.check({mote for one in stations for mote in one.motes})  # before their accounts are read
             yield Holdings.of(archive, self._metadata.or_else(archive.start(), archive.depths_m()))

@@ -12,17 +12,17 @@ from frostline.sites import tables
 from frostline.sites.gaps import LATE, Gap, UnplacedGap, may_lack_more
 from frostline.sites.history import History, Holdings
 from frostline.sites.series import Flag, has_a_slot
-from frostline.sites.stations import Station
+from frostline.sites.stations import Channel, Station
 
 _NOTHING_LOST = "flagged", "not_deployed"  # the records of such a gap came home, or were never measured
 
 
 class LatestValues(NamedTuple):
-    """The good values in the latest record of a borehole's logger, with the site file's corrections."""
+    """The good values in the latest record of a logger, with the site file's corrections."""
 
     mote: int
     time_s: int  # since 1970
-    by_depth: dict[float, float]
+    by_channel: dict[Channel, float]
 
 
 class StationStatus(NamedTuple):
@@ -53,7 +53,7 @@ class StationStatus(NamedTuple):
         ]
         row = dict(zip(tables.STATIONS.split(","), tables.station_row(history), strict=True))
         has_stopped = bool(flown) and _has_stopped(history.gaps, holdings, flown_s)
-        latest = _latest_values(history) if station.kind == "borehole" else []
+        latest = _latest_values(history)
         return cls(station, row, history.gaps, lacking, has_stopped, is_empty, latest)
 
     @property
@@ -136,4 +136,4 @@ def _latest_values(history: History) -> list[LatestValues]:
             by_depth = {depth: value for depth, value in values if value == value and depth not in skipped}
             found.append(LatestValues(one.mote, time_s, by_depth))
             given |= by_depth.keys()
-    return [one for one in found if one.by_depth]
+    return [one for one in found if one.by_channel]

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 from frostline.assessment.archive_view import ArchiveView
 from frostline.assessment.losses import Loss, losses_in
 from frostline.assessment.motes import Defect, MoteFigures, Thresholds, mote_figures
+from frostline.assessment.office_view import OfficeFile, OfficeView
 from frostline.assessment.profiles import ShownReading, latest_of, shown_readings
 from frostline.assessment.site_view import SiteView
 from frostline.assessment.states import Fate, FateCount, Waiting, tally
@@ -30,6 +31,10 @@ if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
 NOT_FETCHED: Literal["not fetched"] = "not fetched"  # later than the archive's last take-off
 EARLY = "before the first flight"
 _NEWS_LASTS_HOURS = 1.5  # a healthy mesh seals within this time, so older news says nothing of the present
+_NO_ROUND_SEALS = (
+    "The rounds that the gateways hear do not seal",
+    "If many motes are silent, fly a roll call over the whole basin to write the dead off.",
+)
 _STEPS = 744  # a month of single hours, and about as many for all the time before
 _JUDGEMENT = attrgetter(
     "verdict", "is_early", "complete_until", "refusing_sources", "silent_sources", "lacking_sources"
@@ -76,6 +81,19 @@ class Temperatures(NamedTuple):
     age_s: float | None
 
 
+class NewestValues(NamedTuple):
+    """The latest values of one mote or station, of any kind."""
+
+    mote: int
+    station: str  # empty unless the values are of a site file's series
+    age_s: float | None
+    values: dict[str, float]  # by a depth such as "0.5 m", or by a field's name
+    units: dict[str, str]
+
+    def as_text(self) -> dict[str, str]:
+        return {f"{name}:": f"{value:.10g} {self.units[name]}".strip() for name, value in self.values.items()}
+
+
 class View:
     """A run has a `mesh`, and a survey that has been flown has an `archive`. `hour` is the present."""
 
@@ -88,6 +106,7 @@ class View:
         metadata: SurveyMetadata,
         thresholds: Thresholds,
         site: SiteView | str | None = None,
+        office: OfficeFile | None = None,
     ) -> None:
         self.version = secrets.token_hex(8)
         self.mesh = mesh
@@ -98,6 +117,10 @@ class View:
         self.name = survey.name if survey else archive.name if archive else ""
         self.hour = max(hour, mesh.record.hours if mesh else 0, archive.hour if archive else 0)
         self.survey = survey
+        self.office = None
+        if office and survey:  # an archive alone does not know what time it is
+            accounted, unused = (archive.found_gone, archive.unused) if archive else ({}, set[int]())
+            self.office = OfficeView(office, survey, self.hour, accounted, unused)
         self.metadata = metadata.or_else(archive.start, archive.depths_m) if archive else metadata
         self.calendar = self.metadata.calendar
         self.places_m: Sequence[Point | None] = []
@@ -114,13 +137,31 @@ class View:
     @property
     def known_at(self) -> float | None:
         """The hour of the latest news of the motes, or None if there is none. Nothing later is known."""
+        hours = self.visited_at, self.office.known_at if self.office else None
+        return max((hour for hour in hours if hour is not None), default=None)
+
+    @property
+    def visited_at(self) -> float | None:
+        """Likewise of their batteries, links and pending readings, of which no gateway tells."""
         return self.hour if self.mesh else self.archive.known_at if self.archive else None
 
     @property
     def is_current(self) -> bool:
         """Whether that news speaks for the present. An archive alone does not know what time it is."""
-        knows_the_time = bool(self.mesh or self.survey)
-        return knows_the_time and self.known_at is not None and self.hour <= self.known_at + _NEWS_LASTS_HOURS
+        return self.are_visits_current or bool(self.office and self.office.heard)
+
+    @property
+    def are_visits_current(self) -> bool:
+        knows_the_time, at = bool(self.mesh or self.survey), self.visited_at
+        return knows_the_time and at is not None and self.hour <= at + _NEWS_LASTS_HOURS
+
+    @property
+    def is_sealing_by_the_office(self) -> bool | None:
+        """None unless the office knows, and its news is later than the last flight's."""
+        office, visited_at = self.office, self.visited_at
+        if not office or office.known_at is None or (visited_at is not None and office.known_at < visited_at):
+            return None
+        return office.is_sealing
 
     @cached_property
     def losses(self) -> list[Loss]:
@@ -218,7 +259,8 @@ class View:
         """A site file's boreholes have their corrected series. Any other mote has its latest profile."""
         now, found = self.calendar.time_of(self.hour), dict[tuple[int, str], Temperatures]()
         for name, status in self.stations.items():
-            for mote, time_s, by_depth in status.latest:  # two loggers on one mote have the older one's age
+            latest = status.latest if status.station.kind == "borehole" else ()
+            for mote, time_s, by_depth in latest:  # two loggers on one mote have the older one's age
                 newer = found[mote, name].by_depth if (mote, name) in found else {}
                 age_s = max(now.timestamp() - time_s, 0) if now else None
                 found[mote, name] = Temperatures(mote, name, newer | by_depth, age_s)
@@ -229,6 +271,27 @@ class View:
                 by_depth = {depth_m: value for depth_m, value in values if value is not None}
                 found[mote, ""] = Temperatures(mote, "", by_depth, self.age_s(reading))
         return list(found.values())
+
+    @cached_property
+    def sensor_values(self) -> list[NewestValues]:
+        """Of the site file's sensors that are no boreholes."""
+        now, found = self.calendar.time_of(self.hour), dict[tuple[int, str], NewestValues]()
+        for name, status in self.stations.items():
+            for mote, time_s, values in status.latest if status.station.kind == "sensor" else ():
+                values = (found[mote, name].values if (mote, name) in found else {}) | values
+                units = {field: status.station.fields[field].unit for field in values}
+                age_s = max(now.timestamp() - time_s, 0) if now else None
+                found[mote, name] = NewestValues(mote, name, age_s, values, units)
+        return list(found.values())
+
+    @cached_property
+    def newest_values(self) -> list[NewestValues]:
+        """The youngest first."""
+        found = list(self.sensor_values)
+        for mote, borehole, by_depth, age_s in self.temperatures:
+            values = {f"{depth_m:g} m": value for depth_m, value in by_depth.items()}
+            found.append(NewestValues(mote, borehole, age_s, values, dict.fromkeys(values, "°C")))
+        return sorted(found, key=lambda one: inf if one.age_s is None else one.age_s)
 
     @cached_property
     def placed(self) -> list[MoteFigures]:
@@ -259,14 +322,18 @@ class View:
         """What holds up the whole mesh, and its cure. No reading need be waiting yet."""
         if self.mesh:
             return self.mesh.stoppage.value if self.mesh.stoppage else None
+        if (is_sealing := self.is_sealing_by_the_office) is not None:
+            return None if is_sealing else _NO_ROUND_SEALS
         return self.archive.stoppage(self.survey) if self.archive and self.survey else None
 
     @property
     def has_sealing_stopped(self) -> bool | None:
         """None if that is not known. A stoppage stands until news ends it, but good news grows old."""
+        if not self.mesh and self.is_sealing_by_the_office:
+            return False
         if self.stoppage or (self.archive and not self.mesh and self.archive.stalled):
             return True
-        return False if self.is_current else None
+        return False if self.are_visits_current else None
 
     @property
     def hours_to_fly(self) -> float | None:

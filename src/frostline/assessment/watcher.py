@@ -2,17 +2,21 @@
 
 import logging
 import threading
+import time
 from contextlib import nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 from frostline.assessment.archive_view import ArchiveView
 from frostline.assessment.motes import USUAL, Thresholds
+from frostline.assessment.office_view import OfficeFile
 from frostline.assessment.profiles import MoteReadings, mote_readings
 from frostline.assessment.site_view import SiteView
 from frostline.assessment.view import View
 from frostline.device.clock import SurveyClock
-from frostline.drone.archive import Readings, open_archive
+from frostline.drone.archive import Readings
+from frostline.drone.archive.office_file import office_file_of
+from frostline.drone.archive.with_office import open_with_office
 from frostline.drone.whereabouts import archive_at
 from frostline.errors import UserError
 from frostline.exports.metadata import SurveyMetadata
@@ -32,6 +36,9 @@ if TYPE_CHECKING:  # they need the testbed, which is loaded only for a run's fol
     from frostline.audit.record import Record
 
 _CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
+# An office may add readings every second. If reading them all takes longer than the first of these, it
+# is done again only after so many times as long. The office's other news is never held back.
+_QUICK_READ_S, _READS_APART = 1.0, 4
 
 _Stamp = tuple[tuple[int, int] | None, ...]
 
@@ -74,6 +81,8 @@ class Watcher:
         self._needs_archive = True  # it was named, or has been seen, so its absence is not "no flight yet"
         self._archived: set[str] = set()
         self.has_met_damage = False
+        self._office: OfficeFile | None = None
+        self._read_again_s = 0.0  # by `time.monotonic`: when the office's new readings may next be read
         self._view: View | None = None
         self._site: SiteView | str | None = None  # or why its file cannot be read
 
@@ -81,8 +90,12 @@ class Watcher:
         """The same object for as long as nothing changes. After a failure the next call tries again."""
         with self._lock:
             self._update_survey()
+            self._update_office()
+            began_s = time.monotonic()
             self._update_archive()
             self._update_site()
+            if (took_s := time.monotonic() - began_s) > _QUICK_READ_S:
+                self._read_again_s = time.monotonic() + _READS_APART * took_s
             hour, phase = self._clock()
             run = self._sources.run
             stamp = hour, phase, run and _stamp(run / EVENTS, run / MOTE_EVENTS)
@@ -115,7 +128,7 @@ class Watcher:
         offered = [pair for pair in view.mesh.ledger if pair[0].mote == mote] if view.mesh else []
         if view.archive is None:
             return mote_readings(Readings(), offered, view.metadata, {})
-        with open_archive(archive_at(self._sources.archive)) as archive, archive.snapshot():
+        with open_with_office(archive_at(self._sources.archive)) as archive, archive.snapshot():
             archived = archive.columns_of(mote)
             if archive.tables.is_a_copy and archive.damage() != view.archive.damage:  # in an old block
                 with self._lock:
@@ -143,16 +156,24 @@ class Watcher:
             self._stamps = {"survey": stamp}
             self._needs_archive = self._sources.archive != path
 
+    def _update_office(self) -> None:
+        path = office_file_of(archive_at(self._sources.archive))
+        if (stamp := _stamp(path, path.with_name(f"{path.name}-wal"))) != self._stamps.get("office"):
+            self._office, self._view = OfficeFile(path) if stamp[0] else None, None
+            self._stamps["office"] = stamp
+        if time.monotonic() >= self._read_again_s:
+            self._stamps["arrivals"] = self._office and self._office.readings
+
     def _update_archive(self) -> None:
         path = archive_at(self._sources.archive)
-        stamp = _stamp(path, path.with_name(f"{path.name}-wal"))
+        stamp = *_stamp(path, path.with_name(f"{path.name}-wal")), self._stamps.get("arrivals")
         if stamp == self._stamps.get("archive"):
             return
         self._archive, self._archived, self._view = None, set(), None
         self._stamps.pop("archive", None)
         if stamp[0] or self._needs_archive:
             self._needs_archive |= not self._sources.run  # a run's own flights tell of its gaps
-            with open_archive(path) as archive, archive.snapshot():
+            with open_with_office(path) as archive, archive.snapshot():
                 if self._survey and not archive.is_of(self._survey):
                     raise UserError(f"{path} belongs to another survey; move it away, or give --archive")
                 if self.has_met_damage:
@@ -184,7 +205,7 @@ class Watcher:
     def _kept_site(self, path: Path) -> Site | None:
         """The newest version that was kept of a site file which is now lost."""
         source, tell = self._sources.survey or self._sources.archive, logging.getLogger("frostline").warning
-        with open_archive(path) if self._archive else nullcontext() as archive:
+        with open_with_office(path) if self._archive else nullcontext() as archive:
             return site_at(None, source, path, archive, lambda line: tell("frostline: %s", line))
 
     def _clock(self) -> tuple[float, "Phase"]:
@@ -213,7 +234,16 @@ class Watcher:
         return self._view_with(hour, mesh)
 
     def _view_with(self, hour: float, mesh: "MeshView | None") -> View:
-        return View(hour, self._survey, mesh, self._archive, self._declared(), self._thresholds, self._site)
+        return View(
+            hour,
+            self._survey,
+            mesh,
+            self._archive,
+            self._declared(),
+            self._thresholds,
+            self._site,
+            self._office,
+        )
 
     def _unopened(self, record: "Record") -> list[float]:
         """The hours of a scenario's flights that the archive lacks. Only `fly` puts them there."""

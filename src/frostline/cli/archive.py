@@ -13,6 +13,7 @@ from frostline.drone.archive import ARCHIVE, Archive, open_archive
 from frostline.drone.archive.checking import check_archive
 from frostline.drone.archive.file import awaits_upgrade, mend, sole_flight
 from frostline.drone.archive.images import LOG, beside, is_blank
+from frostline.drone.archive.office_file import office_file_of
 from frostline.drone.coverage import id_ranges, name_spans
 from frostline.drone.merging.merge import Merged, merge_archives
 from frostline.drone.whereabouts import (
@@ -26,6 +27,7 @@ from frostline.errors import UserError, writing
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
+from frostline.office.store import check_office_file, merge_office_files
 
 _STILL_DAMAGED = (
     "DAMAGED: one of these archives was found damaged, and no other makes that good; merge a backup too, or"
@@ -67,6 +69,8 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
                 opened.require_of(survey)
             found, damage = check_archive(opened, survey, progress), opened.damage()
             gaps = list(_gap_lines(opened))
+    of_the_office = check_office_file(office_file_of(path), survey)
+    damage += of_the_office.faults
     faults = list(damage)
     if found.forged:
         faults.append(
@@ -78,6 +82,7 @@ def check(given: Path, is_mended: bool, as_json: bool) -> None:
     how = "by its checksums and its sources' MACs" if survey else "by its checksums"
     counts = f"{found.flights:,} flights, {found.readings:,} readings and {found.reports:,} health reports"
     lines = [f"{path}: {counts}", *(faults or [f"it is whole, {how}"]), *gaps]
+    lines += [f"{office_file_of(path)}: {of_the_office.readings:,} readings"] * bool(of_the_office.readings)
     if awaits_upgrade(path):
         lines.append(
             "it is of an earlier release, and may read slowly until a flight or --mend takes it over"
@@ -114,11 +119,16 @@ def merge(given: Path, others: tuple[Path, ...], out: Path | None, as_json: bool
         folder.mkdir(parents=True, exist_ok=True)
     with counting_bar("merging", "motes") as progress:
         merged = merge_archives(folder / ARCHIVE, others, survey, progress)
+    of_offices = merge_office_files(folder / ARCHIVE, others, survey)
     own = note_merge(survey_file.parent, survey, folder, others)
     with open_archive(folder / ARCHIVE) as opened:
         damage = opened.damage() or [_STILL_DAMAGED] * merged.is_still_damaged
         lines = [*_merge_lines(merged, opened, survey), *damage, *_gap_lines(opened)]
         facts = merged._asdict() | merged.orders._asdict() | {"gaps": opened.gaps(), "damage": damage}
+    if of_offices:
+        lines.append(
+            f"{office_file_of(folder / ARCHIVE)}: gained {of_offices:,} readings that came by gateways"
+        )
     if own:
         lines.append(f"the survey's archive stays the one in {own}; if that is lost, fly with --out {folder}")
     rosters = merged.orders.rosters

@@ -9,6 +9,7 @@ from frostline.atomic_write import require_replaceable
 from frostline.cli.flight_report import VISITS_CSV
 from frostline.cli.next_route import NEXT_CSV, NEXT_DIGESTS, NEXT_MISSIONS, require_own_next_route
 from frostline.drone.archive import ARCHIVE, Archive, open_archive
+from frostline.drone.archive.office_file import office_file_of
 from frostline.drone.whereabouts import NOTE, note_folder
 from frostline.errors import UserError, writing
 from frostline.formats.survey import Survey
@@ -29,7 +30,8 @@ def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
         with open_archive(folder / ARCHIVE) as archive:
             if not survey or not archive.is_of(survey):
                 raise UserError(f"{archive.path} belongs to another survey; move it, or choose another --out")
-        of_sqlite = (ARCHIVE + suffix for suffix in ("-wal", "-shm", "-journal", ""))
+        files = office_file_of(folder / ARCHIVE).name, ARCHIVE
+        of_sqlite = (name + suffix for name in files for suffix in ("-wal", "-shm", "-journal", ""))
         for name in NEXT_CSV, *NEXT_MISSIONS, NEXT_DIGESTS, VISITS_CSV, *of_sqlite:
             (folder / name).unlink(missing_ok=True)
         with suppress(OSError):  # it has other files too

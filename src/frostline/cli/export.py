@@ -19,7 +19,8 @@ from frostline.cli.options import (
     start_option,
 )
 from frostline.cli.progress import status_line
-from frostline.drone.archive import Archive, open_archive
+from frostline.drone.archive import Archive
+from frostline.drone.archive.with_office import open_with_office
 from frostline.drone.coverage import name_spans
 from frostline.drone.whereabouts import archive_at, survey_at
 from frostline.errors import UserError
@@ -105,7 +106,7 @@ def export(
     if outline and origin is not None:
         raise UserError("--origin and --outline both say where the basin is; give one")
     path, of_the_file = archive_at(source), list[str]()
-    with open_archive(path, survey=survey_at(source)) as archive, status_line() as say:
+    with open_with_office(path, survey=survey_at(source)) as archive, status_line() as say:
         site = site_at(site_file, source, path, archive, of_the_file.append)
         if gtnp and not site:
             raise UserError("--gtnp writes a site file's boreholes; give --site too")

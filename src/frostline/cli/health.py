@@ -12,8 +12,9 @@ from frostline.cli.options import (
     json_option,
     print_result,
 )
-from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, open_archive
+from frostline.drone.archive import GOOD_LINK_PERCENT, Archive
 from frostline.drone.archive.sources import Account, accounts_of, source_lines
+from frostline.drone.archive.with_office import open_with_office
 from frostline.drone.whereabouts import archive_at
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
@@ -32,7 +33,7 @@ def health(path: Path, as_json: bool) -> None:
     Example:
       frostline health drone/archive.sqlite
     """
-    with open_archive(path) as archive, archive.snapshot():
+    with open_with_office(path) as archive, archive.snapshot():
         accounts = accounts_of(archive)
         motes = list(_last_health(archive, accounts))
         calendar = Calendar(archive.start())

@@ -51,6 +51,7 @@ def print_status(
     as_json: bool,
     due: "NextFlight | None" = None,
     risks: "Sequence[Risk]" = (),
+    of_the_office: "tuple[dict[str, Any], Sequence[str]]" = ({}, ()),
 ) -> None:
     calendar = Calendar.of(mesh.survey())
     if status.running:
@@ -74,8 +75,12 @@ def print_status(
     facts = asdict(status) | ({"next_flight": due._asdict(), "risks": headlines} if due else {})
     said = [f"{label}: {text}" for label, text in lines.items() if text]
     print_result(
-        facts,
-        [*said, *(line for risk in risks if risk.kind != "damaged" for line in risk.describe())],
+        facts | of_the_office[0],
+        [
+            *said,
+            *of_the_office[1],
+            *(line for risk in risks if risk.kind != "damaged" for line in risk.describe()),
+        ],
         as_json,
     )
 
@@ -166,17 +171,19 @@ def up(
 
 def show_mesh_status(run: Path, look: "Callable[[], View]", as_json: bool) -> None:
     from frostline.assessment.risks import answer_of
+    from frostline.watch.office_status import office_facts, office_lines
 
     mesh = LiveMesh(run)
     found = mesh.status()
-    due, risks = None, []
+    due, risks, of_the_office = None, [], (dict[str, Any](), list[str]())
     try:
         view = look()
         due, risks = view.next_flight, answer_of(view).risks
+        of_the_office = office_facts(view), list(office_lines(view))
         for line in view.archive.damage if view.archive else ():
             click.echo(line, err=True)
     finally:  # the rest holds even if the archive is out of reach
-        print_status(mesh, found, as_json, due, risks)
+        print_status(mesh, found, as_json, due, risks, of_the_office)
     if not found.running:
         sys.exit(DOWN)
 

@@ -16,7 +16,7 @@ _SURVEY_SECTIONS = {
     "Deploy a survey": {"survey": "survey"}
     | dict.fromkeys(["provision", "mote"], "device")
     | {"site": "site", "sensor": "sensor"},
-    "Bring the readings home": {"fly": "drone", "export": "export", "archive": "archive"},
+    "Bring the readings home": {"fly": "drone", "office": "office", "export": "export", "archive": "archive"},
     "See how a survey is doing": {"status": "status", "watch": "watch"}
     | {"health": "health", "report": "status"},
 }

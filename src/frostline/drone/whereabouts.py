@@ -16,6 +16,7 @@ from frostline.atomic_write import atomic_writes
 from frostline.drone.archive import ARCHIVE, open_archive
 from frostline.drone.archive.file import seems_flown
 from frostline.drone.archive.images import stamp_of
+from frostline.drone.archive.office_file import office_file_of
 from frostline.drone.archive.record import fingerprint_of
 from frostline.drone.archive.same_flights import flight_rows
 from frostline.errors import UserError
@@ -89,6 +90,11 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
         return out
     if noted[-1:] == [out.resolve()]:
         raise _out_of_reach(home, out)
+    own = home / DRONE_FOLDER
+    if office_file_of(own / ARCHIVE).exists() and out.resolve() != own.resolve():
+        raise UserError(
+            f"the office keeps its readings in {own}; leave --out out, or first move that folder there"
+        )
     # A testbed has a record of rosters of its own.
     if survey.start_unix_s is not None and (noted or _has_flights(home / DRONE_FOLDER, survey)):
         raise UserError(

@@ -73,6 +73,7 @@ class Drafts:
         self._options = digest_of(version("frostline"), _LAYOUT, metadata, chosen, archive.flash_bytes())
         self._is_of_all_times, self._is_of_everything = chosen[:2] == EVERYTHING[:2], chosen == EVERYTHING
         self._has_only_grown = self.earlier.lineage == archive.lineage(self.earlier.flights)
+        self._has_only_grown &= archive.has_office_extent(self.earlier.office)
         self._require_no_loss()
         self._do_heads_hold = (
             self._has_only_grown and self._is_of_all_times and 0 < self.earlier.head_s <= self.head_s
@@ -131,10 +132,11 @@ class Drafts:
             for name, made in self._made.items()
         }
         lineage, past = self._archive.lineage(len(flights)), self._past(self.head_s)
+        office = self._archive.office_extent()
         with writing(note := self.folder / NOTE):
             self.draft_unchecked(note).write_bytes(
                 msgspec.json.encode(
-                    Note(len(flights), lineage, files, (), self.head_s, past, self._is_of_everything)
+                    Note(len(flights), lineage, files, (), self.head_s, past, self._is_of_everything, office)
                 )
             )
         self._drop_if_alike(note)

@@ -63,6 +63,7 @@ class Note(NamedTuple):
     head_s: float = 0  # no head goes further
     past: str = ""  # a digest of all that heads rest on
     is_of_everything: bool = False  # then its readings.csv lists all that its series rest on
+    office: tuple[int, ...] = ()  # how far the office's readings went
 
     @classmethod
     def of(cls, folder: Path) -> "Note":

@@ -89,7 +89,8 @@ def write_exports(
         had_reports = bool(reporting or archive.damage())  # which may have taken them all
         if has_accounts := had_reports or any(one.proved or one.holes for one in accounts.values()):
             write_missing(accounts, metadata, files.draft("missing.csv"))
-        for name, made_of in ("readings", source), ("health", source), ("hours", archive.tables.head().total):
+        state = archive.tables.head().total, archive.office_extent()
+        for name, made_of in ("readings", source), ("health", source), ("hours", state):
             if parquet and (table := files.places.get(folder / f"{name}.csv")):
                 say(f"writing {name}.parquet")
                 files.renew(f"{name}.parquet", made_of, partial(convert, table))

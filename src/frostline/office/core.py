@@ -11,7 +11,7 @@ from math import inf
 from typing import Literal, NamedTuple
 
 import numpy as np
-from msgspec import Struct, field
+from msgspec import Struct, field, msgpack
 from numpy.typing import NDArray
 
 from frostline.errors import Malformed
@@ -26,6 +26,7 @@ from frostline.office.presence import REGION_MOTES, Mask, State, Witness
 UNHEARD_AFTER_S = 2 * HEARTBEAT_S + 300  # so that one call which fails raises no alarm
 # Each false batch is a guess at a MAC, and is slow to check. A captured mote's radio carries about so many.
 FALSE_BATCHES_PER_HOUR = 200
+_SET_BACK_S = 300  # a smaller step of the office's clock only delays an alarm
 _DISKS_KEPT = 16  # of a gateway
 
 
@@ -130,6 +131,7 @@ class Office:
         """The quick half of `take`."""
         heartbeat, events = checked.upload.heartbeat, []
         self._require_new(heartbeat)
+        self._follow_clock(now_s)
         first = Gateway(now_s, Heartbeat(heartbeat.gateway, heartbeat.disk, 0))
         known = self.memory.gateways.setdefault(heartbeat.gateway, first)
         if heartbeat.is_disk_full and not known.heartbeat.is_disk_full:
@@ -148,7 +150,7 @@ class Office:
     def tick(self, now_s: float) -> Outcome:
         """Conclude anew, as of this time."""
         memory, motes = self.memory, self.survey.motes
-        memory.at_s = now_s
+        self._follow_clock(now_s)
         events = list(self._events_of_gateways(now_s))
         current = [one.witness for one in memory.gateways.values() if one.is_heard]
         others = [one.witness for one in memory.gateways.values() if not one.is_heard]
@@ -170,6 +172,14 @@ class Office:
     def forget(self, gateway: int) -> None:
         """Drop all that a gateway has said of the motes, since its credential is withdrawn."""
         self.memory.gateways.pop(gateway, None)
+
+    def _follow_clock(self, now_s: float) -> None:
+        """News that a fast clock has dated would stay fresh, so it is dropped when the clock is set back."""
+        if now_s < self.memory.at_s - _SET_BACK_S:
+            self._forgiven_s.clear()
+            for known in self.memory.gateways.values():
+                known.called_s, known.witness = min(known.called_s, now_s), Witness()
+        self.memory.at_s = now_s
 
     def _require_new(self, heartbeat: Heartbeat) -> None:
         known = self.memory.gateways.get(heartbeat.gateway)
@@ -214,6 +224,10 @@ class Office:
                 events.append(Event(kind, now_s, tuple(ids), None if is_over or last_s == -inf else last_s))
         memory.named = ((is_named | is_silent | is_cut_off) & ~is_heard).tobytes()
         return events
+
+
+def copy_of(memory: Memory) -> Memory:
+    return msgpack.decode(msgpack.encode(memory), type=Memory)
 
 
 def region_motes(motes: int) -> int:

@@ -118,6 +118,7 @@ def states(
     for witness in current:
         heard_s, company = witness.arrays(motes)
         is_its_own = heard_s >= last_s - _WITNESS_WITHIN_S
+        is_its_own[survey.deployed :] &= ~is_new[survey.deployed :]  # which may be spares
         is_watched |= is_its_own & ~is_new
         company[is_new] = survey.deployed // survey.stripes
         for one in (one for one in witness.rounds if one.heard):

@@ -120,6 +120,11 @@ def join(payloads: Sequence[bytes]) -> Records:
     )
 
 
+def is_of_one_record(payload: bytes, other: bytes) -> bool:
+    """Of two parts that have one layout."""
+    return all(payload[field] == other[field] for field in (slice(_TIME.start, _NUMBER), _OF_THE_WHOLE))
+
+
 def _whole(parts: dict[bytes, bytes], key: bytes) -> bytes | None:
     try:
         body = b"".join([parts[key + number.to_bytes()] for number in range(key[4] + 1)]).rstrip(b"\0")

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from frostline.assessment.motes import Defect, MoteFigures
 from frostline.assessment.view import View
 from frostline.report.basin_map import Style
-from frostline.report.charts import GREY, ORANGE, PALE, PURPLE, RED
+from frostline.report.charts import BLUE, GREY, ORANGE, PALE, PURPLE, RED
 from frostline.report.states import STATES, VISIT_STYLES, style_of_visit
 from frostline.watch.figures import FROZEN_TO_THAWED, GROUND, INK, Figure, as_text, figure_of
 
@@ -30,6 +30,7 @@ _COLOUR_BAR = {
 }
 _FINE = Style("fine", PALE, "speck")
 _NO_FIGURE = Style("no figure", PALE, "ring")
+_BY_THE_OFFICE = Style("heard", BLUE, "dot"), Style("unknown", GREY, "ring"), Style("silent", RED, "cross")
 _DEFECTS = (
     Style(Defect.DESTROYED.value, "#4a5563", "cross"),
     Style(Defect.DRAINED.value, RED, "cross"),
@@ -42,7 +43,8 @@ _DEFECTS = (
 
 def layers_of(view: View) -> list[str]:
     """Those that this view has the figures for. The page opens on the first."""
-    sources = {"State": view.mesh, "Drone": view.archive, "Temperature": view.metadata.probe}
+    sources: dict[str, object] = {"State": view.mesh, "Office": view.office, "Drone": view.archive}
+    sources |= {"Temperature": view.metadata.probe}
     return [*(layer for layer, source in sources.items() if source), "Battery", "Replace"]
 
 
@@ -52,6 +54,9 @@ def map_figure(view: View, layer: str, depth: int, selected: int | None) -> Figu
         return None
     if layer == "State":
         traces = _classes(view, STATES, lambda mote: mote.state)
+    elif layer == "Office":
+        states = dict(enumerate(view.office.states if view.office else ()))
+        traces = _classes(view, _BY_THE_OFFICE, lambda mote: states.get(mote.mote, "unknown"))
     elif layer == "Drone":
         traces = _classes(
             view, VISIT_STYLES, lambda mote: style_of_visit(mote.visit, mote.is_newly_met).label

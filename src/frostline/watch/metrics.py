@@ -10,6 +10,7 @@ from prometheus_client.registry import Collector
 
 from frostline.assessment.archive_view import CAUSES, ArchiveView
 from frostline.assessment.motes import Defect
+from frostline.assessment.office_view import OfficeView
 from frostline.assessment.risks import answer_of
 from frostline.assessment.rounds import RoundOutcome
 from frostline.assessment.states import Cause, Whereabouts
@@ -42,7 +43,9 @@ class _ViewCollector(Collector):
         yield from _of_each_mote(view)
         if view.metadata.probe or view.site:
             yield from _of_each_probe(view)
-        if view.known_at is not None:
+        if view.office:
+            yield from _of_the_office(view, view.office)
+        if view.visited_at is not None:
             yield from _of_the_losses(view)
         if view.mesh:
             yield from _of_the_mesh(view.mesh)
@@ -76,7 +79,7 @@ def _of_any(view: View) -> Iterator[Metric]:
         return
     causes = [cause.value[0] for cause in Cause] if view.mesh else CAUSES
     pending = {line.cause: line.readings for line in view.waiting}
-    known = causes if view.is_current or not view.survey else pending  # old news cannot say that none wait
+    known = causes if view.are_visits_current or not view.survey else pending  # old news shows no 0
     yield _counts("pending_readings", "Readings that await a seal.", "cause", known, pending)
     defects = {defect.value: count for defect, count in view.defects.items()}
     reasons = [defect.value for defect in Defect]
@@ -156,6 +159,50 @@ def _of_each_probe(view: View) -> Iterator[Metric]:
         for depth_m, value in by_depth.items():
             temperatures.add_metric([*whose, f"{depth_m:g}"], value)
     yield from (temperatures, ages)
+    values = GaugeMetricFamily(
+        "frostline_sensor_value",
+        "The latest values of other sensors.",
+        labels=[*_MOTE_LABELS, "field", "unit"],
+    )
+    ages = GaugeMetricFamily("frostline_sensor_age_seconds", "The time since then.", labels=_MOTE_LABELS)
+    for one in view.sensor_values:
+        if one.age_s is not None:
+            ages.add_metric([str(one.mote), one.station], one.age_s)
+        for field, value in one.values.items():
+            values.add_metric([str(one.mote), one.station, field, one.units[field]], value)
+    yield from (values, ages) if view.sensor_values else ()
+
+
+def _of_the_office(view: View, office: OfficeView) -> Iterator[Metric]:
+    def by_mote(name: str, meaning: str, values: Iterable[tuple[int, float | None]]) -> Metric:
+        family = GaugeMetricFamily(f"frostline_{name}", meaning, labels=_MOTE_LABELS)
+        for mote, value in values:
+            if value is not None:
+                family.add_metric(_labels_of(view, mote), value)
+        return family
+
+    def age_s(hour: float | None) -> float | None:
+        return None if hour is None else max(view.hour - hour, 0) * HOUR_S
+
+    yield _gauge("office_running", "1 while the office saves its news.", office.is_running)
+    silent = sum(len(one.motes) for one in office.silent)
+    states = {"heard": len(office.heard), "silent": silent, "unknown": len(office.unknown)}
+    yield _counts("office_motes", "Motes, as the gateways' rounds show them.", "state", states, states)
+    ages_s = ((mote, age_s(at)) for mote, at in enumerate(office.heard_at))
+    yield by_mote("mote_heard_age_seconds", "The time since a gateway's round had the mote.", ages_s)
+    known = ((mote, state == "silent") for mote, state in enumerate(office.states) if state != "unknown")
+    yield by_mote("mote_silent", "1 if the mote is silent, and 0 if it is heard. Left out if unknown.", known)
+    gateways = office.gateways
+    heard = ((one.mote, one.is_heard) for one in gateways)
+    yield by_mote("gateway_heard", "1 while the gateway calls the office.", heard)
+    ages_s = ((one.mote, age_s(one.called_at)) for one in gateways)
+    yield by_mote("gateway_call_age_seconds", "The time since its last call.", ages_s)
+    waiting = ((one.mote, one.waiting_bytes) for one in gateways if one.is_heard)
+    yield by_mote("gateway_waiting_bytes", "What it has yet to send.", waiting)
+    behind = {one.name: one.waiting for one in office.publishing}
+    yield _counts(
+        "unpublished", "Readings and events that a destination lacks.", "destination", behind, behind
+    )
 
 
 def _labels_of(view: View, mote: int) -> list[str]:

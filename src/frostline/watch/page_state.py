@@ -12,6 +12,7 @@ from frostline.assessment.risks import answer_of
 from frostline.assessment.view import View
 from frostline.assessment.watcher import Watcher
 from frostline.exports.boreholes import name_flags
+from frostline.office.alarms import describe
 from frostline.watch import figures
 from frostline.watch.map_figure import layers_of, map_figure
 from frostline.watch.site_panels import site_state, station_named
@@ -62,6 +63,8 @@ def page_state(
         "colours": figures.VERDICT_COLOURS,
     }
     panels: Any = templates.get_template("panels.html").make_module(context)
+    office: Any = templates.get_template("office.html").make_module({"view": view, "describe": describe})
+    of_the_office = {"office": str(office.office_panel()).strip()}
     of_site, station = site_state(view, templates, chosen, mote if chosen.get("mote") else None)
     return {
         "version": view.version,
@@ -72,7 +75,9 @@ def page_state(
         "mote": mote,
         "ids": {key: ",".join(map(str, motes)) for key, motes in addressed.items() if None not in motes},
         "place": None if mote is None else view.places_m[mote],
-        "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS} | of_site,
+        "panels": {name: str(getattr(panels, f"{name}_panel")()) for name in _PANELS}
+        | of_site
+        | of_the_office,
         "figures": {
             "map": the_map,
             "station": station,

@@ -10,6 +10,7 @@ from frostline.assessment.view import View
 from frostline.assessment.wording import counted
 from frostline.formats.survey import HOUR_S
 from frostline.report.page import write_page
+from frostline.watch.office_status import office_facts, office_lines
 
 _NAMED_MAX = 8
 
@@ -31,7 +32,7 @@ def status_facts(view: View) -> dict[str, Any]:
         "risks": {risk.kind: risk.headline for risk in answer_of(view).risks},
         "troubles": list(troubles(view)),
         "remarks": list(remarks(view)),
-    }
+    } | office_facts(view)
 
 
 def status_lines(view: View) -> list[str]:
@@ -53,8 +54,13 @@ def overview(view: View) -> Iterator[str]:
             yield f"at risk: {answer.headline}"
         yield f"hours: {_tally(Counter(hour.label for hour in view.hours))}"
         yield f"motes, as last heard: {_tally(archive.visits)}"
+    elif view.office:
+        yield f"{view.name} at {when(view.hour)}: {counted(view.archived, 'reading')}, and no flight yet"
+        if not (answer := answer_of(view)).risks:
+            yield f"at risk: {answer.headline}"
     else:
         yield f"{view.name} at {when(view.hour)}: no flight yet, so nothing is known of its motes"
+    yield from office_lines(view)
     if view.next_flight:
         yield f"next flight: {'now, since nothing seals' if view.stoppage else view.next_flight.describe()}"
 

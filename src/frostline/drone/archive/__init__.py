@@ -6,7 +6,8 @@ pages still short of rank), and the drone's record of rosters. It holds no key. 
 `tables` checks what is read, `series` and `blocks` hold the bulk, and `summaries` is its index. `Archive` is
 built up from `record`, `queries` and `updates`. `file` opens it, and has `salvage` or `earlier` read one that
 is damaged or old. They and a merge make a new one through `building`. `sources` accounts for each mote's
-readings, with `placing` and `refused`.
+readings, with `placing` and `refused`. `with_office` adds the readings that came through gateways, from
+`office_file`.
 """
 
 from frostline.drone.archive.file import open_archive, open_for_flight

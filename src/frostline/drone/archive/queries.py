@@ -122,10 +122,13 @@ class Queries(Record):
     def stretches(self) -> list[tuple[float, float]]:
         """They cut all time at whole hours, so that the readings of each fit in memory."""
         cuts_s, count = [-inf], 0
-        for hour, readings in self._ask("hours", "hour, readings", "ORDER BY hour"):
+        for hour, readings in sorted(self._stored_by_hour().items()):
             if (count := count + readings) > _READINGS_AT_ONCE:
                 cuts_s, count = [*cuts_s, hour * HOUR_S], readings
         return list(pairwise([*cuts_s, inf]))
+
+    def _stored_by_hour(self) -> Counter[int]:
+        return Counter(dict(self._ask("hours", "hour, readings")))
 
     def _dated(self, stored: Sequence[Sequence[Any]]) -> Readings:
         """Of one mote. A reading's row keeps the time that was signed."""
@@ -174,6 +177,14 @@ class Queries(Record):
         redated = sum(self._redated_sum(mote, summaries[mote], until_s) for mote in summaries.keys() & motes)
         stamped = self._ask("hours", "checksum", "WHERE hour < ? ORDER BY hour", until_s / HOUR_S)
         return checksum("hours", [stamped, redated & SUM_MASK, self.undated_flights()])
+
+    def office_extent(self) -> tuple[int, ...]:
+        """How far the office's readings go, if they are included (with_office.py)."""
+        return ()
+
+    def has_office_extent(self, extent: Sequence[int]) -> bool:
+        """Whether it still has all the office's readings that it had when it gave that extent."""
+        return not extent
 
     def _redated_sum(self, mote: int, summary: Summary, until_s: float) -> int:
         if not summary.redated_s or summary.redated_s[1] < until_s:
@@ -358,9 +369,8 @@ class Queries(Record):
         """From the survey's start to the last take-off."""
         return self.every_hour()[: len(self.chain().hours)]
 
-    @remembered()
-    def every_hour(self) -> list[HourSummary]:
-        """With the later ones from which a long flight has brought readings. The next flight judges those."""
+    def counts_by_hour(self) -> dict[int, list[int]]:
+        """How many readings each hour has by their true times, and how many of those are pending."""
         counts = {hour: counts for hour, *counts in self._ask("hours", "hour, readings, pending")}
         for mote in (mote for mote, one in self.summaries().items() if one.moved):
             for hour, moved in self.summaries()[mote].moved:
@@ -369,6 +379,12 @@ class Queries(Record):
                 if one.is_corrected and one.state == "pending":
                     counts[int(one.stamp_s // HOUR_S)][1] -= 1
                     counts[int(one.at_s // HOUR_S)][1] += 1
+        return counts
+
+    @remembered()
+    def every_hour(self) -> list[HourSummary]:
+        """With the later ones from which a long flight has brought readings. The next flight judges those."""
+        counts = self.counts_by_hour()
         verdicts: list[Verdict] = [one.verdict for one in self.judged()]
         # A clock that runs ahead stamps hours that have yet to begin.
         heard_s = self._last_heard_s()

@@ -108,9 +108,7 @@ class Archive(Queries):
             self.settle()
         self._run("DELETE FROM branches")  # it goes on from them all
         began_s = at_s
-        self._declare("survey", [(survey.name, fingerprint_of(survey))])
-        self._declare("start", [] if survey.hour_0_unix_s is None else [(survey.hour_0_unix_s,)])
-        self._declare("depths", zip(survey.depths_m))
+        self.declare(survey)
         self.place_motes(places_m or [None] * survey.motes)
         self._flight, last_s = self._run("SELECT count(*), coalesce(max(at_s), 0) FROM flights").fetchone()
         if is_provisional:
@@ -299,6 +297,11 @@ class Archive(Queries):
     def place_motes(self, places_m: Sequence[Point | None]) -> None:
         rows = ((mote, *(place or (None, None))) for mote, place in enumerate(places_m))
         self.tables.connection.executemany(_PLACE_MOTE, rows)
+
+    def declare(self, survey: Survey) -> None:
+        self._declare("survey", [(survey.name, fingerprint_of(survey))])
+        self._declare("start", [] if survey.hour_0_unix_s is None else [(survey.hour_0_unix_s,)])
+        self._declare("depths", zip(survey.depths_m))
 
     def _declare(self, table: str, rows: Iterable[Sequence[Any]]) -> None:
         """What the survey says of itself is kept as it was first told, or told again after damage."""

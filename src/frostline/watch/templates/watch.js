@@ -136,6 +136,7 @@ async function show(state) {
   await draw(element("hours-figure"), state.figures.hours, 1);
   const hasMouse = matchMedia("(pointer: fine)").matches;
   element("comparison").hidden = !state.compares_motes;
+  element("office").hidden = !state.panels.office;
   element("site").hidden = !state.panels.site;
   await drawStation(state.figures.station, hasMouse ? "zoom" : Boolean(chosen.get("times")) && "pan");
   await draw(element("temperatures-figure"), state.figures.temperatures, `mote ${state.mote}`, hasMouse && "zoom");

@@ -1,0 +1,143 @@
+"""What the office knows between flights: of each mote, of the gateways, and of its own publishing."""
+
+from collections.abc import Container
+from contextlib import closing
+from math import inf
+from pathlib import Path
+from typing import NamedTuple
+
+from frostline.drone.archive.office_file import open_to_read
+from frostline.drone.archive.tables import UNREADABLE
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.office import core
+from frostline.office.alarms import Event
+from frostline.office.presence import State
+from frostline.office.service import SAVES_WITHIN_S
+from frostline.office.store import destinations_in, event_in, memory_in
+
+_EVENTS_SHOWN = 50
+_STOPPED_AFTER_S = 5 * SAVES_WITHIN_S
+_TOGETHER_S = 10 * 60  # motes whose last rounds are nearer than this fell together
+
+
+class GatewayNews(NamedTuple):
+    """One admitted gateway. Its figures are as of its last call."""
+
+    mote: int
+    called_at: float | None  # the survey hour of that call
+    is_heard: bool
+    waiting_bytes: int = 0
+    lost_batches: int = 0
+    is_disk_full: bool = False
+    false_batches: int = 0
+
+
+class Publishing(NamedTuple):
+    """One broker, database or webhook."""
+
+    name: str
+    trouble: str  # empty unless the last attempt failed
+    waiting: int  # readings and events
+
+
+class Loss(NamedTuple):
+    """Motes that were last heard at about one time."""
+
+    motes: list[int]
+    heard_at: float | None  # the survey hour
+
+
+class OfficeFile:
+    """The office's file at one instant, without its readings."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            with closing(open_to_read(path)) as file:
+                self.memory, self.admitted = memory_in(file)
+                newest = "SELECT number, record FROM events ORDER BY number DESC LIMIT ?"
+                events = file.execute(newest, (_EVENTS_SHOWN,)).fetchall()
+                (self.readings,) = file.execute("SELECT coalesce(max(number), 0) FROM readings").fetchone()
+                destinations = destinations_in(file)
+        except UNREADABLE as error:
+            raise UserError(
+                f"{path} cannot be read ({error}); restore a backup of it, or move it away"
+            ) from error
+        self.events: list[Event] = [
+            event for _, record in events if (event := event_in(record))
+        ]  # newest first
+        last = events[0][0] if events else 0
+        self.publishing = [
+            Publishing(
+                one.name,
+                one.trouble,
+                (0 if one.reading is None else self.readings - one.reading)
+                + (0 if one.event is None else last - one.event),
+            )
+            for one in destinations
+            if one.name
+        ]
+
+
+class OfficeView:
+    """The office's memory, brought up to this hour by its own rules. So an office that has stopped knows
+    ever less, and calls nothing well.
+
+    `accounted` are the motes that a flight has found silent or retired, by the hour of that flight.
+    """
+
+    def __init__(
+        self,
+        file: OfficeFile,
+        survey: Survey,
+        hour: float,
+        accounted: dict[int, float],
+        unused: Container[int],
+    ) -> None:
+        office, now_s = core.Office(survey, core.copy_of(file.memory)), max(hour * HOUR_S, file.memory.at_s)
+        office.tick(now_s)
+        memory = office.memory
+        self.events, self.publishing = file.events, file.publishing
+        self.saved_at = _hour_of(file.memory.at_s)
+        self.is_running = now_s - file.memory.at_s <= _STOPPED_AFTER_S
+        self.states = [State(one).name for one in memory.states]  # by mote, as is the next
+        self.heard_at = list(map(_hour_of, core.heard_s(memory, survey.motes).tolist()))
+        self.known_at = max((at for at in self.heard_at if at is not None), default=None)
+        self.is_sealing = False if memory.has_stopped_sealing else memory.is_sealing
+        self.sealed_at = None if (sealed_s := core.last_sealed_s(memory)) is None else sealed_s / HOUR_S
+        self.gateways = [_news_of(mote, memory.gateways.get(mote)) for mote in sorted(file.admitted)]
+        watched = [
+            mote
+            for mote, at in enumerate(self.heard_at)
+            if accounted.get(mote, -inf) <= (-inf if at is None else at)
+            and (at is not None or (mote < survey.deployed and mote not in unused))
+        ]
+        self.heard = [mote for mote in watched if self.states[mote] == "heard"]
+        self.silent = self._together([mote for mote in watched if self.states[mote] == "silent"])
+        unknown = [mote for mote in watched if self.states[mote] == "unknown"]
+        # These were silent or out of reach when last known. Of the others, only their gateway is not heard.
+        self.lost = self._together([mote for mote in unknown if memory.named[mote]])
+        self.unknown = unknown
+
+    def _together(self, motes: list[int]) -> list[Loss]:
+        """The latest first."""
+        losses: list[Loss] = []
+        for mote in sorted(motes, key=lambda mote: -(self.heard_at[mote] or -inf)):
+            at, last = self.heard_at[mote], losses[-1].heard_at if losses else None
+            is_near = at is not None and last is not None and (last - at) * HOUR_S <= _TOGETHER_S
+            if not (losses and (is_near or at == last)):
+                losses.append(Loss([], at))
+            losses[-1].motes.append(mote)
+        return [Loss(sorted(one.motes), one.heard_at) for one in losses]
+
+
+def _news_of(mote: int, known: core.Gateway | None) -> GatewayNews:
+    if known is None:
+        return GatewayNews(mote, None, False)
+    told = known.heartbeat
+    figures = told.waiting_bytes, told.lost_batches, bool(told.is_disk_full), known.false_batches
+    return GatewayNews(mote, known.called_s / HOUR_S, known.is_heard, *figures)
+
+
+def _hour_of(at_s: float) -> float | None:
+    return None if at_s == -inf else at_s / HOUR_S

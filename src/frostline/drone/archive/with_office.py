@@ -1,0 +1,272 @@
+"""The archive as its readers see it: what flights have brought, and what only the office has.
+
+A reading that both have is there once, as the drone has it. Any other counts as brought by the first flight
+that took off after it arrived, which may be yet to come. So the visits judge its time as they judge any
+reading that came through other motes. It is `pending`, since no gateway's word is evidence of a seal.
+
+Verdicts rest on the flights alone. A source's account is as of the last flight: it counts the office's
+readings up to then, and says nothing of the later ones, whose gaps may merely be on their way.
+"""
+
+import sqlite3
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
+from math import inf
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from frostline.drone.archive import series
+from frostline.drone.archive.file import open_archive
+from frostline.drone.archive.office_file import (
+    ARRIVALS,
+    OfficeHead,
+    checked_head,
+    is_sound,
+    office_file_of,
+    open_to_read,
+)
+from frostline.drone.archive.record import remembered
+from frostline.drone.archive.rows import HourVerdict, MoteRow, Readings
+from frostline.drone.archive.summaries import Basis, Summary
+from frostline.drone.archive.tables import UNREADABLE, Row, checksum
+from frostline.drone.archive.true_times import VISIT_S_MAX
+from frostline.drone.archive.updates import Archive
+from frostline.drone.decode import HourSummary
+from frostline.drone.verdicts import Verdict
+from frostline.errors import UserError
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.geo.geography import Geography
+from frostline.geo.places import Places
+
+
+@contextmanager
+def open_with_office(path: Path, survey: Survey | None = None) -> Iterator[Archive]:
+    """For reading. It is the plain archive if no office's file lies beside that."""
+    with open_archive(path, survey=survey) as flown, ExitStack() as stack:
+        if not (file := office_file_of(path)).exists():
+            yield flown
+            return
+        try:
+            office = stack.enter_context(closing(open_to_read(file)))
+            head = checked_head(file, office)
+        except UNREADABLE as error:
+            raise UserError(
+                f"{file} cannot be read ({error}); restore a backup of it, or move it away to go on with"
+                " what the flights have brought"
+            ) from error
+        if flown.tables.run("SELECT 1 FROM survey WHERE fingerprint != ?", (head.fingerprint,)).fetchone():
+            raise UserError(f"{file} is of another survey than {path.name}; move it away")
+        yield WithOffice(flown, office, head)
+
+
+class WithOffice(Archive):
+    """An archive and the office's file, for reading only. `flown` is the archive alone."""
+
+    def __init__(self, flown: Archive, office: sqlite3.Connection, head: OfficeHead) -> None:
+        super().__init__(flown.path, flown.tables)
+        self.flown, self.office, self._head = flown, office, head
+        self._unreadable: set[object] = set()  # the rows and the queries that have met damage
+
+    # What only the flights can say
+
+    def judged(self) -> list[HourVerdict]:
+        return self.flown.judged()
+
+    def closed_until_s(self, mote: int) -> float:
+        return self.flown.closed_until_s(mote)
+
+    def damage(self) -> list[str]:
+        self.summaries()
+        line = (
+            f"DAMAGED: some readings in {office_file_of(self.path)} cannot be read; merge a backup with"
+            " `frostline archive merge`, or fly at once: a flight fetches what the motes still hold"
+        )
+        return [*super().damage(), *[line] * bool(self._unreadable)]
+
+    # The layout, until a flight has brought it
+
+    @remembered()
+    def _layout(self) -> Places | None:
+        if self.flights() or not self._head.places:
+            return None
+        return msgspec.json.decode(self._head.places, type=Places)
+
+    def geography(self) -> Geography:
+        return layout.geography if (layout := self._layout()) else super().geography()
+
+    def _listed_motes(self) -> list[MoteRow]:
+        if not (layout := self._layout()):
+            return self.flown._listed_motes()
+        places_m = (place_m or (None, None) for place_m in layout.positions_m)
+        return [MoteRow(mote, x_m, y_m, "unvisited", None) for mote, (x_m, y_m) in enumerate(places_m)]
+
+    # Readings
+
+    def sources(self) -> list[int]:
+        return sorted(self.summaries())
+
+    def columns_of(self, mote: int, from_s: float = -inf, until_s: float = inf) -> Readings:
+        return _joined(super().columns_of(mote, from_s, until_s), self.added_to(int(mote), from_s, until_s))
+
+    def pending_or_since(self, mote: int, since_s: float) -> Readings:
+        """The office's readings are pending only for lack of news, so only those since that time count."""
+        found = super().pending_or_since(mote, since_s)
+        return found if since_s == inf else _joined(found, self.added_to(mote, since_s))
+
+    def added_to(self, mote: int, from_s: float = -inf, until_s: float = inf) -> Readings:
+        """The mote's readings of these times that only the office has, in order of time."""
+        stamps_s = (-inf, inf) if from_s <= self._errors_of(mote).moved_until_s else (from_s, until_s)
+        if not (rows := self.unflown_rows(mote, *stamps_s)):
+            return Readings()
+        ids, motes, ats_s, payloads, came_s, *_ = zip(*rows, strict=True)
+        take_offs_s = [flight.at_s for flight in self.flights()]
+        flights = [bisect_left(take_offs_s, one) for one in came_s]
+        dated = self._dated([ids, motes, ats_s, payloads, ["pending"] * len(ids), [""] * len(ids), flights])
+        if any(dated.between_s) or any(row[2] > row[4] + VISIT_S_MAX for row in rows):
+            dated = _bounded(dated, dict(zip(ids, came_s, strict=True)))
+        return dated.between(from_s, until_s)
+
+    def unflown_rows(self, mote: int, from_s: float = -inf, until_s: float = inf) -> list[Row]:
+        """The office's sound rows with these stamps that the archive lacks."""
+        where = "INDEXED BY readings_by_mark WHERE mote = ? AND mark < ? AND at_s BETWEEN ? AND ?"
+        mark, rows = self._sure_mark(), []
+        for row in self._ask_office(f"{ARRIVALS} {where}", mote, mark, from_s, until_s):
+            if is_sound(row):
+                rows.append(row)
+            else:
+                self._unreadable.add(row[-1])
+        if not rows or not self.tables.total("readings", mote):  # a source keeps some of its readings loose
+            return rows
+        stamps_s = [row[2] for row in rows]
+        flown = set(series.columns_of(self.tables, "readings", mote, min(stamps_s), max(stamps_s))[0])
+        if mark != self._sure_mark():  # so the archive has just proved damaged
+            return self.unflown_rows(mote, from_s, until_s)
+        return [row for row in rows if row[0] not in flown]
+
+    @remembered()
+    def _sure_mark(self) -> int:
+        """The readings with a lower mark may be lacking from the archive."""
+        head = self._head
+        is_index_true = head.flights <= len(self.flights()) and self.lineage(head.flights) == head.lineage
+        return head.mark + (not is_index_true)
+
+    def _ask_office(self, query: str, *values: object) -> list[Row]:
+        try:
+            return self.office.execute(query, values).fetchall()
+        except UNREADABLE:
+            self._unreadable.add((query, values[:1]))
+            return []
+
+    # What they add up to
+
+    def summaries(self) -> dict[int, Summary]:
+        return self._added()[0]
+
+    @remembered()
+    def _added(self) -> tuple[dict[int, Summary], Counter[int], dict[int, int]]:
+        """The summaries with the office's readings, the count of those by hour, and a digest by mote."""
+        summaries, hours, digests = dict(self.flown.summaries()), Counter[int](), {}
+        for mote in self._office_sources():
+            if (added := self.added_to(mote)).reading:
+                summaries[mote] = self._summary_with(mote, summaries.get(mote, Summary()), added)
+                hours.update(int(at_s // HOUR_S) for at_s in added.at_s)
+                digests[mote] = checksum("summaries", [added.reading, added.at_s, added.between_s])
+        return summaries, hours, digests
+
+    def _office_sources(self) -> Iterator[int]:
+        mote = -1
+        while found := self._ask_office("SELECT mote FROM readings WHERE mote > ? ORDER BY 1 LIMIT 1", mote):
+            if not isinstance(mote := found[0][0], int):
+                self._unreadable.add("sources")
+                return
+            yield mote
+
+    def _summary_with(self, mote: int, flown: Summary, added: Readings) -> Summary:
+        flights, landings_s = len(self.flights()), self.landings_s()
+        landed_s = max((at_s for at_s in landings_s.values() if at_s < inf), default=-inf)
+        are_earlier = [
+            by < flights or at_s <= landed_s for at_s, by in zip(added.at_s, added.flight, strict=True)
+        ]
+        earlier = added.at([place for place, is_earlier in enumerate(are_earlier) if is_earlier])
+        later = added.at([place for place, is_earlier in enumerate(are_earlier) if not is_earlier])
+        basis = Basis(self.window_s(), self.numbered_s(), landings_s, ())
+        summary = flown.after(earlier, (), basis) if earlier.reading else flown
+        if summary is None:  # its numbers fall among those that the summary has left out
+            every = _joined(self.flown.columns_of(mote), earlier)
+            anew = Summary().after(every, (), basis)
+            assert anew
+            summary = anew._replace(
+                reports=flown.reports, longest_s=flown.longest_s, discharge=flown.discharge
+            )
+        whole = summary.after(later, (), basis._replace(numbered_s=None))
+        assert whole
+        return whole
+
+    @remembered()
+    def every_hour(self) -> list[HourSummary]:
+        """The hours since the last flight are `unconfirmed`."""
+        flown, added = self.flown.every_hour(), self._added()[1]
+        verdicts: list[Verdict] = [one.verdict for one in flown]
+        # A clock that runs ahead stamps hours that have yet to begin.
+        came_s = self._ask_office("SELECT came_s FROM readings ORDER BY number DESC LIMIT 1")
+        last = max((hour for hour in added if came_s and hour * HOUR_S <= came_s[0][0]), default=-1)
+        while len(verdicts) <= last:
+            verdicts.append("unconfirmed")
+        counts = self.flown.counts_by_hour()
+        return [
+            HourSummary(hour, verdict, *(count + added[hour] for count in counts.get(hour, (0, 0))))
+            for hour, verdict in enumerate(verdicts)
+        ]
+
+    def _stored_by_hour(self) -> Counter[int]:
+        return super()._stored_by_hour() + self._added()[1]
+
+    # By which an export knows what has changed
+
+    def version_of(self, mote: int) -> object:
+        return super().version_of(mote), self._added()[2].get(mote)
+
+    def version_before(self, until_s: float, motes: Iterable[int]) -> int:
+        motes = list(motes)
+        some = (self.added_to(mote, until_s=until_s) for mote in motes if mote in self._added()[2])
+        added = [[one.reading, one.at_s, one.between_s] for one in some if one.reading]
+        return checksum("hours", [self.flown.version_before(until_s, motes), added])
+
+    def office_extent(self) -> tuple[int, ...]:
+        last = self._ask_office("SELECT number, checksum FROM readings ORDER BY number DESC LIMIT 1")
+        return (self._head.id, *last[0]) if last else ()
+
+    def has_office_extent(self, extent: Sequence[int]) -> bool:
+        if not extent:
+            return True
+        self.summaries()
+        last = self._ask_office("SELECT number, checksum FROM readings WHERE number = ?", extent[1])
+        return not self._unreadable and bool(last) and (self._head.id, *last[0]) == tuple(extent)
+
+
+def _joined(first: Readings, second: Readings) -> Readings:
+    """Both are of one mote, and in order of time."""
+    if not (first.reading and second.reading):
+        return first if first.reading else second
+    columns: list[Any] = [[*one, *other] for one, other in zip(first, second, strict=True)]
+    both = Readings._make(columns)
+    if first.at_s[-1] < second.at_s[0]:
+        return both
+    ids, ats_s = both.reading, both.at_s
+    return both.at(sorted(range(len(ids)), key=lambda place: (ats_s[place], len(ids[place]), ids[place])))
+
+
+def _bounded(dated: Readings, came_s: dict[str, float]) -> Readings:
+    """No reading was taken after it arrived. One that is stamped so shows a clock that is ahead."""
+    between_s = list(dated.between_s)
+    for place, (reading, at_s, bounds_s) in enumerate(zip(dated.reading, dated.at_s, between_s, strict=True)):
+        latest_s = max(came_s[reading], 0) + VISIT_S_MAX
+        if bounds_s and bounds_s[0] <= latest_s:
+            between_s[place] = bounds_s[0], min(bounds_s[1], latest_s)
+        elif bounds_s or at_s > latest_s:
+            between_s[place] = 0.0, latest_s
+    return dated._replace(between_s=between_s)

@@ -1,0 +1,99 @@
+"""Sends what the office has stored to one destination, in order, and notes how far that has acknowledged it.
+
+So nothing is dropped while a destination is down or when the office is killed, and the last few messages may
+come twice. Events go before any waiting values.
+"""
+
+import logging
+import sqlite3
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+from frostline.errors import UserError
+from frostline.office.alarms import Event
+from frostline.office.sinks import Message, Sink, Undelivered
+from frostline.office.store import Destination, Store
+from frostline.office.values import Notice, Reader
+
+_RETRY_S = 0.5, 30.0  # the first wait after a failure, and the longest
+_IDLE_S = 5.0  # between looks for readings that a merge has added
+
+_log = logging.getLogger("frostline.office")
+
+
+class Publisher:
+    """`run` it in a thread of its own, and set `news` whenever there may be something to send.
+
+    `reader` gives the present reader of records, and raises `UserError` while the site file cannot be read.
+    `plain` needs no site file, so that alarms never wait for one.
+    """
+
+    def __init__(
+        self,
+        sink: Sink,
+        store: Store,
+        done: Destination,
+        reader: Callable[[], Reader],
+        plain: Reader,
+        disk_alarm: Callable[[], Event | None],
+    ) -> None:
+        self.news = threading.Event()
+        self._sink, self._store, self._done = sink, store, done
+        self._reader, self._plain, self._disk_alarm = reader, plain, disk_alarm
+        self._disk_alarm_sent: Event | None = None
+
+    def run(self) -> None:
+        wait_s = _RETRY_S[0]
+        while True:
+            self.news.clear()
+            try:
+                if not self.step():
+                    self.news.wait(_IDLE_S)
+                wait_s = _RETRY_S[0]
+            except (Undelivered, UserError, sqlite3.Error) as error:
+                self._note(self._done._replace(trouble=str(error)))
+                self.news.wait(wait_s)
+                wait_s = min(2 * wait_s, _RETRY_S[1])
+
+    def step(self) -> bool:
+        """Send some of what waits. Return whether there was any."""
+        sink, done = self._sink, self._done._replace(trouble="")
+        if sink.takes_notices and (alarm := self._disk_alarm()) and alarm != self._disk_alarm_sent:
+            sink.send([self._notice_of(alarm)])
+            self._disk_alarm_sent = alarm
+        if done.event is not None and (events := self._store.events_after(done.event, sink.at_once)):
+            sink.send([self._notice_of(event) for _, event in events if event])
+            self._note(done._replace(event=events[-1][0]))
+            return True
+        if done.reading is not None and (arrivals := self._store.arrivals_after(done.reading, sink.at_once)):
+            reader, messages = self._reader(), list[Message]()
+            for number, one in arrivals:
+                parts = [one] if one else []
+                if one and (wanted := reader.other_parts(one)):
+                    parts = reader.completed_by(one, self._store.earlier_parts(number, one, wanted))
+                messages += [reader.values_of(parts)] if parts else []
+            sink.send(messages)
+            self._note(done._replace(reading=arrivals[-1][0]))
+            return True
+        self._note(done)
+        return False
+
+    def _notice_of(self, event: Event) -> Notice:
+        reader = self._plain
+        with suppress(UserError):
+            reader = self._reader()
+        one = self._store.arrival(event.motes[0], event.reading) if event.reading else None
+        is_whole = one and not reader.other_parts(one)
+        return reader.notice_of(event, reader.values_of([one]) if one and is_whole else None)
+
+    def _note(self, done: Destination) -> None:
+        if done.trouble != self._done.trouble:
+            words = (
+                f"cannot publish: {done.trouble}. The messages wait" if done.trouble else "publishing again"
+            )
+            _log.warning("%s: %s", done.name, words)
+        if done != self._done:
+            self._done = done
+            with suppress(sqlite3.OperationalError):  # the disk is full, which can only cause repeats
+                self._store.note_progress(done)

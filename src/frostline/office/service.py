@@ -1,0 +1,92 @@
+"""The office's core, joined to its file: an upload is acknowledged only once all that follows is on disk."""
+
+import logging
+import sqlite3
+import threading
+import time
+from collections.abc import Callable, Collection
+from math import inf
+
+from frostline.formats.survey import Survey
+from frostline.office.alarms import Event
+from frostline.office.core import Office, Outcome, copy_of
+from frostline.office.store import Store
+
+SAVES_WITHIN_S = 120  # even if nothing happens, by which a reader knows that the office is running
+_REAL_S_BETWEEN_SAVES = 0.25  # at least, if nothing happens. A rehearsal's clock may be very fast
+
+_log = logging.getLogger("frostline.office")
+
+
+class NotSaved(Exception):
+    """The office's disk has failed or is full, and nothing has changed."""
+
+
+class Service:
+    """Threads may share it. `on_news` is called after each save that has something to publish."""
+
+    def __init__(
+        self,
+        office: Office,
+        store: Store,
+        now_s: Callable[[], float],
+        admitted: Callable[[], Collection[int]],
+        on_news: Callable[[], None] = lambda: None,
+    ) -> None:
+        self.office = office
+        self.disk_alarm: Event | None = None  # while nothing can be saved. It is published from memory
+        self._store, self._now_s, self._admitted, self._on_news = store, now_s, admitted, on_news
+        self._lock = threading.Lock()
+        self._saved = copy_of(office.memory)
+        self._saved_real_s = -inf
+
+    def take(self, gateway: int, raw: bytes) -> int:
+        """Return how many of the upload's readings are new. Raises `Refused` or `NotSaved`."""
+        checked = self.office.check(gateway, raw, self._now_s())  # while others are being saved
+        with self._lock:
+            return self._save(self.office.accept(checked, self._now_s()), gateway)
+
+    def tick(self) -> None:
+        """Call it every few seconds."""
+        with self._lock:
+            if withdrawn := self.office.memory.gateways.keys() - self._admitted():
+                for gateway in withdrawn:
+                    self.office.forget(gateway)
+            outcome = self.office.tick(now_s := self._now_s())
+            is_due = abs(now_s - self._saved.at_s) >= SAVES_WITHIN_S / 2
+            is_due &= time.monotonic() - self._saved_real_s >= _REAL_S_BETWEEN_SAVES
+            if is_due or withdrawn or outcome.changes or outcome.events:
+                try:
+                    self._save(outcome)
+                except NotSaved:
+                    return  # it has been said, and the next tick concludes the same again
+
+    def use(self, survey: Survey) -> None:
+        """A later version of the survey's file, which may have more motes."""
+        with self._lock:
+            self.office.survey = survey
+
+    def stop(self) -> None:
+        """Wait for any save that is under way, and let no other begin."""
+        self._lock.acquire()
+
+    def _save(self, outcome: Outcome, gateway: int = -1) -> int:
+        try:
+            new = self._store.save(outcome, self.office.memory, self._admitted(), gateway)
+        except BaseException as error:
+            at_s, self.office.memory = self.office.memory.at_s, copy_of(self._saved)
+            if not isinstance(error, sqlite3.Error):
+                raise
+            why = f"cannot write {self._store.path}: {error}"
+            if not self.disk_alarm:
+                _log.error("DISK FULL: %s. The gateways keep their readings until there is room", why)
+                self.disk_alarm = Event("office_disk_full", at_s)
+                self._on_news()
+            raise NotSaved(why) from error
+        self._saved, self._saved_real_s = copy_of(self.office.memory), time.monotonic()
+        if self.disk_alarm and gateway >= 0:  # a tick may fit where no upload does
+            _log.warning("%s takes writes again", self._store.path)
+            self.disk_alarm = None
+        if new or outcome.events:
+            self._on_news()
+        return new

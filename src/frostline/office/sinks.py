@@ -1,0 +1,230 @@
+"""The destinations of the office's messages: an MQTT broker, InfluxDB, and a webhook.
+
+A sink's `send` returns only once the other end has acknowledged every message, and otherwise raises
+`Undelivered`. No sink queues anything: the office's file is the only queue (publisher.py).
+"""
+
+import logging
+import re
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+from hashlib import blake2b
+from http import HTTPStatus
+from urllib.parse import SplitResult, parse_qsl, quote, unquote, urlsplit
+
+import msgspec
+import requests
+from paho.mqtt import client as mqtt
+from paho.mqtt.enums import CallbackAPIVersion
+
+from frostline.errors import UserError
+from frostline.office.values import Notice, Values
+
+Message = Values | Notice
+
+_TIMEOUT_S = 20
+_POLL_S = 0.1
+_REASON_MAX = 200  # characters of another program's answer
+_NOT_IN_A_LEVEL = re.compile(r"[%+#/]|[^ -~]")
+
+_log = logging.getLogger("frostline.office")
+
+
+class Undelivered(Exception):
+    """Some messages may not have arrived. The text says why, and has no secret."""
+
+
+class Sink:
+    """One destination. Its address may hold a password, so only its `name` and `key` are shown or stored."""
+
+    takes_values = True
+    takes_notices = True
+    at_once = 100  # messages
+
+    def __init__(self, option: str, url: str, schemes: Sequence[str]) -> None:
+        try:
+            self._url = urlsplit(url)
+            is_usable = self._url.scheme in schemes and self._url.hostname and self._url.port != 0
+        except ValueError:
+            is_usable = False
+        if not is_usable or not url.isprintable():
+            raise UserError(f"--{option} needs an address that begins with {':// or '.join(schemes)}://")
+        self.name = f"{option} at {self._url.netloc.rpartition('@')[2]}"
+        self.key = blake2b(f"{self.name} {_without_secrets(self._url)}".encode(), digest_size=12).hexdigest()
+
+    def send(self, messages: Sequence[Message]) -> None:
+        raise NotImplementedError
+
+
+class Mqtt(Sink):
+    """Publishes with QoS 1. The address's path, if it has one, replaces `frostline` in the topics."""
+
+    def __init__(self, url: str, ca_file: str | None = None) -> None:
+        super().__init__("mqtt", url, ("mqtt", "mqtts"))
+        self._prefix, self._ca_file = unquote(self._url.path).strip("/") or "frostline", ca_file
+        if "+" in self._prefix or "#" in url or not self._prefix.isprintable():
+            raise UserError("--mqtt has a + or a # that no topic may have; in a password, write # as %23")
+        self._client: mqtt.Client | None = None
+        self._refusal = ""  # what the broker has said against the connection or a message
+
+    def send(self, messages: Sequence[Message]) -> None:
+        """After a failure it takes a new client, since the old one would send its own queue again."""
+        try:
+            client = self._client = self._connected()
+            sent = [client.publish(self.topic_of(one), msgspec.json.encode(one), qos=1) for one in messages]
+            for one in sent:
+                deadline_s = time.monotonic() + _TIMEOUT_S
+                while not one.is_published():
+                    if not client.is_connected() or time.monotonic() > deadline_s:
+                        raise OSError("the broker did not acknowledge a message")
+                    one.wait_for_publish(_POLL_S)
+        except (OSError, RuntimeError) as error:
+            self._hang_up()
+            raise Undelivered(str(error)) from error
+        if self._refusal:
+            why, self._refusal = self._refusal, ""
+            raise Undelivered(f"the broker refused a message: {why}")
+
+    def topic_of(self, message: Message) -> str:
+        if isinstance(message, Values):
+            return f"{self._prefix}/{level(message.survey)}/values/{level(message.station)}"
+        group = "alarms" if message.alarm else "notices"
+        return f"{self._prefix}/{level(message.survey)}/{group}/{message.kind}"
+
+    def _connected(self) -> mqtt.Client:
+        """It speaks MQTT 5, in which a broker says when its rules of access have dropped a message."""
+        if self._client and self._client.is_connected():
+            return self._client
+        self._hang_up()
+        url, answered, self._refusal = self._url, threading.Event(), ""
+        client = self._client = mqtt.Client(
+            CallbackAPIVersion.VERSION2, protocol=mqtt.MQTTv5, reconnect_on_failure=False
+        )
+
+        def note(code: mqtt.ReasonCode) -> None:  # type: ignore[name-defined]
+            self._refusal = str(code) if code.is_failure else self._refusal
+            answered.set()
+
+        client.on_connect = lambda _client, _data, _flags, code, _properties: note(code)
+        client.on_publish = lambda _client, _data, _id, code, _properties: note(code)
+        if url.username:
+            client.username_pw_set(unquote(url.username), unquote(url.password or ""))
+        if url.scheme == "mqtts":
+            client.tls_set(self._ca_file)
+        client.connect(url.hostname or "", url.port or (8883 if url.scheme == "mqtts" else 1883))
+        client.loop_start()
+        if not answered.wait(_TIMEOUT_S) or self._refusal:
+            raise OSError(f"the broker did not take the connection: {self._refusal or 'no answer'}")
+        return client
+
+    def _hang_up(self) -> None:
+        if client := self._client:
+            self._client = None
+            client.disconnect()
+            client.loop_stop()
+
+
+class _Http(Sink):
+    def __init__(self, option: str, url: str, ca_file: str | None) -> None:
+        super().__init__(option, url, ("http", "https"))
+        self._session, self._ca_file = requests.Session(), ca_file
+
+    def _post(self, body: bytes, content_type: str) -> requests.Response:
+        """No redirection is followed, since it would turn the POST into a GET that seems to succeed."""
+        try:
+            return self._session.post(
+                self._url.geturl(),
+                body,
+                headers={"Content-Type": content_type},
+                timeout=_TIMEOUT_S,
+                allow_redirects=False,
+                verify=self._ca_file or True,
+            )
+        except requests.RequestException as error:  # whose text has the address
+            raise Undelivered(f"no answer ({type(error).__name__})") from error
+
+    def _require_success(self, response: requests.Response) -> None:
+        if not HTTPStatus.OK <= response.status_code < HTTPStatus.MULTIPLE_CHOICES:
+            raise Undelivered(f"it answered {response.status_code} {response.reason!r}")
+
+
+class Webhook(_Http):
+    """Posts each alarm as JSON."""
+
+    takes_values = False
+    at_once = 1
+
+    def __init__(self, url: str, ca_file: str | None = None) -> None:
+        super().__init__("webhook", url, ca_file)
+
+    def send(self, messages: Sequence[Message]) -> None:
+        for one in messages:
+            if isinstance(one, Notice) and one.alarm:
+                self._require_success(self._post(msgspec.json.encode(one), "application/json"))
+
+
+class Influx(_Http):
+    """Posts line protocol to the address of a write, which InfluxDB 1, 2 and 3 all have."""
+
+    takes_notices = False
+    at_once = 500
+
+    def __init__(self, url: str, token: str | None = None, ca_file: str | None = None) -> None:
+        super().__init__("influx", url, ca_file)
+        query = dict(parse_qsl(self._url.query))
+        if not query.keys() & {"db", "bucket"} or "precision" in query:
+            raise UserError(
+                "--influx needs an address such as http://localhost:8086/write?db=ridge, with no precision"
+            )
+        if token:
+            self._session.headers["Authorization"] = f"Token {token}"
+
+    def send(self, messages: Sequence[Message]) -> None:
+        if not (lines := [line for one in messages if isinstance(one, Values) for line in lines_of(one)]):
+            return
+        response = self._post("\n".join(lines).encode(), "text/plain; charset=utf-8")
+        if 400 <= response.status_code < 500 and "beyond retention policy" in response.text:
+            _log.warning("%s keeps no values as old as some of these, and has taken the rest", self.name)
+        elif response.status_code >= HTTPStatus.MULTIPLE_CHOICES:
+            raise Undelivered(f"it answered {response.status_code}: {response.text.strip()[:_REASON_MAX]!r}")
+
+
+def lines_of(record: Values) -> Iterator[str]:
+    """A point for each channel. A repeat has the same tags and time, so it overwrites the point with itself.
+
+    A record whose time is unknown or in doubt has no place in a time series.
+    """
+    from influxdb_client.client.write.point import Point  # which is slow to import
+
+    if record.time and not record.time_in_doubt:
+        for channel, flag in record.flags.items():
+            tags = {"survey": record.survey, "station": record.station, "mote": str(record.mote)}
+            tags |= {
+                "depth_m" if record.kind == "borehole" else "field": channel,
+                "unit": record.units[channel],
+            }
+            point = {
+                "measurement": record.kind,
+                # Line protocol has no way to write a backslash at the end of a tag, or before a comma.
+                "tags": {key: text.replace("\\", "%5C") for key, text in tags.items()},
+                "fields": {"value": record.values[channel], "flag": flag},
+                "time": datetime.fromisoformat(record.time),
+            }
+            yield Point.from_dict(point).to_line_protocol()
+
+
+def level(name: str) -> str:
+    """A name as one level of a topic. `+`, `#`, `/`, `%` and unprintable characters are percent-encoded."""
+    return _NOT_IN_A_LEVEL.sub(
+        lambda found: (
+            found[0] if not found[0].isascii() and found[0].isprintable() else quote(found[0], safe="")
+        ),
+        name,
+    )
+
+
+def _without_secrets(url: SplitResult) -> str:
+    """So that a new password does not make a new destination. InfluxDB 1 takes one as `u` and `p`."""
+    return f"{url.path}?{[pair for pair in parse_qsl(url.query) if pair[0] not in ('u', 'p')]}"

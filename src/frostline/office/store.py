@@ -1,0 +1,244 @@
+"""What the office itself reads and writes in its file, whose layout is in drone/archive/office_file.py."""
+
+import sqlite3
+from collections.abc import Iterable, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from frostline.drone.archive import Archive, open_archive, open_for_flight, series
+from frostline.drone.archive.checking import is_signed
+from frostline.drone.archive.office_file import (
+    ARRIVALS,
+    Arrival,
+    add_arrivals,
+    checked_head,
+    is_sound,
+    office_file_of,
+    open_to_read,
+    open_to_write,
+    transaction,
+)
+from frostline.drone.archive.record import fingerprint_of
+from frostline.drone.archive.salvage import passes_sqlites_check
+from frostline.drone.archive.tables import UNREADABLE
+from frostline.errors import UserError
+from frostline.formats.reading import describe_reading, is_marked_urgent, stamp_s_of
+from frostline.formats.survey import HOUR_S, Survey
+from frostline.geo.places import Places
+from frostline.office.alarms import Event
+from frostline.office.core import Memory, Outcome
+
+_ROWS_AT_ONCE = 5_000
+_PARTS_WITHIN_S = 48 * HOUR_S  # of each other's stamps, the parts of one record are looked for
+_PARTS_NEAR_S = 120  # as they nearly always are
+
+
+class Destination(NamedTuple):
+    """How far the publishing to one broker, database or webhook has got."""
+
+    key: str  # a digest of its address
+    name: str  # for people, without any secret. It is empty for the office's own log
+    reading: int | None  # the number of the last that it has acknowledged, or None if it takes none
+    event: int | None
+    trouble: str = ""  # why the last attempt failed
+
+
+class Store:
+    """One connection to the office's file, for one thread at a time. Writes are durable when they return."""
+
+    def __init__(self, archive: Path, survey: Survey) -> None:
+        self.archive, self.path, self._survey = archive, office_file_of(archive), survey
+        try:
+            self._connection = open_to_write(self.path, fingerprint_of(survey))
+        except UNREADABLE as error:
+            raise UserError(
+                f"cannot use {self.path} ({error}); make room on its disk, or if it is damaged move it away"
+                " and restore a backup"
+            ) from error
+        self._run = self._connection.execute
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def memory(self) -> Memory:
+        return memory_in(self._connection)[0]
+
+    def save(self, outcome: Outcome, memory: Memory, admitted: Iterable[int], gateway: int = -1) -> int:
+        """All of it or nothing. Return how many of the readings are new."""
+        arrivals = (Arrival(*describe_reading(raw), memory.at_s, gateway) for raw in outcome.readings)
+        with transaction(self._connection):
+            new = add_arrivals(self._connection, arrivals)
+            urgent = (one for one in new if is_marked_urgent(one.reading))
+            events = [
+                Event("urgent_reading", one.came_s, (one.mote,), one.at_s, one.reading) for one in urgent
+            ]
+            records = zip(map(msgspec.msgpack.encode, [*events, *outcome.events]))
+            self._connection.executemany("INSERT INTO events (record) VALUES (?)", records)
+            self._run("DELETE FROM memory")
+            self._run(
+                "INSERT INTO memory VALUES (?, ?)", [*map(msgspec.msgpack.encode, (memory, [*admitted]))]
+            )
+        return len(new)
+
+    def keep_layout(self, places: Places) -> None:
+        self._run("UPDATE head SET places = ?", (msgspec.json.encode(places),))
+
+    # Publishing
+
+    def use_destinations(self, unused: Sequence[Destination]) -> list[Destination]:
+        """Return how far each has got. A new one is sent every reading, but no earlier event."""
+        with transaction(self._connection):
+            self._run("UPDATE destinations SET is_used = 0")
+            (last,) = self._run("SELECT coalesce(max(number), 0) FROM events").fetchone()
+            query = "INSERT INTO destinations VALUES (?, ?, ?, ?, ?, 1) ON CONFLICT DO UPDATE SET is_used = 1"
+            for one in unused:
+                self._run(query, one._replace(event=None if one.event is None else last))
+        found = {one.key: one for one in destinations_in(self._connection)}
+        return [found[one.key] for one in unused]
+
+    def note_progress(self, done: Destination) -> None:
+        query = "UPDATE destinations SET reading = ?, event = ?, trouble = ? WHERE key = ?"
+        self._run(query, (*done[2:], done.key))
+
+    def events_after(self, number: int, count: int) -> list[tuple[int, Event | None]]:
+        """None stands for one that is damaged."""
+        rows = self._run("SELECT * FROM events WHERE number > ? ORDER BY number LIMIT ?", (number, count))
+        return [(number, event_in(record)) for number, record in rows.fetchall()]
+
+    def arrivals_after(self, number: int, count: int) -> list[tuple[int, Arrival | None]]:
+        """In the order in which they came. None stands for one that is damaged."""
+        rows = self._run(f"{ARRIVALS} WHERE number > ? ORDER BY number LIMIT ?", (number, count)).fetchall()
+        return [(row[-1], Arrival(*row[:-2]) if is_sound(row) else None) for row in rows]
+
+    def arrival(self, mote: int, reading: str) -> Arrival | None:
+        query = f"{ARRIVALS} WHERE mote = ? AND at_s = ? AND reading = ?"
+        rows = self._run(query, (mote, stamp_s_of(reading), reading)).fetchall()
+        return next((Arrival(*row[:-2]) for row in rows if is_sound(row)), None)
+
+    def earlier_parts(self, number: int, part: Arrival, wanted: int) -> list[Arrival]:
+        """The mote's readings that came before this one, and have its record's time and length."""
+        query = f"""
+            {ARRIVALS} INDEXED BY reading_once WHERE mote = ? AND at_s BETWEEN ? AND ? AND number < ?
+            AND substr(payload, 5, 5) = ?"""
+        for within_s in _PARTS_NEAR_S, _PARTS_WITHIN_S:
+            values = part.mote, part.at_s - within_s, part.at_s + within_s, number, part.payload[4:9]
+            if len(rows := self._run(query, values).fetchall()) >= wanted:
+                break
+        return [Arrival(*row[:-2]) for row in rows if is_sound(row)]
+
+    # The archive beside it
+
+    def mark_flown(self, archive: Archive) -> None:
+        """Mark the readings that the archive's settled flights have too (office_file.py)."""
+        head, flights = checked_head(self.path, self._connection), archive.settled_flights()
+        has_grown = head.flights <= flights and archive.lineage(head.flights) == head.lineage
+        mark, lineage = head.mark + (not has_grown), archive.lineage(flights)
+        self._run("UPDATE head SET mark = ?, flights = ?, lineage = ?", (mark, flights, lineage))
+        query = """
+            SELECT number, reading, at_s FROM readings INDEXED BY readings_by_mark
+            WHERE mote = ? AND mark < ?"""
+        for mote in archive.sources():
+            if rows := self._run(query, (mote, mark)).fetchall():
+                stamps_s = [row[2] for row in rows]
+                ids, *_, by = series.columns_of(
+                    archive.tables, "readings", mote, min(stamps_s), max(stamps_s)
+                )
+                flown = {reading for reading, flight in zip(ids, by, strict=True) if flight < flights}
+                numbers = [(mark, number) for number, reading, _ in rows if reading in flown]
+                for start in range(0, len(numbers), _ROWS_AT_ONCE):  # so that no upload waits long
+                    with transaction(self._connection):
+                        some = numbers[start : start + _ROWS_AT_ONCE]
+                        self._connection.executemany("UPDATE readings SET mark = ? WHERE number = ?", some)
+
+    def add_from(self, other: Path) -> int:
+        """Add the truly signed readings of another office's file. Return how many are new."""
+        added = 0
+        try:
+            with closing(open_to_read(other)) as theirs:
+                if checked_head(other, theirs).fingerprint != fingerprint_of(self._survey):
+                    raise UserError(f"{other} belongs to another survey; move it away")
+                found = theirs.execute(f"{ARRIVALS} ORDER BY number")
+                while rows := found.fetchmany(_ROWS_AT_ONCE):
+                    added += self._add(
+                        [row for row in rows if is_sound(row) and is_signed(self._survey, row)]
+                    )
+        except UNREADABLE as error:
+            raise UserError(f"cannot add all of {other} to {self.path}: {error}") from error
+        return added
+
+    def _add(self, rows: Sequence[tuple[object, ...]]) -> int:
+        """A damaged row of this file is removed first, so that a sound copy takes its place."""
+        arrivals = [Arrival._make(row[:-2]) for row in rows]
+        query = f"{ARRIVALS} WHERE mote = ? AND at_s = ? AND reading = ?"
+        with transaction(self._connection):
+            for one in arrivals:
+                for own in self._run(query, (one.mote, one.at_s, one.reading)).fetchall():
+                    if not is_sound(own):
+                        self._run("DELETE FROM readings WHERE number = ?", own[-1:])
+            return len(add_arrivals(self._connection, arrivals))
+
+
+def begin_archive(path: Path, survey: Survey) -> None:
+    """Readers find the office's file by the archive's, so the office makes that if no flight has yet."""
+    if not path.exists():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with open_for_flight(path, survey) as archive, archive.saving():
+            archive.declare(survey)
+    with open_archive(path, survey=survey) as archive:
+        archive.require_of(survey)
+
+
+def merge_office_files(archive: Path, others: Iterable[Path], survey: Survey) -> int:
+    """Add the office's readings beside other archives to those beside this one. Return how many are new."""
+    files = [
+        file for one in others if (file := office_file_of(one)).exists() and file != office_file_of(archive)
+    ]
+    if not files:
+        return 0
+    with closing(Store(archive, survey)) as store:
+        return sum(map(store.add_from, files))
+
+
+class CheckedFile(NamedTuple):
+    """What a check of all of an office's file has found."""
+
+    readings: int
+    faults: list[str]
+
+
+def check_office_file(path: Path, survey: Survey | None) -> CheckedFile:
+    """By SQLite's own structure, each row's checksum and, given the survey, each reading's MAC."""
+    sound = spoilt = 0
+    is_whole = not path.exists()
+    with suppress(*UNREADABLE), closing(open_to_read(path)) as connection:
+        checked_head(path, connection)
+        for row in connection.execute(ARRIVALS):
+            is_true = is_sound(row) and (not survey or is_signed(survey, row))
+            sound, spoilt = sound + is_true, spoilt + (not is_true)
+        is_whole = not spoilt and passes_sqlites_check(connection)
+    fault = f"DAMAGED: {path} has lost {f'{spoilt:,}' if spoilt else 'perhaps some'} readings; merge a backup"
+    return CheckedFile(sound, [fault] * (not is_whole))
+
+
+def memory_in(connection: sqlite3.Connection) -> tuple[Memory, list[int]]:
+    """With the gateways that are admitted. A damaged memory is begun anew, and rounds refill it."""
+    with suppress(msgspec.DecodeError, TypeError):
+        for record, admitted in connection.execute("SELECT * FROM memory").fetchall():
+            return msgspec.msgpack.decode(record, type=Memory), msgspec.msgpack.decode(
+                admitted, type=list[int]
+            )
+    return Memory(), []
+
+
+def destinations_in(connection: sqlite3.Connection) -> list[Destination]:
+    rows = connection.execute(f"SELECT {', '.join(Destination._fields)} FROM destinations WHERE is_used")
+    return list(map(Destination._make, rows.fetchall()))
+
+
+def event_in(record: bytes) -> Event | None:
+    with suppress(msgspec.DecodeError, TypeError):
+        return msgspec.msgpack.decode(record, type=Event)
+    return None
