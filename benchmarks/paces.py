@@ -2,9 +2,9 @@
 
     .venv/bin/python -m benchmarks.paces rate:25:1500 event:25 urgent:25 --seeds 11-13
 
-Each case is KIND:MOTES or KIND:MOTES:K, on a reference basin, with half of the motes for a quorum, 4 MB of
-flash and records of 28 random bytes. Without K, the survey is sized for a reading from each mote every ten
-minutes. All loggers read at the same instant.
+Each case is KIND:MOTES[:K[:BYTES]], on a reference basin, with records of 28 random bytes or so many. Without
+K, the survey is sized for a reading from each mote every ten minutes. Under 1,000 motes it has half of them
+for a quorum and 4 MB of flash, and all loggers read at the same instant.
 
 rate      K readings an hour, of which a tenth of the motes give five times as many as the others
 quiet     the survey's own rate from every mote, for the energy
@@ -46,10 +46,11 @@ from frostline.sim.scenario.resolve import lone_fault, resolve_scenario
 from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.simulator import Simulator
 
-RECORD_BYTES = 28
+_RECORD_BYTES = 28
 _FLASH_BYTES = 4 << 20
 _USUAL_PER_HOUR = 6  # of each mote
 _BUSY_TIMES = 5
+_LARGE_MOTES = 1_000
 _EVENT_FROM_HOUR, _EVENT_HOURS = 2, 4
 _BURIED_SHARE = 0.4
 _IN_TIME_HOURS = 1.5  # promise 7
@@ -87,6 +88,10 @@ class Case(NamedTuple):
     @property
     def k(self) -> int:
         return int(self.name.split(":")[2]) if self.name.count(":") > 1 else _USUAL_PER_HOUR * self.motes
+
+    @property
+    def record_bytes(self) -> int:
+        return int(self.name.split(":")[3]) if self.name.count(":") > 2 else _RECORD_BYTES
 
     @property
     def buried_at(self) -> float:
@@ -166,10 +171,10 @@ def season(case: Case) -> ResolvedScenario:
     traffic: dict[int, list[Offer]] = {}
     for offer in sorted(_offers(case, min(hours, case.buried_at) * HOUR_S)):
         traffic.setdefault(int(offer.at_s // HOUR_S), []).append(offer)
-    if case.motes >= 1_000:  # as the promises have it
-        return replace(light, readings_per_hour=case.k, traffic=traffic, record_bytes=RECORD_BYTES)
+    if case.motes >= _LARGE_MOTES:  # as the promises have it
+        return replace(light, readings_per_hour=case.k, traffic=traffic, record_bytes=case.record_bytes)
     survey = settled(Survey("", case.motes, case.k, DEFAULT_PROTOCOL, b""), case.motes // 2, None)
-    settings = {"flash_bytes": _FLASH_BYTES, "record_bytes": RECORD_BYTES, "may_grow": True}
+    settings = {"flash_bytes": _FLASH_BYTES, "record_bytes": case.record_bytes, "may_grow": True}
     settings |= {"chosen_quorum": survey.quorum, "holders": min(survey.holders, case.motes // 3)}
     return replace(light, readings_per_hour=case.k, traffic=traffic, **settings)
 
@@ -178,7 +183,7 @@ def _offers(case: Case, end_s: float) -> Iterator[Offer]:
     rng, words, motes = Random(case.seed), case.words, range(case.motes)
 
     def offer(at_s: float, mote: int, is_urgent: bool) -> Offer:
-        payload = rng.randbytes(RECORD_BYTES).ljust(PAYLOAD_BYTES, b"\0")
+        payload = rng.randbytes(case.record_bytes).ljust(PAYLOAD_BYTES, b"\0")
         return (UrgentOffer if is_urgent else Offer)(at_s, mote, payload)
 
     busy = rng.sample(motes, max(case.motes // 10, 2)) if words[0] in ("rate", "marker") else []
@@ -186,7 +191,7 @@ def _offers(case: Case, end_s: float) -> Iterator[Offer]:
     offered = case.k * (1 + ("twice" in words))
     every_s = HOUR_S * (case.motes + (_BUSY_TIMES - 1) * len(busy)) / offered
     for mote in motes:
-        at_s = 60.0 if every_s < HOUR_S else rng.uniform(0, every_s)
+        at_s = 60.0 if case.motes < _LARGE_MOTES else rng.uniform(0, every_s)
         while at_s < end_s:
             is_sliding = mote in sliding and at_s >= _EVENT_FROM_HOUR * HOUR_S
             is_marked = (is_sliding and "urgent" in words) or (words[0] == "marker" and mote == busy[0])
