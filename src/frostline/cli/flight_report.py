@@ -87,6 +87,7 @@ def facts_of(
         "quorum": survey.quorum,
         "next_flight": next_flight(survey, archive.chain(), now_s, archive.damaged_hours())._asdict(),
         "not_sealing": stalled_motes(archive, late_motes(archive)),
+        "overloaded": sorted(flight.overloaded),
         "awaited": outcome.awaited,
         "suspects": sorted(flight.decoder.suspects),
         "other_formats": dict(sorted(flight.other_formats.items())),

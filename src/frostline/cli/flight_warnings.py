@@ -298,6 +298,13 @@ def _of_the_readings(facts: _Facts, geography: Geography) -> Iterator[FlightWarn
             " reading of that time has sealed",
             "if motes have died, call the roll. Otherwise look at their links in `frostline health`",
         )
+    if motes := facts.get("overloaded"):
+        yield FlightWarning(
+            MOTES,
+            f"motes {some_motes(motes, geography)} say that within the window the mesh was offered more"
+            " readings than it could seal in time",
+            "if that goes on, log less often or fly more often, since only its source has a late reading",
+        )
     if awaited := facts["awaited"]:
         yield FlightWarning(
             AGAIN,

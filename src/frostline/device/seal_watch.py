@@ -1,4 +1,4 @@
-"""Noticing that a mote's readings wait while none of them seals, and which neighbours it still hears."""
+"""Noticing that a mote's readings wait too long to seal, and which neighbours it still hears."""
 
 from collections.abc import Iterable
 from contextlib import suppress
@@ -28,6 +28,15 @@ class SealWatch:
         return sum(link.silent_hours < _LATE_HOURS for link in self._mote.radio.neighbours.table.values())
 
     def trouble(self) -> str:
+        """Empty while readings seal in time."""
+        if self._mote.state.was_overloaded(HOUR_S):
+            return (
+                "the mesh cannot keep up: it is offered more readings than it can seal in time, so the newest"
+                " go first. Log less often, or fly over it, since the rest are only on their sources"
+            )
+        return self._stall()
+
+    def _stall(self) -> str:
         """Empty unless a reading has waited too long, and none has sealed in as long."""
         state, late_s = self._mote.state, _LATE_HOURS * HOUR_S
         if state.now_s - self._sealed_s <= late_s:

@@ -36,6 +36,7 @@ from frostline.drone.visit_client import (
 )
 from frostline.errors import Malformed, UserError
 from frostline.formats.survey import HOUR_S, Survey, ids_max
+from frostline.formats.visit import WAS_OVERLOADED
 from frostline.geo.geography import UNKNOWN, Geography, Point
 from frostline.mote.protocols import protocol_names
 
@@ -171,6 +172,7 @@ class Flight:
         self._replied: set[int] = set()  # to a probe, under their own keys
         self._near: set[int] = set()  # as in `Encounters`
         self._has_reported: set[int] = set()  # their health
+        self.overloaded: set[int] = set()  # motes that say that their mesh could not keep up
         unplaced = [None] * (survey.motes - len(setup.positions_m))
         places_m = [*setup.positions_m, *unplaced]
         with archive.saving():
@@ -730,6 +732,7 @@ class Flight:
         is_report_due &= not client.is_another_board  # which knows nothing of what the mote has done since
         sealed_too |= is_report_due
         yield from decoder.pull_own(client, sealed_too)
+        self.overloaded.update([client.mote] if client.freshness.marks & WAS_OVERLOADED else [])
         if client.report.has_health:  # at every visit, since the last may have been to another board
             with suppress(Malformed):  # which says nothing of its codewords
                 yield from self._pull_refusals(client)

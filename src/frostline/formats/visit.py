@@ -246,6 +246,7 @@ IS_FIRST_BOOT = 16  # of a first image
 HAS_COPIES = 32  # of other motes' shares
 HAS_UNSAVED_VISIT = 64  # its flash has not taken the time of the last visit
 HAS_STEPPED = 128  # since it was last set, its clock has surely gone wrong, though it may be right again
+WAS_OVERLOADED = 256  # within the window, its mesh was offered more readings than it could seal in time
 
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks next_salt visit_name", bytes)

@@ -78,6 +78,7 @@ class State:
         self.clock.is_in_doubt |= is_in_doubt
         self.roster_version = LOST_ROSTER if is_in_doubt else version
         self.booted_s = self.remembers_since_s = self.clock.monotonic_s
+        self.overloaded_s = -1  # when a round of this boot last left more fresh readings than can be in time
         self.saved_correction_s = self.clock.correction_s
         self.last_visit = 0, 0  # of this boot: its earliest true time, and `now_s` by then at the least
         self._saved_s = monotonic_s
@@ -206,6 +207,10 @@ class State:
     def _tell_of_damage(self, is_at_boot: bool) -> None:
         self._telemetry.report(DamageFound(is_at_boot))
         self.store.marks.is_damage_untold = True
+
+    def was_overloaded(self, within_s: int) -> bool:
+        """Whether the mesh has so lately been offered more readings than it could seal in time."""
+        return self.overloaded_s >= max(self.now_s - within_s, 0)
 
     def room_bytes(self) -> int:
         """For pages. It is 0 while the mote is too full to take every reading."""

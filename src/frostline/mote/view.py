@@ -169,6 +169,7 @@ class MoteView:
             + visit.HAS_COPIES * bool(state.store.copies.segments)
             + visit.HAS_UNSAVED_VISIT * self._has_unsaved_visit
             + visit.HAS_STEPPED * self._had_stepped
+            + visit.WAS_OVERLOADED * state.was_overloaded(state.store.room.kept_s)
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
             next_salt=numbers.salt_of(source.next_number, False),

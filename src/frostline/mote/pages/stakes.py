@@ -313,6 +313,8 @@ class Stakes:
         stake.is_echoed |= is_echoed
         is_heavy = terms.earning * HOUR_S > 2 * self._mote.config.readings_per_hour * self._mote.period_s
         self._mote.source.note_load(bool(terms.forecast.can_seal and terms.forecast.is_overloaded), is_heavy)
+        if terms.forecast.can_seal and terms.forecast.is_overloaded:
+            self._mote.state.overloaded_s = self._mote.state.now_s
         self._note_twins(stake, terms.twins)
         is_news = is_echoed and name == self._last_rank[2]
         if terms.visited_s and is_news:
