@@ -5,6 +5,7 @@ from pathlib import Path
 
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.finding import Finding
+from frostline.audit.gateways import has_gateways
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.promises.catching_up import CatchingUp
@@ -16,6 +17,7 @@ from frostline.audit.promises.p4_integrity import Integrity
 from frostline.audit.promises.p5_stale import StaleAnswers
 from frostline.audit.promises.p6_budgets import Budgets
 from frostline.audit.promises.p7_liveness import Liveness
+from frostline.audit.promises.p8_gateways import GatewayService
 from frostline.audit.promises.radio_rules import RadioRules
 from frostline.audit.record import FlightRow, read_record
 from frostline.errors import UserError
@@ -56,6 +58,8 @@ def check_history(
         *(checker(history, jobs) for checker in _CHECKERS),
         ArchiveIntegrity(history, jobs, archive),
     ]
+    if has_gateways(history.record):
+        checkers.append(GatewayService(history, jobs))
     if history.record.sleeps:
         checkers.append(RadioRules(history, jobs))
     for flight in flights:

@@ -103,7 +103,12 @@ class Timeline:
     @cached_property
     def settled(self) -> Mask:
         """As `joined`, without the motes that were down in the last hour, which may be counted silent."""
-        return self._largest_parts(self._up_for(self._outages + self.stoppages, _SETTLING_HOURS))
+        return self._largest_parts(self.steady)
+
+    @cached_property
+    def steady(self) -> Mask:
+        """As `up`, without the motes that were down in the last hour."""
+        return self._up_for(self._outages + self.stoppages, _SETTLING_HOURS)
 
     def interval_at(self, at: float) -> int:
         return max(bisect_right(self.starts, at) - 1, 0)

@@ -56,6 +56,13 @@ class KindRow(NamedTuple):
     rx_mj: float
 
 
+class GatewayRow(NamedTuple):
+    """A mote that is a gateway."""
+
+    mote: int
+    uplink_bytes_per_hour: int | None = None
+
+
 class Event(Struct, array_like=True, tag=True):
     """In a log it is a JSON array: the name of its class, and then its fields."""
 
@@ -72,6 +79,7 @@ class Started(Event, omit_defaults=True):
     fault_keys: list[str]
     link_layer: str = DIRECT
     board: Board | None = None
+    gateways: tuple[GatewayRow, ...] = ()
 
 
 class OfferMade(Event):
@@ -159,6 +167,28 @@ class SnapshotTaken(Event):
     """An operator had every mote's flash copied."""
 
 
+class UplinkUsed(Event):
+    """A gateway has made one attempt to upload, which took so many bytes of its uplink."""
+
+    gateway: int
+    size: int
+    is_stored: bool
+
+
+class CameHome(Event):
+    """The office has checked and archived these readings, which it had from no gateway before."""
+
+    gateway: int
+    readings: list[str]
+
+
+class MotesJudged(Event):
+    """The office now says this of these motes."""
+
+    state: Literal["silent", "heard", "unknown"]
+    motes: list[int]
+
+
 RunEvent = (
     Started
     | OfferMade
@@ -172,4 +202,7 @@ RunEvent = (
     | Flown
     | RostersKept
     | SnapshotTaken
+    | UplinkUsed
+    | CameHome
+    | MotesJudged
 )

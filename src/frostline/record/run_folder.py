@@ -27,15 +27,19 @@ from frostline.errors import UserError, writing
 from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.record.events import (
     BoardRow,
+    CameHome,
     Drained,
     Event,
     Flown,
+    GatewayRow,
     HourClosed,
     KindRow,
+    MotesJudged,
     OnTimeRow,
     RadioRow,
     RunEvent,
     Started,
+    UplinkUsed,
 )
 from frostline.record.ledger import Ledger
 from frostline.record.log import EVENTS, LIVE, EventLog, read_events, require_no_hole, whole_lines
@@ -55,12 +59,20 @@ _GROWING_VIEWS = {
     "kinds.csv": ",".join(KindRow._fields),
     "flights.csv": "flight,at,roll_call,retire,cut_short,briefs",
 }
+GATEWAYS, HOME, SILENCES, UPLINKS = "gateways.csv", "home.csv", "silences.csv", "uplinks.csv"
+_GATEWAYS_VIEWS = {  # only in a run that has any
+    GATEWAYS: ",".join(GatewayRow._fields),
+    UPLINKS: "at,gateway,bytes,stored",
+    HOME: "reading,home_at,gateway",
+    SILENCES: "at,mote,state",
+}
 _OTHER_FILES = "survey.toml", "motes.csv", "links.csv", "faults.csv", "ledger.csv", "run.json", "flights"
 _LATER_FILES = "hosts.csv", "report.html", PROCESSOR_FILE
 # The log is last, so that a folder whose deletion was cut short is still known for a run's.
-RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, "flash", *_LATER_FILES, MOTE_EVENTS, EVENTS
+RUN_FILES = *_OTHER_FILES, *_GROWING_VIEWS, *_GATEWAYS_VIEWS, "flash", *_LATER_FILES, MOTE_EVENTS, EVENTS
 _IN_ITS_FOLDERS = re.compile(
-    rf"(flash/\d+\.(bin|at-.*)|flights/\d+/(\d+\.bin|answers\.csv|{ROSTERS}|{COVERED}|{NEW_KEY}))(\.part)?"
+    rf"(flash/\d+\.(bin|at-.*|gateway|gateway-journal)"
+    rf"|flights/\d+/(\d+\.bin|answers\.csv|{ROSTERS}|{COVERED}|{NEW_KEY}))(\.part)?"
 )
 _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes back as 20.4
 
@@ -87,6 +99,9 @@ class RunFolder:
         more_of_radio = (*more, *BoardRow._fields) if self.started.board else more
         for name, header in _GROWING_VIEWS.items():
             write_rows(path / name, ",".join((header, *(more_of_radio if name == "radio.csv" else ()))), [])
+        for name, header in _GATEWAYS_VIEWS.items() if self.started.gateways else ():
+            if name in (GATEWAYS, UPLINKS) or self.started.runner != "live":  # whose office is a real one
+                write_rows(path / name, header, self.started.gateways if name == GATEWAYS else [])
         for event in past:
             self._apply(event)
         refresh_views(self.path)
@@ -173,6 +188,16 @@ class RunFolder:
             when = event.number, _hours(event.at_s), int(event.roll_call)
             outcome = _ids(event.retire), int(event.briefs is not None), _ids(event.briefs or ())
             append_rows(self.path / "flights.csv", [(*when, *outcome)])
+        elif isinstance(event, UplinkUsed):
+            append_rows(
+                self.path / UPLINKS, [(_hours(event.at_s), event.gateway, event.size, int(event.is_stored))]
+            )
+        elif isinstance(event, CameHome):
+            append_rows(
+                self.path / HOME, ((one, _hours(event.at_s), event.gateway) for one in event.readings)
+            )
+        elif isinstance(event, MotesJudged):
+            append_rows(self.path / SILENCES, ((_hours(event.at_s), one, event.state) for one in event.motes))
 
 
 def refresh_views(run: Path) -> Started:
@@ -228,7 +253,8 @@ class _Finished(msgspec.Struct):
 
 def _counted_files(run: Path) -> list[str]:
     of_flights = sorted(str(path.relative_to(run)) for path in run.glob("flights/*/*.csv"))
-    return [EVENTS, "links.csv", "ledger.csv", "faults.csv", *_GROWING_VIEWS, *of_flights]
+    of_gateways = [name for name in _GATEWAYS_VIEWS if (run / name).exists()]
+    return [EVENTS, "links.csv", "ledger.csv", "faults.csv", *_GROWING_VIEWS, *of_gateways, *of_flights]
 
 
 def _lines_in(path: Path) -> int:

@@ -333,9 +333,13 @@ class Fade(ChannelFault, frozen=True):
         channel.filter_frames(self.number, FadingLinks(fading, frozenset(self.motes)).alive)
 
 
+class Uplink(Fault, frozen=True):
+    """The gateways among the motes cannot reach the office (gateways.py)."""
+
+
 _CLASSES = (
     *(Destroy, Crash, Freeze, Wipe, Rollback, Corrupt, Partition, Loss, Echo, Skew, Fade),
-    *(Unreadable, Unwritable),
+    *(Unreadable, Unwritable, Uplink),
 )
 KINDS: dict[str, type[Fault]] = {kind.__name__.lower(): kind for kind in _CLASSES}
 KEYS = {key: annotation for kind in KINDS.values() for key, annotation in kind.keys().items()}

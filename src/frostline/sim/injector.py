@@ -4,7 +4,7 @@ import logging
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from frostline.formats.survey import HOUR_S
 from frostline.record.events import Drained, FaultEnded
@@ -30,6 +30,7 @@ class FaultInjector:
     ) -> None:
         self.dead: set[int] = set()
         self.flash_as_of_s = -math.inf
+        self.watchers: list[Callable[[Fault, bool], None]] = []  # told of each fault, and whether it is over
         self._backend = backend
         self._queue = queue
         self._meter = meter
@@ -61,6 +62,8 @@ class FaultInjector:
         elif fault.takes_down:
             self.hold(fault.motes)
         fault.apply(self._backend, rng)
+        for watcher in self.watchers:
+            watcher(fault, False)
         if fault.at_s > self.flash_as_of_s:
             fault.damage_flash(self._backend, rng)
         if fault.until_s is not None:
@@ -74,6 +77,9 @@ class FaultInjector:
         self.dead.update(motes)
         self.hold(motes)
         self._backend.destroy(motes)
+
+    def is_held(self, mote: int) -> bool:
+        return self._holds[mote] > 0
 
     def hold(self, motes: Collection[int]) -> None:
         for mote in motes:
@@ -93,5 +99,7 @@ class FaultInjector:
         self._record.add(FaultEnded(self._backend.now_s(), fault.number))
         _log.info("hour %.4f: the %s ends", self._backend.now_s() / HOUR_S, fault.kind)
         fault.lift(self._backend)
+        for watcher in self.watchers:
+            watcher(fault, True)
         if fault.takes_down:
             self.release(fault.motes)

@@ -70,8 +70,8 @@ def new_run_folder(
     """Claim the folder, and write what is known before the start. `runner` is a word for run.json."""
     if scenario.board and scenario.board.bytecode_us and runner != "sim":
         raise UserError("only `frostline sim` can count bytecodes; use that, or leave bytecode_us out")
-    radio = survey.link_layer, scenario.board
-    started = Started(0.0, scenario.name, scenario.seed, survey.protocol, runner, faults.COLUMNS, *radio)
+    site = survey.link_layer, scenario.board, scenario.gateways
+    started = Started(0.0, scenario.name, scenario.seed, survey.protocol, runner, faults.COLUMNS, *site)
     make_way()
     folder = RunFolder.create(path, started, durable)
     with writing(path / "survey.toml"):

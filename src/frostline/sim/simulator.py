@@ -9,10 +9,12 @@ from typing import Protocol
 
 from frostline.drone.dump import Drone
 from frostline.formats.survey import DIRECT, HOUR_S
+from frostline.gateway.disk import Disk
 from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
 from frostline.sim.channel import Tap
 from frostline.sim.event_queue import EventQueue
+from frostline.sim.gateways import RecordedOffice, Uplinks, with_gateways
 from frostline.sim.mesh import Mesh
 from frostline.sim.meter import Meter
 from frostline.sim.on_time_meter import OnTimeMeter
@@ -57,7 +59,9 @@ class Simulator:
         self.drone = Drone(self.survey, stream(scenario.seed, "drone"))
         self.folder = new_run_folder(out, scenario, self.survey, "sim")
         self.ledger = self.folder.state.ledger
-        batteries_j, factory = scenario.basin.batteries_j, mote_factory or Mote
+        self.disks = {gateway.mote: Disk() for gateway in scenario.gateways}
+        batteries_j = scenario.basin.batteries_j
+        factory = with_gateways(mote_factory or Mote, self.disks, lambda: queue.now_s)
         if scenario.link_layer == DIRECT:
             self.meter = meter = Meter(batteries_j)
             self.mesh = Mesh(scenario, self.survey, queue, meter, self.folder, factory, tap)
@@ -65,6 +69,9 @@ class Simulator:
             self.meter = meter = on_time_meter = OnTimeMeter(batteries_j, scenario.board)
             self.mesh = SleepingMesh(scenario, self.survey, queue, on_time_meter, self.folder, factory, tap)
         self.runner = Runner(self.mesh, queue, meter, self.folder, scenario.seed)
+        if scenario.gateways:
+            office = RecordedOffice(self.survey, self.folder)
+            Uplinks(self.runner, self.folder, scenario.gateways, self.disks, office).start()
         self.mesh.start(range(len(scenario.basin)))
         Script(scenario, self.runner).schedule(self.fly)
 

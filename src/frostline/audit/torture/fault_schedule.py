@@ -18,7 +18,7 @@ from frostline.sim.faults import KINDS
 Table = dict[str, Any]
 
 YEAR_HOURS = 8_766
-DRAWN_ON_REQUEST = "fade", "unreadable", "unwritable"  # so that older seeds keep their scenarios
+DRAWN_ON_REQUEST = "fade", "unreadable", "unwritable", "uplink"  # so that older seeds keep their scenarios
 _AT_ONCE_HOURS = 0.0003  # about a second
 _SHARES = (0.004, 0.004, 0.01, 0.02, 0.04, 0.1, 0.2)
 _LANDSLIDE_SHARE = 0.25

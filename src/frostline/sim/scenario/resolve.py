@@ -24,6 +24,7 @@ from frostline.inputs.outlines import load_outline
 from frostline.inputs.tables import mote_id
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import check_settings
+from frostline.record.events import GatewayRow
 from frostline.sim.faults import KINDS, Fault, Wipe, refuse_vast_skew
 from frostline.sim.random_streams import stream
 from frostline.sim.scenario import csv_inputs, placement
@@ -96,6 +97,8 @@ def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
         start_unix_s=_start(scenario, path),
         board=scenario.radio.board,
     ).on_radio(scenario.radio.model, scenario.radio.link_layer)
+    gateways = (GatewayRow(one.mote, one.uplink_bytes_per_hour) for one in scenario.gateway)
+    resolved = resolved.with_gateways(gateways, f"{path}: gateway: ")
     check_settings(resolved.survey(protocol, b""), f"{path}: ")
     return resolved
 

@@ -6,7 +6,7 @@ of the whole one, and adding a flight moves no mote.
 """
 
 from bisect import bisect_right
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field, replace
 from math import ceil
 from typing import Literal
@@ -24,13 +24,16 @@ from frostline.formats.survey import (
     quorum_of,
 )
 from frostline.geo.geography import UNKNOWN, Geography
+from frostline.inputs.tables import mote_id
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
 from frostline.mote.settings import shaped, shaped_to_grow
+from frostline.record.events import GatewayRow
 from frostline.record.ledger import Offer
 from frostline.sim.faults import Fault
 from frostline.sim.random_streams import stream
 
 GOOD_DELIVERY = 0.5  # promise 7 counts a link that delivers so much both ways
+MAINS_J = 1e9  # a radio that never slept would take centuries to spend it
 
 GradeName = Literal["rough", "harsh"]  # of shadowed links
 Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of delivery)
@@ -111,12 +114,23 @@ class ResolvedScenario:
     may_grow: bool = False  # its batches are those of real devices, even if no mote is added
     flash_bytes: int = FLASH_BYTES
     record_bytes: int = PAYLOAD_BYTES  # the rest of a drawn payload is zeros
+    gateways: tuple[GatewayRow, ...] = ()
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
         """The same season on another radio or link layer. None leaves either as it is."""
         link_layer = choose_link_layer(radio, link_layer, self.link_layer)
         is_board = radio == "board" if radio else self.board is not None and link_layer != DIRECT
         return replace(self, link_layer=link_layer, board=(self.board or Board()) if is_board else None)
+
+    def with_gateways(self, gateways: Iterable[GatewayRow], where: str) -> "ResolvedScenario":
+        """The same season with these gateways too. Mains power stands for their batteries."""
+        chosen, batteries_j = list(self.gateways), list(self.basin.batteries_j)
+        for gateway in gateways:
+            if any(one.mote == gateway.mote for one in chosen):
+                raise UserError(f"{where}mote {gateway.mote} is named as a gateway twice; keep one")
+            batteries_j[mote_id(gateway.mote, len(self.basin), where)] = MAINS_J
+            chosen.append(gateway)
+        return replace(self, gateways=tuple(chosen), basin=replace(self.basin, batteries_j=batteries_j))
 
     def require_no_upkeep(self, setting: str) -> None:
         """A `setting` that can be resumed keeps no record of added motes or of keys."""

@@ -126,6 +126,15 @@ class AddTable(Selection, kw_only=True):
     """One [[add]]: a new mote is put beside each that is selected, whether that one lives or not."""
 
 
+class GatewayTable(Struct):
+    """One [[gateway]]."""
+
+    mote: Annotated[int, Meta(description="a mote's id")]
+    uplink_bytes_per_hour: (
+        Annotated[int, Meta(ge=1, description="a whole number of bytes, 1 or more")] | None
+    ) = None
+
+
 class Scenario(Struct):
     """A whole file."""
 
@@ -149,6 +158,7 @@ class Scenario(Struct):
     fault: list[FaultTable] = []
     flight: list[FlightTable] = []
     add: list[AddTable] = []
+    gateway: list[GatewayTable] = []
 
 
 _WIDER = {FaultTable: _AnyFaultTable}

@@ -12,6 +12,7 @@ import sys
 import traceback
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection
 from pkgutil import resolve_name
 from typing import NoReturn
@@ -98,6 +99,16 @@ class ForkServer:
             return self._crash_reports.recv(DATAGRAM_BYTES).decode(errors="replace")
         return None
 
+    def _factory_for(self, slot: MoteSlot) -> MoteFactory:
+        """In the mote's own process, so that only a gateway imports a gateway's code."""
+        if not slot.gateway_disk:
+            return self._factory
+        from frostline.gateway.disk import Disk
+        from frostline.mote.gateway import GatewayMote
+
+        disk = Disk(slot.gateway_disk)
+        return partial(GatewayMote, lambda items: disk.keep(items, self._shared.now_s()))
+
     def _become(self, mote: int, server: int) -> NoReturn:
         slot = self._slots[mote]
         crash_socket = self._crash_socket
@@ -106,7 +117,7 @@ class ForkServer:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             _close_all_but([slot.socket, crash_socket.fileno()])
             link = socket.socket(fileno=os.dup(slot.socket))  # `select` needs a low number
-            self._adapter(self._shared, slot, link, self._sensors, self._factory).run()
+            self._adapter(self._shared, slot, link, self._sensors, self._factory_for(slot)).run()
         except BaseException:
             report = f"mote {mote} died of an exception\n{traceback.format_exc(limit=-30).rstrip()}"
             crash_socket.send(report.encode()[:DATAGRAM_BYTES])

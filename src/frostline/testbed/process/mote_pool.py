@@ -17,9 +17,10 @@ from pathlib import Path
 from typing import Any
 
 from frostline.device.upgrade import upgrade_file
-from frostline.errors import UserError
+from frostline.errors import UserError, writing
 from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.survey import Survey
+from frostline.gateway.disk import Disk
 from frostline.mote.ports import MoteFactory
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.sim.flash import ERASED
@@ -52,6 +53,7 @@ class MotePool(ExitStack):
         self._folder = folder
         self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
         self._in_lock_step = in_lock_step
+        self._gateway_disks: dict[int, Path] = {}
         self._boots = 0
         self._killed: set[int] = set()  # from outside, and not yet by `kill`
         self._shards: list[Worker] = []
@@ -82,6 +84,15 @@ class MotePool(ExitStack):
 
     def flash_of(self, mote: int) -> Path:
         return self._folder / f"{mote}.bin"
+
+    def make_gateway(self, mote: int) -> Disk:
+        """Before `start` or `prepare`. Return that mote's disk, which its process opens too."""
+        path = self._gateway_disks[mote] = self.flash_of(mote).with_suffix(".gateway")
+        with writing(path):
+            self._folder.mkdir(exist_ok=True)
+            disk = Disk(path)
+        self.callback(disk.close)
+        return disk
 
     def start(self, survey: Survey, factory: MoteFactory) -> None:
         """Start the shards, and boot every mote as newly deployed."""
@@ -121,6 +132,7 @@ class MotePool(ExitStack):
                 events,
                 frames_to[mote],
                 hubs,
+                self._gateway_disks.get(mote),
             )
             for mote, link in own.items()
         }

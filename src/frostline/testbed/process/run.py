@@ -14,6 +14,7 @@ from frostline.errors import writing
 from frostline.formats.survey import DIRECT, HOUR_S
 from frostline.mote.ports import MoteFactory
 from frostline.sim.event_queue import EventQueue
+from frostline.sim.gateways import RecordedOffice, Uplinks
 from frostline.sim.meter import Meter
 from frostline.sim.on_time_meter import OnTimeMeter
 from frostline.sim.runner import Runner
@@ -65,6 +66,8 @@ def run_on_processes(
             meter = Meter(scenario.basin.batteries_j)
             backend = ProcessBackend(pool, meter, folder, time_scale, sniff)
         runner = Runner(backend, queue, meter, folder, scenario.seed)
+        disks = {gateway.mote: pool.make_gateway(gateway.mote) for gateway in scenario.gateways}
+        Uplinks(runner, folder, scenario.gateways, disks, RecordedOffice(survey, folder)).start()
         script = Script(scenario, runner)
         script.schedule(lambda flight: fly_planned(flight, survey, drone, backend, folder))
         script.report_progress(on_progress)

@@ -1,0 +1,156 @@
+"""What a gateway sends to the office, and when. It has no clock and no socket of its own.
+
+Alarms go first: the news of the last hour's rounds, and batches with an urgent reading. The other batches
+follow, the newest first. Under a limit of bytes an hour there are three more rules:
+
+- Some bytes are always kept for alarms.
+- A backlog is spread over the hour, or it would spend all just before the next fresh page.
+- Batches wait until enough of them can go to be worth a request.
+
+Every attempt is on the disk before it is made, and counts in full even if it fails.
+"""
+
+import logging
+from contextlib import suppress
+from math import inf
+from typing import Protocol
+
+from frostline.formats.limits import HOUR_S
+from frostline.formats.uplink import HEARTBEAT_S, Heartbeat, Upload, pack_upload
+from frostline.gateway.allowance import Allowance
+from frostline.gateway.client import NotStored
+from frostline.gateway.disk import FRESH_S, Disk, Kept
+
+STEP_S = 10.0  # between calls of `step`
+_UPLOAD_BYTES_MIN = (
+    16 << 10
+)  # after a failure. Each success doubles it, so that a slow uplink never times out
+_UPLOAD_BYTES_MAX = 256 << 10
+_HEAD_BYTES = 80  # at most, of an upload's version, heartbeat and compression
+_ITEM_BYTES = 10  # at most, of an item's length and age
+_TLS_SHARE = 500  # of an upload, for the heads of its records of TLS and of zlib
+_ALARM_BYTES = 600
+_WORTH_TIMES = 6  # what a request takes besides. With that, a reading costs under 1.3 times its bytes
+_RETRY_S_MIN = 30.0
+_RETRY_S_MAX = 300.0
+_SAVE_EVERY_S = 300.0  # of running, while bytes count against a limit
+
+_log = logging.getLogger("frostline.gateway")
+
+
+class Line(Protocol):
+    """The way to the office, such as a `Client`."""
+
+    def overhead_bytes(self) -> int:
+        """What the next `send` takes besides the upload."""
+
+    def send(self, upload: bytes) -> None:
+        """Return once the office has it on its disk, or raise `NotStored`."""
+
+
+class Uploader:
+    """One boot of one gateway's uplink. Its first upload is only a heartbeat, as is each after a failure."""
+
+    def __init__(self, gateway: int, disk: Disk, line: Line, bytes_per_hour: int | None = None) -> None:
+        self.trouble = ""  # why the last attempt failed, if it did
+        self._gateway = gateway
+        self._disk = disk
+        self._line = line
+        self._limit = bytes_per_hour
+        state = disk.state()
+        self._number = state.number
+        self._allowance = Allowance(state.allowance)
+        self._saved_s = self._retry_s = self._allowance.run_s  # these three are in the allowance's time
+        self._heartbeat_s = -inf
+        self._pause_s = _RETRY_S_MIN  # after the next failure
+        self._most_bytes = 0  # of items in the next upload
+
+    def step(self, now_s: float, passed_s: float) -> int:
+        """Make one attempt if any is due, and return the bytes that it took. If it took any, call again.
+
+        `now_s` is by the clock that dates the disk's items. `passed_s` is the time for which the gateway has
+        run since the last call.
+        """
+        allowance = self._allowance
+        allowance.let_pass(passed_s)
+        try:
+            if self._limit and allowance.spent() and allowance.run_s >= self._saved_s + _SAVE_EVERY_S:
+                self._save(now_s)  # or a gateway that often reboots would never see the hour pass
+            return self._attempt(now_s) if allowance.run_s >= self._retry_s else 0
+        except OSError as error:
+            self._fail(f"its disk fails, so it sends nothing: {error}", 0)
+            return 0
+
+    def _save(self, now_s: float) -> None:
+        self._saved_s = self._allowance.run_s
+        self._disk.note(self._number, self._allowance.pack(), now_s)
+
+    def _attempt(self, now_s: float) -> int:
+        allowance, overhead = self._allowance, self._line.overhead_bytes()
+        chosen = self._choose(now_s, overhead + _HEAD_BYTES) if self._most_bytes else []
+        if not chosen and self._most_bytes and allowance.run_s < self._heartbeat_s:
+            return 0
+        number = max(self._number + 1, int(now_s))  # so that a disk restored from a copy repeats no number
+        upload = pack_upload(
+            Upload(self._heartbeat(number, chosen, now_s), tuple(one.item(now_s) for one in chosen))
+        )
+        cost = overhead + len(upload) + len(upload) // _TLS_SHARE
+        if self._limit and allowance.spent() + cost > self._limit:
+            return 0
+        self._number = number
+        allowance.spend(cost)
+        self._save(now_s)
+        try:
+            self._line.send(upload)
+        except NotStored as refusal:
+            self._number = max(number, refusal.last_number or 0)
+            self._fail(str(refusal), cost)
+            return cost
+        if self.trouble:
+            _log.info("the gateway reaches the office again")
+        self.trouble, self._pause_s, self._heartbeat_s = "", _RETRY_S_MIN, allowance.run_s + HEARTBEAT_S
+        self._most_bytes = min(max(2 * self._most_bytes, _UPLOAD_BYTES_MIN), _UPLOAD_BYTES_MAX)
+        with suppress(OSError):  # they go again, which does no harm, unless the next attempt's record fails
+            self._disk.forget(chosen, now_s)
+        return cost
+
+    def _fail(self, why: str, cost: int) -> None:
+        """Failures take a quarter of the limit at most."""
+        if not self.trouble:
+            _log.warning("the gateway keeps its readings for later: %s", why)
+        pause_s = max(self._pause_s, 4 * HOUR_S * cost / self._limit if self._limit else 0)
+        self._retry_s = self._allowance.run_s + min(pause_s, HEARTBEAT_S)
+        self.trouble, self._pause_s, self._most_bytes = why, min(2 * self._pause_s, _RETRY_S_MAX), 0
+
+    def _heartbeat(self, number: int, chosen: list[Kept], now_s: float) -> Heartbeat:
+        state, (size, oldest_s) = self._disk.state(), self._disk.waiting(besides=chosen)
+        age_s = 0 if oldest_s is None else max(round(now_s - oldest_s), 0)
+        is_full = int(bool(self._disk.trouble))
+        return Heartbeat(self._gateway, state.disk, number, size, age_s, state.lost_batches, is_full)
+
+    def _choose(self, now_s: float, overhead: int) -> list[Kept]:
+        """The items of the next upload. `overhead` is all that it takes besides them."""
+        for_alarms, for_fresh, for_backlog, least = self._rooms(overhead)
+        chosen: list[Kept] = []
+        size, is_cut_short = 0, False
+        for one in self._disk.next_to_send(now_s, self._most_bytes):
+            is_fresh = one.at_s > now_s - FRESH_S
+            room = for_alarms if one.goes_first(now_s) else for_fresh if is_fresh else for_backlog
+            more = len(one.packed) + _ITEM_BYTES + len(one.packed) // (_TLS_SHARE // 2)
+            if size + more > room:
+                is_cut_short = True
+            elif size < self._most_bytes:
+                chosen.append(one)
+                size += more
+        is_worth_it = size >= least or not is_cut_short or any(one.goes_first(now_s) for one in chosen)
+        return chosen if is_worth_it else []
+
+    def _rooms(self, overhead: int) -> tuple[float, float, float, float]:
+        """The most bytes of an upload with alarms, fresh items and old ones, and the fewest worth it."""
+        if not (limit := self._limit):
+            return inf, inf, inf, 0
+        for_alarms = limit - self._allowance.spent() - overhead
+        kept = min(2 * (overhead + _ALARM_BYTES), limit // 4)
+        least = min(_WORTH_TIMES * overhead, (limit - kept - overhead) // 3)
+        paced = max(limit // 4, 2 * least) - self._allowance.spent(minutes=15)
+        return for_alarms, for_alarms - kept, min(for_alarms - kept, paced), least
