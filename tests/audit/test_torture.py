@@ -50,7 +50,9 @@ def test_a_storm_has_every_fault_and_kills_no_more_than_is_promised(
 ) -> None:
     drawn = draw(seed, tmp_path, shadowed=shadowed)
     season = resolve_scenario(drawn.table, tmp_path / "scenario.toml")
-    assert {fault.kind for fault in season.faults} == set(KINDS) - WEAR - (set() if shadowed else {"fade"})
+    assert {fault.kind for fault in season.faults} == set(KINDS) - WEAR - {"uplink"} - (
+        set() if shadowed else {"fade"}
+    )
     assert sum(len(fault.motes) for fault in season.faults if fault.kind == "destroy") <= 0.4 * len(
         season.basin
     )

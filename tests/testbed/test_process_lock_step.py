@@ -63,6 +63,7 @@ REPEATABLE_FAULTS = [
     {"at": 0.65, "kind": "unreadable", "motes": [5], "chance": 1, "until": 0.85},
     {"at": 0.70, "kind": "unwritable", "motes": [0], "chance": 1, "until": 0.85},
     {"at": 0.80, "kind": "destroy", "motes": [9]},
+    {"at": 0.82, "kind": "uplink", "motes": [1], "until": 0.9},
 ]
 
 

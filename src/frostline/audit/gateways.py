@@ -44,7 +44,7 @@ def has_gateways(record: Record) -> bool:
 
 
 class Gateways:
-    """The files of a run that `has_gateways`. A live mesh has a real office, and so no `home` or `changes`."""
+    """The files of a run that `has_gateways`. With a live mesh, `home` and `changes` are empty."""
 
     def __init__(self, history: History) -> None:
         self._history = history
@@ -82,7 +82,7 @@ class Gateways:
         return changes[place - 1].state if place else "unknown"
 
     def joined_to(self, gateway: int, start: float, end: float) -> Mask:
-        """The motes that good links join to it all that time. As in promise 7, none was down an hour before."""
+        """The motes that good links join to it all that time. None of them was down in the hour before."""
         span = self._history.intervals(start, end)
         return self._part_of(gateway, span.start, span.stop)
 

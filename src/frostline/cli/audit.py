@@ -69,6 +69,7 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
     is_flag=True,
     help="Flashes fail and blocks revert. With --aimed, long outages too, and seasons that fill the motes.",
 )
+@click.option("--gateways", is_flag=True, help="Add up to four gateways, whose power and uplinks fail too.")
 @click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
 @click.option(
     "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
@@ -108,6 +109,7 @@ def torture(
     upkeep: bool,
     clocks: bool,
     wear: bool,
+    gateways: bool,
     shrink: bool,
     branches: bool,
     motes: int,
@@ -131,6 +133,7 @@ def torture(
     from frostline.audit.torture import campaign, draw, play
     from frostline.audit.torture.aimed import draw as aimed_draw
     from frostline.audit.torture.branches import never_taken
+    from frostline.audit.torture.gateways import with_gateways
     from frostline.formats.board import Board
     from frostline.sim.scenario.resolved import choose_link_layer
 
@@ -157,9 +160,10 @@ def torture(
         drawing = partial(drawing, link_layer=link_layer, board=Board() if radio == "board" else None)
         options += f" --link-layer {link_layer}" + (" --radio board" if radio == "board" else "")
     is_monitored = aimed and not processes
+    drawing = partial(drawing, draws_settings=settings, loses_blocks=lost_blocks, wears=wear)
     method = campaign.Method(
         playing,
-        partial(drawing, draws_settings=settings, loses_blocks=lost_blocks, wears=wear),
+        partial(with_gateways, drawing) if gateways else drawing,
         is_monitored and shrink,
         branches,
         needs_a_decode=not is_monitored,
@@ -167,6 +171,7 @@ def torture(
     options += f" --ground {ground} --protocol {protocol}"
     options += " --settings" if settings else ""
     options += " --wear" if wear else ""
+    options += " --gateways" if gateways else ""
     options += "" if lost_blocks else " --no-lost-blocks"
     options += " --processes" if processes else ""
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""

@@ -144,7 +144,28 @@ def _read_eui64s(path: Path) -> dict[int, str]:
 @click.option("--flash", type=Path, metavar="PATH", help="An MTD device or a file; FOLDER/flash by default.")
 @click.option("--socket", type=Path, metavar="PATH", help="For the sensor; FOLDER/sensor.sock by default.")
 @click.option("--battery", type=Path, metavar="DIR", help="For the drone: as /sys/class/power_supply/BAT0.")
-def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None, battery: Path | None) -> None:
+@click.option(
+    "--gateway", type=Path, metavar="FILE", help="Be a gateway too, with this credential from `office admit`."
+)
+@click.option(
+    "--gateway-disk", type=Path, metavar="FILE", help="For what waits; FOLDER/gateway.db by default."
+)
+@click.option(
+    "--uplink-bytes-per-hour",
+    type=click.IntRange(10_000),
+    metavar="N",
+    help="The most that a gateway's uplink may carry in any 60 minutes. There is no limit by default.",
+)
+def mote(
+    folder: Path,
+    radio: str,
+    flash: Path | None,
+    socket: Path | None,
+    battery: Path | None,
+    gateway: Path | None,
+    gateway_disk: Path | None,
+    uplink_bytes_per_hour: int | None,
+) -> None:
     """Run one mote on this device, from its provisioned FOLDER, until it is stopped.
 
     Its radio is of the kind that `survey new` chose. It logs to the standard error, and may be killed at
@@ -153,8 +174,18 @@ def mote(folder: Path, radio: str, flash: Path | None, socket: Path | None, batt
     For example: frostline mote /var/lib/frostline --radio wpan:wpan0 --flash /dev/mtd0
     """
     from frostline.device.daemon import run_daemon
+    from frostline.device.folder import MoteFolder
 
+    options = None
+    if gateway:
+        from frostline.gateway.service import GatewayOptions
+
+        options = GatewayOptions(
+            gateway, gateway_disk or MoteFolder(folder).gateway_disk, uplink_bytes_per_hour
+        )
+    elif gateway_disk or uplink_bytes_per_hour:
+        raise UserError("--gateway-disk and --uplink-bytes-per-hour are for a gateway; give --gateway too")
     logging.basicConfig(format="%(levelname)s: %(message)s", level=logging.INFO)
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, lambda *_: sys.exit())
-    run_daemon(folder, radio, flash, socket, battery)
+    run_daemon(folder, radio, flash, socket, battery, options)

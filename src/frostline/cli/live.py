@@ -135,6 +135,14 @@ def follow_reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float |
 @click.option("--protocol", metavar="NAME", help="A new mesh's way of disseminating codewords.")
 @depths_option("A new mesh's thermistors' depths in metres, in place of any that its scenario has.")
 @click.option(
+    "--gateway",
+    "gateways",
+    type=int,
+    multiple=True,
+    metavar="MOTE",
+    help="Make this mote of a new mesh a gateway, besides any in its scenario. It may be given again.",
+)
+@click.option(
     "--wipe-lost", is_flag=True, help="Your word that missing flash files are lost: their motes boot blank."
 )
 @verbose_option
@@ -146,6 +154,7 @@ def up(
     radio: str | None,
     protocol: str | None,
     depths: tuple[float, ...] | None,
+    gateways: tuple[int, ...],
     wipe_lost: bool,
     as_json: bool,
 ) -> None:
@@ -164,6 +173,7 @@ def up(
             radio=radio,
             depths_m=depths or (),
             wipe_lost=wipe_lost,
+            gateways=gateways,
         )
     caution_about(mesh.survey())
     print_status(mesh, status, as_json)

@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from socket import socket
-from typing import Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from frostline.device.battery import check_battery, read_battery
 from frostline.device.binding import Binding
@@ -53,6 +53,9 @@ from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.registers import FATES
 from frostline.mote.time.clock import LAST_S
 
+if TYPE_CHECKING:
+    from frostline.gateway.service import GatewayOptions, GatewayService
+
 # A neighbour's daemon needs so long, however fast a bench's clock runs. Earlier repeats would only delay it.
 _ANSWER_REAL_MS = 10
 _ANSWER_MS_MAX = 1_000  # by that clock, or each lost frame would cost too long
@@ -70,6 +73,7 @@ def run_daemon(
     flash_path: Path | None,
     socket_path: Path | None,
     battery: Path | None = None,
+    gateway: "GatewayOptions | None" = None,
 ) -> NoReturn:
     """Nothing is written until this process has the folder, the flash and the socket to itself."""
     folder = MoteFolder(path)
@@ -85,6 +89,7 @@ def run_daemon(
         )
     with ExitStack() as stack:
         stack.callback(os.close, open_locked(path, os.O_RDONLY, "another daemon; stop that one first"))
+        service = _gateway_service(settings, gateway) if gateway else None
         flash = open_flash(flash_path or folder.flash, settings.config.flash_bytes)
         stack.callback(flash.close)
         listening_s = uptime_s()
@@ -94,7 +99,9 @@ def run_daemon(
             flash.skip_bad_blocks(is_new=folder.first_image.exists() or folder.upgrade.exists())
             prepare_flash(flash, settings.config, folder.first_image)
             flash.check()
-            daemon = Daemon(settings, flash, open_radio, listener, folder, battery, listening_s, radio)
+            daemon = Daemon(
+                settings, flash, open_radio, listener, folder, battery, listening_s, radio, service
+            )
         except OSError as error:
             if not flash.last_error:
                 raise
@@ -102,7 +109,27 @@ def run_daemon(
         _log.info(
             "mote %d of %s is up, on %s and %s", settings.config.mote, settings.survey, radio, flash.path
         )
+        if service:
+            service.start()
         daemon.run()
+
+
+def _gateway_service(settings: MoteSettings, options: "GatewayOptions") -> "GatewayService":
+    from frostline.gateway.service import GatewayService
+
+    clock = settings.clock
+    return GatewayService(
+        settings.config.mote, options, clock.now_s, lambda: uptime_s() * clock.speed, clock.speed
+    )
+
+
+def _factory_for(gateway: "GatewayService | None") -> Callable[..., Mote]:
+    """Only a gateway imports a gateway's code."""
+    if not gateway:
+        return Mote
+    from frostline.mote.gateway import GatewayMote
+
+    return partial(GatewayMote, gateway.keep)
 
 
 def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Callable[[], Line]:
@@ -136,7 +163,9 @@ class Daemon:
         battery: Path | None = None,
         listening_s: float | None = None,
         radio: str = "",
+        gateway: "GatewayService | None" = None,
     ) -> None:
+        self._gateway = gateway
         self._battery = battery
         self._binding = binding = Binding(folder, settings, is_on_udp=radio.startswith("udp:"))
         self._settings = settings
@@ -154,7 +183,7 @@ class Daemon:
         self._fresh_s = coprocessor.fresh_s if coprocessor else settings.clock.now_s
         # An emulator's time falls behind the system's, and catches up.
         self._keeps_pace = not sleeps or settings.clock.speed == 1
-        self._host: Host[Mote] = Host(Mote, config, settings.protocol, flash, self._clock)
+        self._host: Host[Mote] = Host(_factory_for(gateway), config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
         saved = self._mote.state.store.registers
         self._seals = SealWatch(self._mote)
@@ -418,6 +447,7 @@ class Daemon:
             )
         if self._standstill and self._standstill.was_on:
             troubles.append("its clock stands still or crawls, so it keeps out of the mesh; mend the clock")
+        troubles += self._gateway.troubles() if self._gateway else []
         troubles.append(self._seals.trouble())  # last, since any other may be its cause
         return {
             "survey": self._settings.survey,
@@ -436,4 +466,4 @@ class Daemon:
             "troubles": [trouble for trouble in troubles if trouble],
             "doubts": list(self._doubts()),
             "counters": mote.telemetry.counters,
-        }
+        } | ({"gateway": self._gateway.status()} if self._gateway else {})

@@ -1,33 +1,48 @@
-"""The count of an uplink's bytes in the last hour, which a limit is held against.
+"""The count of an uplink's bytes, minute by minute, which a limit of bytes an hour is held against.
 
 Time here is only the time for which the gateway has run. No clock that jumps, and no reboot, can therefore
 make an hour pass early. The price is that what a gateway sent before an outage still counts after it.
 """
 
+from itertools import accumulate
+from operator import sub
 from struct import Struct
 
-_MINUTES = 61  # so that the oldest byte has left any span of 60 minutes before it is forgotten
-_PACKED = Struct(f"<d{_MINUTES}Q")  # of a fixed size, so that saving it takes no new space on the disk
+_HOUR = 61  # minutes, so that a byte has left every span of 60 before it ceases to count
+_PACKED = Struct(f"<d{_HOUR}Q{2 * _HOUR}Q")  # of a fixed size, so that saving it takes no new space
 
 
 class Allowance:
     """`packed` is what `pack` gave before the last stop, or empty."""
 
     def __init__(self, packed: bytes = b"") -> None:
-        run_s, *spent = _PACKED.unpack(packed or bytes(_PACKED.size))
+        run_s, *counts = _PACKED.unpack(packed or bytes(_PACKED.size))
         self.run_s: float = run_s
-        self._spent: list[int] = spent  # by minute, the newest first
+        self._spent: list[int] = counts[:_HOUR]  # by minute, the newest first
+        self._fresh: list[int] = counts[_HOUR:]  # the part of that which fresh items took, over two hours
 
     def pack(self) -> bytes:
-        return _PACKED.pack(self.run_s, *self._spent)
+        return _PACKED.pack(self.run_s, *self._spent, *self._fresh)
 
     def let_pass(self, seconds: float) -> None:
         minutes = int((self.run_s + seconds) // 60 - self.run_s // 60)
         self.run_s += seconds
-        self._spent = ([0] * min(minutes, _MINUTES) + self._spent)[:_MINUTES]
+        for counts in self._spent, self._fresh:
+            counts[:] = ([0] * min(minutes, len(counts)) + counts)[: len(counts)]
 
-    def spend(self, size: int) -> None:
+    def spend(self, size: int, fresh: int = 0) -> None:
         self._spent[0] += size
+        self._fresh[0] += fresh
 
-    def spent(self, minutes: int = _MINUTES) -> int:
-        return sum(self._spent[:minutes])
+    def spent(self) -> int:
+        """In the last hour."""
+        return sum(self._spent)
+
+    def fresh_to_come(self) -> int:
+        """The bytes to keep free now, so that no fresh item of the next hour has to wait.
+
+        Any span of the next hour is taken to bring as many as the busiest such span of the last two hours.
+        """
+        sums, freed = [0, *accumulate(self._fresh)], [0, *accumulate(reversed(self._spent))]
+        busiest: list[int] = [max(map(sub, sums[span + 1 :], sums)) for span in range(_HOUR)]
+        return max(most - freed[span] for span, most in enumerate(busiest))

@@ -25,6 +25,7 @@ _LEFT_FREE_BYTES = 16 << 20  # of the file system, for the mote's other files
 _RESERVED_BYTES = 1 << 20  # in the file and in its journal from the start, in case something else fills it
 _RAM_BYTES_MAX = 4 << 20
 _PAGE_BYTES = 4_096
+_DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _NEWS, _URGENT, _PLAIN = range(3)
 
 _SCHEMA = """
@@ -70,6 +71,7 @@ class Disk:
 
     def __init__(self, path: Path | None = None) -> None:
         self.trouble = ""  # why items are only in RAM, while any are
+        self.is_damaged = False  # the file, so that some or all calls fail for good
         self._path = path
         self._lock = threading.Lock()
         self._in_ram: list[Kept] = []
@@ -77,8 +79,15 @@ class Disk:
         self._lost = 0  # batches that `lost_batches` on the disk has yet to count
         try:
             self._open()
-        except sqlite3.Error as error:
-            raise OSError(f"{path}: {error}") from error
+            self.state()
+        except (sqlite3.Error, OSError) as error:
+            failure = self._failure(error)
+            if not self.is_damaged:
+                raise failure from error
+
+    def _failure(self, error: Exception) -> OSError:
+        self.is_damaged |= getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE
+        return error if isinstance(error, OSError) else OSError(f"{self._path}: {error}")
 
     def _open(self) -> None:
         self._db = db = sqlite3.connect(
@@ -114,7 +123,7 @@ class Disk:
                 with self._db:
                     yield self._db
             except sqlite3.Error as error:
-                raise OSError(f"{self._path}: {error}") from error
+                raise self._failure(error) from error
 
     def keep(self, items: Iterable[Item], now_s: float) -> None:
         """Add items, and any that wait in RAM. It never raises, since the mote must go on without a disk."""

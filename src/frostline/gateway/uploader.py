@@ -4,7 +4,7 @@ Alarms go first: the news of the last hour's rounds, and batches with an urgent 
 follow, the newest first. Under a limit of bytes an hour there are three more rules:
 
 - Some bytes are always kept for alarms.
-- A backlog is spread over the hour, or it would spend all just before the next fresh page.
+- A backlog takes only what fresh items, at the rate of the last two hours, will leave.
 - Batches wait until enough of them can go to be worth a request.
 
 Every attempt is on the disk before it is made, and counts in full even if it fails.
@@ -29,7 +29,7 @@ _UPLOAD_BYTES_MAX = 256 << 10
 _HEAD_BYTES = 80  # at most, of an upload's version, heartbeat and compression
 _ITEM_BYTES = 10  # at most, of an item's length and age
 _TLS_SHARE = 500  # of an upload, for the heads of its records of TLS and of zlib
-_ALARM_BYTES = 600
+_ALARM_BYTES = 3_500  # kept for alarms, which may need a new connection. It is an eighth of the limit at most
 _WORTH_TIMES = 6  # what a request takes besides. With that, a reading costs under 1.3 times its bytes
 _RETRY_S_MIN = 30.0
 _RETRY_S_MAX = 300.0
@@ -98,13 +98,15 @@ class Uploader:
         if self._limit and allowance.spent() + cost > self._limit:
             return 0
         self._number = number
-        allowance.spend(cost)
+        old = [one for one in chosen if one.at_s <= now_s - FRESH_S]
+        fresh = max(cost - sum(len(one.packed) for one in old), 0) if len(old) < len(chosen) else 0
+        allowance.spend(cost, fresh)
         self._save(now_s)
         try:
             self._line.send(upload)
         except NotStored as refusal:
             self._number = max(number, refusal.last_number or 0)
-            self._fail(str(refusal), cost)
+            self._fail(f"it keeps what it takes for later: {refusal}", cost)
             return cost
         if self.trouble:
             _log.info("the gateway reaches the office again")
@@ -117,7 +119,7 @@ class Uploader:
     def _fail(self, why: str, cost: int) -> None:
         """Failures take a quarter of the limit at most."""
         if not self.trouble:
-            _log.warning("the gateway keeps its readings for later: %s", why)
+            _log.warning("as a gateway, %s", why)
         pause_s = max(self._pause_s, 4 * HOUR_S * cost / self._limit if self._limit else 0)
         self._retry_s = self._allowance.run_s + min(pause_s, HEARTBEAT_S)
         self.trouble, self._pause_s, self._most_bytes = why, min(2 * self._pause_s, _RETRY_S_MAX), 0
@@ -130,10 +132,13 @@ class Uploader:
 
     def _choose(self, now_s: float, overhead: int) -> list[Kept]:
         """The items of the next upload. `overhead` is all that it takes besides them."""
-        for_alarms, for_fresh, for_backlog, least = self._rooms(overhead)
+        waiting = self._disk.next_to_send(now_s, self._most_bytes)
+        for_alarms, for_fresh, least = self._rooms(overhead)
+        has_backlog = self._limit and any(one.at_s <= now_s - FRESH_S for one in waiting)
+        for_backlog = for_fresh - (self._allowance.fresh_to_come() if has_backlog else 0)
         chosen: list[Kept] = []
         size, is_cut_short = 0, False
-        for one in self._disk.next_to_send(now_s, self._most_bytes):
+        for one in waiting:
             is_fresh = one.at_s > now_s - FRESH_S
             room = for_alarms if one.goes_first(now_s) else for_fresh if is_fresh else for_backlog
             more = len(one.packed) + _ITEM_BYTES + len(one.packed) // (_TLS_SHARE // 2)
@@ -142,15 +147,14 @@ class Uploader:
             elif size < self._most_bytes:
                 chosen.append(one)
                 size += more
-        is_worth_it = size >= least or not is_cut_short or any(one.goes_first(now_s) for one in chosen)
-        return chosen if is_worth_it else []
+        is_due = self._allowance.run_s >= self._heartbeat_s or any(one.goes_first(now_s) for one in chosen)
+        return chosen if is_due or size >= least or not is_cut_short else []
 
-    def _rooms(self, overhead: int) -> tuple[float, float, float, float]:
-        """The most bytes of an upload with alarms, fresh items and old ones, and the fewest worth it."""
+    def _rooms(self, overhead: int) -> tuple[float, float, float]:
+        """The most bytes of an upload with alarms and with fresh items, and the fewest that are worth it."""
         if not (limit := self._limit):
-            return inf, inf, inf, 0
+            return inf, inf, 0
         for_alarms = limit - self._allowance.spent() - overhead
-        kept = min(2 * (overhead + _ALARM_BYTES), limit // 4)
+        kept = min(_ALARM_BYTES, limit // 8)
         least = min(_WORTH_TIMES * overhead, (limit - kept - overhead) // 3)
-        paced = max(limit // 4, 2 * least) - self._allowance.spent(minutes=15)
-        return for_alarms, for_alarms - kept, min(for_alarms - kept, paced), least
+        return for_alarms, for_alarms - kept, least

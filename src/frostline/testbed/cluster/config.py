@@ -91,7 +91,7 @@ class Cluster:
 def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
     """A run's keys follow from it, so no upgrade may change it: a later field counts only if it is set."""
     plain = msgspec.msgpack.decode(msgspec.msgpack.encode(scenario))
-    for name in "may_grow", *(("depths_m", "start_unix_s", "board") if as_in_0_2_0 else ()):
+    for name in "may_grow", "gateways", *(("depths_m", "start_unix_s", "board") if as_in_0_2_0 else ()):
         if not plain[name]:
             del plain[name]
     if scenario.flash_bytes == FLASH_BYTES:

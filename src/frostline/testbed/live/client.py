@@ -22,7 +22,7 @@ from frostline.errors import UserError, writing
 from frostline.formats.probe import ProbeLayout
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
 from frostline.formats.survey_file import read_survey
-from frostline.record.events import FaultBegan, RunEvent
+from frostline.record.events import FaultBegan, GatewayRow, RunEvent
 from frostline.record.log import EVENTS, LOCK, LogReader, require_no_hole
 from frostline.record.run_folder import home_of, is_live, require_whole
 from frostline.record.state import RunState
@@ -109,6 +109,7 @@ class LiveMesh:
         radio: str | None = None,
         depths_m: Sequence[float] = (),
         wipe_lost: bool = False,
+        gateways: Sequence[int] = (),
     ) -> Status:
         """Start a new mesh on the scenario's basin and radio, or resume the one that is here.
 
@@ -117,8 +118,8 @@ class LiveMesh:
         if hour_seconds is not None and not 1 <= hour_seconds <= HOUR_S:
             raise UserError(f"--hour-seconds is {hour_seconds:g}; make it a number from 1 to {HOUR_S}")
         if not is_live(self.run):
-            self._deploy(Path(scenario or DEFAULT_SCENARIO), protocol, radio, tuple(depths_m))
-        elif scenario or protocol or radio or depths_m:
+            self._deploy(Path(scenario or DEFAULT_SCENARIO), protocol, radio, tuple(depths_m), gateways)
+        elif scenario or protocol or radio or depths_m or gateways:
             raise UserError(
                 f"{self.run} already holds a mesh; resume it with `frostline up {self.run}` alone,"
                 " or choose another folder"
@@ -301,7 +302,12 @@ class LiveMesh:
             transport.land()
 
     def _deploy(
-        self, scenario_path: Path, protocol: str | None, radio: str | None, depths_m: tuple[float, ...]
+        self,
+        scenario_path: Path,
+        protocol: str | None,
+        radio: str | None,
+        depths_m: tuple[float, ...],
+        gateways: Sequence[int],
     ) -> None:
         """Make the folder of a mesh that has yet to boot."""
         from frostline.mote.protocols import DEFAULT_PROTOCOL, check_protocol
@@ -314,6 +320,7 @@ class LiveMesh:
             check_protocol(protocol)
         scenario = load_scenario(scenario_path, protocol or DEFAULT_PROTOCOL).on_radio(radio)
         scenario.require_no_upkeep("a live mesh")
+        scenario = scenario.with_gateways(map(GatewayRow, gateways), "--gateway: ")
         scenario = replace(
             scenario,
             depths_m=ProbeLayout(depths_m).depths_m if depths_m else scenario.depths_m,

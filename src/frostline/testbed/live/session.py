@@ -37,6 +37,7 @@ from frostline.sim.faults import (
     refuse_vast_skew,
     vast_skews,
 )
+from frostline.sim.gateways import Uplinks
 from frostline.sim.meter import Meter, SavedMeter
 from frostline.sim.on_time_meter import OnTimeMeter, SavedOnTimes
 from frostline.sim.runner import Runner
@@ -45,6 +46,7 @@ from frostline.sim.scenario.resolved import Basin, ResolvedScenario
 from frostline.testbed.live import control
 from frostline.testbed.live.control import Command, ControlServer, receive
 from frostline.testbed.live.folder import NO_METER, Checkpoint, save_checkpoint
+from frostline.testbed.live.office_lines import OfficeLines
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
 from frostline.testbed.process.flash_file import is_image
 from frostline.testbed.process.lock_step import LockStepBackend
@@ -84,6 +86,9 @@ class LiveSession:
         self._backend.lag.worst_s = saved.lag_s
         self._runner = Runner(self._backend, queue, self._meter, folder, folder.started.seed)
         self._faults = self._runner.faults
+        gateways = folder.started.gateways
+        disks = {gateway.mote: pool.make_gateway(gateway.mote) for gateway in gateways}
+        self._uplinks = Uplinks(self._runner, folder, gateways, disks, OfficeLines(folder.path))
         self._segment_s = min(POLL_S, _SEGMENT_WALL_S_MAX * time_scale.top_rate)
         self._is_stopping = False
         self._killed: list[int] = []
@@ -138,6 +143,7 @@ class LiveSession:
 
     def serve(self) -> None:
         """Until `stop`. Clients are let in once there is a checkpoint for them to read."""
+        self._uplinks.start()
         self._begin_segment()
         server = ControlServer(home_of(self._folder.path))
         try:

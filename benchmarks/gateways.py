@@ -1,0 +1,135 @@
+"""What do gateways bring home within an hour, how good are the office's alarms, and what does the mesh pay?
+
+    python -m benchmarks.gateways fair fog rockfalls --motes 3000 --gateways 1 --seeds 1,2 --hours 8
+
+A season is one of benchmarks/weathers, or one of `OWN`. Each run prints a line of JSON. Run it with
+`--gateways 0` for the same season's cost without any. Gateways stand at motes drawn from the seed.
+"""
+
+import json
+import random
+import tomllib
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from statistics import fmean
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import click
+import numpy as np
+
+from benchmarks.weathers.seasons import Site, Table, write_season
+from frostline.audit.check import check_history
+from frostline.audit.gateways import Gateways
+from frostline.audit.history import History
+from frostline.audit.record import read_record
+from frostline.compiled import restart_compiled
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.schema import write_scenario
+from frostline.sim.simulator import Simulator
+
+
+def _rockfalls(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
+    """Twelve motes stop for 70 minutes, again and again, at every phase of the rounds."""
+    others = sorted(set(range(motes)) - set(gateways))
+    times = np.arange(2, hours - 1, 0.79).tolist()
+    return [{"at": at, "kind": "crash", "until": at + 7 / 6, "motes": rng.sample(others, 12)} for at in times]
+
+
+def _restarts(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
+    """The gateways lose their power for five minutes, at every phase of the rounds."""
+    times = np.arange(1.5, hours - 1, 0.53).tolist()
+    return [{"at": at, "kind": "crash", "until": at + 1 / 12, "motes": gateways} for at in times]
+
+
+def _stuck(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
+    """A third of the motes die at one end, and no roll call follows, so nothing seals."""
+    return [{"at": 2, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.33}}]
+
+
+OWN: dict[str, Callable[[random.Random, int, list[int], int], list[Table]]] = {
+    "rockfalls": _rockfalls,
+    "restarts": _restarts,
+    "stuck": _stuck,
+}
+
+
+def play(folder: Path, name: str, site: Site, grade: Any, seed: int, count: int, hours: int) -> Table:
+    path = write_season(folder, "fair" if name in OWN else name, site, grade, seed, {"model": "board"}, hours)
+    table, rng = tomllib.loads(path.read_text()), random.Random(seed)
+    plain = load_scenario(path)
+    doomed = {mote for fault in plain.faults if fault.is_fatal for mote in fault.motes}
+    east = sorted(range(site.motes), key=plain.basin.positions_m.__getitem__)[site.motes // 2 :]
+    gateways = rng.sample(
+        [one for one in (east if name == "stuck" else range(site.motes)) if one not in doomed], count
+    )
+    table["gateway"] = [{"mote": one} for one in gateways]
+    table["fault"] += OWN[name](rng, site.motes, gateways, table["hours"]) if name in OWN else []
+    table["flight"] = table["flight"][:-1]
+    write_scenario(path, table)
+    Simulator(load_scenario(path), folder / "run", DEFAULT_PROTOCOL).run()
+    return {"season": name, "grade": grade, "seed": seed, "gateways": gateways} | figures(
+        folder / "run", gateways
+    )
+
+
+def figures(run: Path, gateways: list[int]) -> Table:
+    """`all_in_an_hour` is of every reading whose source stayed up, whether the promise owes it or not."""
+    history = History(read_record(run))
+    record, findings = history.record, check_history(history, [], 1, lambda _: None)
+    spent_mj = Counter[int]()
+    for row in record.radio:
+        spent_mj[row.mote] += row.energy_mj * (row.hour > 0 and row.mote not in gateways)  # type: ignore[assignment]
+    hourly_mj = sorted((mj / (record.hours - 1) for mj in spent_mj.values()), reverse=True)
+    found: Table = {
+        "mean_mj": round(fmean(hourly_mj), 1),
+        "busiest_mj": round(fmean(hourly_mj[: max(len(hourly_mj) // 100, 1)]), 1),
+        "sealed_an_hour": round(
+            sum(1 <= row.sealed_at < record.hours for row in record.ledger) / (record.hours - 1)
+        ),
+        "sealing": findings["7"].margin,
+        "breached": [promise for promise, finding in findings.items() if finding.breaches],
+    }
+    if gateways:
+        files = Gateways(history)
+        home_at = {row.reading: row.at for row in files.home}
+        rows = [row for row in record.ledger if row.outcome == "accepted" and row.at + 1 <= record.hours]
+        rows = [row for row in rows if history.stays(history.up, row.mote, row.at, row.at + 1)]
+        minutes = np.array([60 * (home_at.get(row.reading, 1e6) - row.at) for row in rows])
+        sealed = [row for row in rows if row.sealed_at + 0.5 < record.hours]
+        found |= {
+            "all_in_an_hour": round(float((minutes <= 60).mean()), 4),
+            "sealed_and_never_home": sum(row.reading not in home_at for row in sealed),
+            "median_minutes": round(float(np.median(minutes)), 1),
+            "uplink_bytes_a_reading": round(
+                sum(one.size for one in files.attempts) / max(len(home_at), 1), 1
+            ),
+            "promise_8": findings["8"].margin,
+        }
+    return found
+
+
+@click.command()
+@click.argument("seasons", nargs=-1, required=True)
+@click.option("--motes", default=3_000)
+@click.option("--gateways", default=1)
+@click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
+@click.option("--seeds", default="1", help="With commas between them.")
+@click.option("--hours", default=8)
+@click.option("--keep", type=Path, help="A folder in which the runs stay.")
+def main(
+    seasons: tuple[str, ...], motes: int, gateways: int, grade: str, seeds: str, hours: int, keep: Path | None
+) -> None:
+    for name in seasons:
+        for seed in map(int, seeds.split(",")):
+            with TemporaryDirectory() as scratch:
+                folder = (keep or Path(scratch)) / f"{name}-{motes}-{grade}-{seed}-{gateways}"
+                folder.mkdir(parents=True)
+                click.echo(json.dumps(play(folder, name, Site.of(motes), grade, seed, gateways, hours)))
+
+
+if __name__ == "__main__":
+    restart_compiled()
+    main()

@@ -1,0 +1,3 @@
+# How a gateway gets every page
+
+## The uplink

@@ -1,0 +1,131 @@
+"""A real gateway's disk and uplink, beside its mote's daemon.
+
+The mote's own thread puts items on the disk. Another thread uploads them, so that a slow or dead uplink never
+holds the mote up. Nothing that goes wrong here stops the mote.
+"""
+
+import logging
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from frostline.errors import UserError
+from frostline.formats.uplink import Item
+from frostline.gateway.allowance import Allowance
+from frostline.gateway.client import Client, read_credential
+from frostline.gateway.disk import Disk
+from frostline.gateway.uploader import STEP_S, Uploader
+
+_STEP_REAL_S_MIN = 0.05  # however fast a bench's clock runs
+
+_log = logging.getLogger("frostline.gateway")
+
+
+class GatewayOptions(NamedTuple):
+    """What makes a mote's daemon a gateway."""
+
+    credential: Path
+    disk: Path
+    bytes_per_hour: int | None = None
+
+
+class GatewayService:
+    """`clock_s` gives the system's time in survey seconds, and `steady_s` counts those and never jumps."""
+
+    def __init__(
+        self,
+        mote: int,
+        options: GatewayOptions,
+        clock_s: Callable[[], float],
+        steady_s: Callable[[], float],
+        speed: float,
+    ) -> None:
+        credential = read_credential(options.credential)
+        if credential.gateway != mote:
+            raise UserError(
+                f"{options.credential} is mote {credential.gateway}'s, and this is mote {mote};"
+                " make its own with `frostline office admit`"
+            )
+        self._mote = mote
+        self._options = options
+        self._client = Client(credential)
+        self._clock_s = clock_s
+        self._steady_s = steady_s
+        self._step_real_s = max(STEP_S / speed, _STEP_REAL_S_MIN)
+        self._lead_s = -steady_s()  # of the gateway's time on the steady clock
+        self._damage = ""
+        self._open()
+
+    def _open(self) -> None:
+        """A damaged file is set aside, since nobody may come to mend it for months."""
+        path = self._options.disk
+        try:
+            self._disk = Disk(path)
+            if self._disk.is_damaged:
+                self._begin_anew()
+            else:
+                self._take_up()
+        except OSError as error:
+            raise UserError(
+                f"the gateway cannot use its disk ({error}); mend that, or give --gateway-disk"
+            ) from error
+
+    def _begin_anew(self) -> None:
+        path = self._options.disk
+        aside = path.with_name(f"{path.name}.damaged-{time.time_ns()}")
+        self._disk.close()
+        if path.exists():
+            path.rename(aside)
+            self._damage = (
+                f"its disk's file was damaged and is now {aside}; only a flight brings what was in it"
+            )
+            _log.error("%s", self._damage)
+        path.with_name(f"{path.name}-journal").unlink(missing_ok=True)
+        disk, allowance = Disk(path), Allowance()
+        allowance.spend(self._options.bytes_per_hour or 0)  # since it no longer knows what it has sent
+        disk.note(0, allowance.pack(), self._now_s())
+        self._disk = disk
+        self._take_up()
+
+    def _take_up(self) -> None:
+        self._lead_s = max(self._lead_s, self._disk.state().latest_s - self._steady_s())
+        self._uploader = Uploader(self._mote, self._disk, self._client, self._options.bytes_per_hour)
+
+    def _now_s(self) -> float:
+        """It follows the system's clock forward and never back, so that old news never looks fresh."""
+        steady_s = self._steady_s()
+        self._lead_s = max(self._lead_s, self._clock_s() - steady_s)
+        return steady_s + self._lead_s
+
+    def keep(self, items: list[Item]) -> None:
+        self._disk.keep(items, self._now_s())
+
+    def start(self) -> None:
+        threading.Thread(target=self._upload, name="uplink", daemon=True).start()
+
+    def _upload(self) -> None:
+        stepped_s = self._steady_s()
+        while True:
+            before_s, stepped_s = stepped_s, self._steady_s()
+            if not self._uploader.step(self._now_s(), stepped_s - before_s):
+                time.sleep(self._step_real_s)
+            if self._disk.is_damaged:
+                try:
+                    self._begin_anew()
+                except OSError as error:
+                    self._damage = f"its disk's file is damaged, and no new one can be made: {error}"
+
+    def troubles(self) -> list[str]:
+        found = self._damage, self._disk.trouble, self._uploader.trouble
+        return [f"as a gateway, {trouble}" for trouble in found if trouble]
+
+    def status(self) -> dict[str, Any]:
+        """It is empty while the disk fails."""
+        try:
+            (size, oldest_s), lost = self._disk.waiting(), self._disk.state().lost_batches
+        except OSError:
+            return {}
+        age_s = None if oldest_s is None else round(self._now_s() - oldest_s)
+        return {"waiting_bytes": size, "oldest_age_s": age_s, "lost_batches": lost}

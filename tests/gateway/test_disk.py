@@ -1,0 +1,127 @@
+"""A gateway's disk: killed, full, damaged, and under a clock that goes back."""
+
+import random
+import subprocess
+import sys
+from types import SimpleNamespace
+
+import pytest
+
+from frostline.errors import UserError
+from frostline.formats.uplink import TakenBatch, parse_upload
+from frostline.gateway import disk as disk_module
+from frostline.gateway.disk import Disk
+from frostline.gateway.service import GatewayOptions, GatewayService
+from frostline.gateway.uploader import Uploader
+from tests.support.uploads import news
+
+_WRITER = """
+import sys
+from pathlib import Path
+from frostline.formats.uplink import TakenBatch
+from frostline.gateway.disk import Disk
+disk = Disk(Path(sys.argv[1]))
+for tick in range(int(sys.argv[2]), 1 << 24):
+    disk.keep([TakenBatch(0, tick, 1, 0, 0, bytes(3000))], tick)
+    print(tick, flush=True)
+"""
+
+
+class Line(list):
+    """The uploads that it has taken."""
+
+    def overhead_bytes(self):
+        return 0
+
+    def send(self, raw):
+        self.append(parse_upload(raw))
+
+
+def fill(disk, ticks):
+    for tick in ticks:
+        disk.keep([TakenBatch(0, tick, 1, 0, 0, b"\0" + random.Random(tick).randbytes(3_000))], tick)
+
+
+def drain(disk):
+    line = Line()
+    uploader = Uploader(5, disk, line)
+    while uploader.step(10_000, 0):
+        pass
+    assert not uploader.trouble
+    return line, [one.tick for upload in line for one in upload.batches]
+
+
+@pytest.mark.slow
+def test_a_kill_loses_nothing_that_was_kept(tmp_path):
+    kept = set()
+    for life in range(6):
+        command = [sys.executable, "-c", _WRITER, tmp_path / "disk", str(1_000 * life)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as writer:
+            kept |= {int(writer.stdout.readline()) for _ in range(1 + 3 * life)}
+            writer.kill()
+    assert kept <= set(drain(Disk(tmp_path / "disk"))[1])
+
+
+def test_a_full_disk_says_so_loses_nothing_that_it_has_and_empties_again(tmp_path, monkeypatch):
+    disk = Disk(tmp_path / "disk")
+    monkeypatch.setattr(disk_module.shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    monkeypatch.setattr(disk_module, "_RAM_BYTES_MAX", 31_000)
+    size, stored = (tmp_path / "disk").stat().st_size, 0
+    while not disk.trouble:
+        fill(disk, [stored])
+        stored += not disk.trouble
+    fill(disk, range(stored + 1, stored + 30))
+    disk.keep([news(9_000, [1])], 9_000)
+    line, ticks = drain(disk)
+    assert stored > 200 and (tmp_path / "disk").stat().st_size == size
+    assert sorted(ticks) == [*range(stored), *range(stored + 20, stored + 30)]
+    assert line[0].heartbeat.is_disk_full and line[1].news and not disk.trouble
+    assert line[-1].heartbeat.lost_batches == Disk(tmp_path / "disk").state().lost_batches == 20
+
+
+def test_emptying_a_disk_takes_no_new_space(tmp_path):
+    disk = Disk(tmp_path / "disk")
+    fill(disk, range(400))
+    sizes = {path: path.stat().st_size for path in tmp_path.iterdir()}
+    assert sorted(drain(disk)[1]) == list(range(400))
+    assert {path: path.stat().st_size for path in tmp_path.iterdir()} == sizes
+
+
+@pytest.fixture
+def options(tmp_path):
+    (tmp_path / "credential").write_text('gateway = 5\nurl = "http://127.0.0.1:1"\ntoken = "abc"\n')
+    return GatewayOptions(tmp_path / "credential", tmp_path / "disk")
+
+
+def test_an_item_never_grows_younger_when_the_clock_goes_back(options):
+    clock = SimpleNamespace(wall_s=50_000, steady_s=0)
+
+    def boot():
+        return GatewayService(5, options, lambda: clock.wall_s, lambda: clock.steady_s, 1)
+
+    service = boot()
+    service.keep([news(0, [1], age_s=100)])
+    clock.wall_s, clock.steady_s = 10_000, 600
+    assert service.status()["oldest_age_s"] == 700
+    service.keep([news(700, [1])])
+    clock.wall_s, clock.steady_s = -(10**9), 5  # it boots in 1970
+    service = boot()
+    assert service.status()["oldest_age_s"] == 700
+    clock.wall_s = 60_000  # and learns the time
+    assert service.status()["oldest_age_s"] == 10_100
+
+
+def test_a_damaged_file_is_set_aside_and_the_gateway_goes_on(options, tmp_path):
+    options.disk.write_bytes(b"no database" * 1_000)
+    service = GatewayService(5, options, lambda: 0, lambda: 0, 1)
+    service.keep([news(0, [1])])
+    [aside], [trouble] = tmp_path.glob("disk.damaged-*"), service.troubles()
+    assert aside.read_bytes() == b"no database" * 1_000 and str(aside) in trouble
+    assert service.status()["waiting_bytes"]
+
+
+def test_another_motes_credential_or_a_missing_folder_gets_one_clear_error(options, tmp_path):
+    with pytest.raises(UserError, match="is mote 5's, and this is mote 6"):
+        GatewayService(6, options, lambda: 0, lambda: 0, 1)
+    with pytest.raises(UserError, match="cannot use its disk"):
+        GatewayService(5, options._replace(disk=tmp_path / "no" / "disk"), lambda: 0, lambda: 0, 1)

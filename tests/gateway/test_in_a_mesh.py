@@ -1,0 +1,141 @@
+"""Gateways in simulated meshes, and on real processes: what comes home, and what the office says."""
+
+import subprocess
+import sys
+
+import pytest
+
+from frostline.audit.check import check_run
+from frostline.csv_files import rows_of
+from frostline.errors import UserError
+from frostline.mote.mote import Mote
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.testbed.process.run import run_on_processes
+from tests.support.small_mesh import breaches, contents, play_mesh, small_mesh
+from tests.support.stub_motes import scenario
+
+GATEWAY = 17
+MESH = {"motes": 40, "k": 20, "holders": 10, "gateway": [{"mote": GATEWAY}]}
+
+
+def home_at(run):
+    return {row["reading"]: float(row["home_at"]) for row in rows_of(run / "home.csv")}
+
+
+def accepted(run, start, end):
+    rows = rows_of(run / "ledger.csv")
+    return [row for row in rows if row["outcome"] == "accepted" and start <= float(row["at"]) < end]
+
+
+def all_came_within_an_hour(run, rows):
+    home = home_at(run)
+    return bool(rows) and all(home.get(row["reading"], 1e9) <= float(row["at"]) + 1 for row in rows)
+
+
+@pytest.mark.slow
+def test_readings_come_home_within_an_hour_and_the_run_repeats_exactly(tmp_path):
+    for run in tmp_path / "a", tmp_path / "b":
+        play_mesh(run, hours=2.5, flight=[{"at": 2.4}], **MESH)
+    assert all_came_within_an_hour(run, accepted(run, 0, 1.5)) and not breaches(run)
+    assert {row["state"] for row in rows_of(run / "silences.csv")} == {"heard"}
+    assert contents(tmp_path / "a") == contents(run)
+
+
+@pytest.mark.slow
+def test_readings_come_home_while_nothing_can_seal_and_the_dead_are_named(tmp_path):
+    dead = list(range(20, 32))
+    faults = [{"at": 1.3, "kind": "destroy", "motes": dead}]
+    play_mesh(tmp_path, hours=4.5, fault=faults, **MESH | {"k": 10, "neighbours": 14})
+    later = accepted(tmp_path, 1.5, 3.5)
+    assert all_came_within_an_hour(tmp_path, later) and not any(row["sealed_at"] for row in later)
+    silent = [row for row in rows_of(tmp_path / "silences.csv") if row["state"] == "silent"]
+    assert [int(row["mote"]) for row in silent] == dead and all(
+        1.3 < float(row["at"]) <= 2.3 for row in silent
+    )
+    assert check_run(tmp_path)["8"].figures["named_in_an_hour"] == 1 and not breaches(tmp_path)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("radio", ["ideal", "board"])
+def test_a_gateway_that_sleeps_through_a_round_gets_its_page_afterwards(tmp_path, radio):
+    mesh = MESH | {"hours": 2.2, "radio": {"neighbours": 10, "loss": 0.1, "model": radio}}
+    play_mesh(tmp_path / "calm", **mesh)
+    round_at = min(at for at in home_at(tmp_path / "calm").values() if at > 0.9)
+    outage = {"at": round_at - 0.1, "kind": "crash", "until": round_at + 0.1, "motes": [GATEWAY]}
+    play_mesh(run := tmp_path / "missed", fault=[outage], **mesh)
+    missed = [
+        row for row in accepted(run, 0, 3) if outage["at"] < float(row["sealed_at"] or 0) < outage["until"]
+    ]
+    assert all_came_within_an_hour(run, missed)
+
+
+@pytest.mark.slow
+def test_a_gateway_whose_parent_dies_in_a_round_takes_another(tmp_path):
+    simulator = small_mesh(tmp_path, hours=2.2, **MESH | {"neighbours": 12})
+    simulator.run_until(0.9)
+    rounds = simulator.mesh.cores[GATEWAY].rounds
+    last = rounds._branches[-1]
+    while (branch := rounds._branches[-1]) is last or branch.wave.depth < 2:
+        simulator.run_until(simulator.hour + 0.5 / 3_600)
+        assert simulator.hour < 1.6
+    assert not branch.terms
+    simulator.runner.faults.destroy([branch.parent])
+    began = simulator.hour
+    simulator.run()
+    sealed = [row for row in accepted(tmp_path, 0, 3) if began < float(row["sealed_at"] or 0) < began + 0.3]
+    assert all_came_within_an_hour(tmp_path, sealed)
+
+
+@pytest.mark.slow
+def test_what_a_gateway_took_outlasts_crashes_and_a_dead_uplink(tmp_path):
+    faults = [
+        {"at": 1, "kind": "uplink", "until": 4, "fraction": 1.0},
+        {"at": 2.3, "kind": "crash", "until": 2.31, "motes": [GATEWAY]},
+        {"at": 3.2, "kind": "wipe", "until": 3.21, "motes": [GATEWAY]},
+    ]
+    play_mesh(tmp_path, hours=4.3, fault=faults, **MESH)
+    home = home_at(tmp_path)
+    others = [row for row in accepted(tmp_path, 1, 3.3) if int(row["mote"]) != GATEWAY]
+    assert others and all(4 <= home[row["reading"]] < 4.1 for row in others)
+    states = [row["state"] for row in rows_of(tmp_path / "silences.csv") if row["mote"] == "3"]
+    assert states == ["heard", "unknown", "heard"]
+
+
+def test_a_run_with_no_gateway_has_none_of_their_files(tmp_path):
+    play_mesh(tmp_path, hours=0.01, motes=10, k=2, holders=3, neighbours=4)
+    assert not {"home.csv", "silences.csv", "gateways.csv", "uplinks.csv"} & contents(tmp_path).keys()
+
+
+@pytest.mark.slow
+def test_an_ordinary_mote_imports_none_of_a_gateways_code():
+    script = "import sys, frostline.device.daemon; print([one for one in sys.modules if 'gateway' in one])"
+    assert subprocess.run([sys.executable, "-c", script], capture_output=True, text=True).stdout == "[]\n"
+
+
+@pytest.mark.parametrize(
+    ("gateways", "words"),
+    [
+        ([{"mote": 40}], "gateway: .*40"),
+        ([{"mote": 1}, {"mote": 1}], "twice"),
+        ([{"mote": 1, "uplink_bytes_per_hour": 0}], "uplink_bytes_per_hour"),
+        ([{}], "mote"),
+    ],
+)
+def test_a_bad_gateway_in_a_scenario_gets_one_clear_error(gateways, words):
+    with pytest.raises(UserError, match=words):
+        resolve_scenario(scenario(**MESH | {"gateway": gateways}))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("radio", ["ideal", "cc2420"])
+def test_a_gateways_process_keeps_its_disk_when_it_is_killed(tmp_path, radio):
+    faults = [
+        {"at": 0.1, "kind": "uplink", "until": 1.8, "motes": [1]},
+        {"at": 1.6, "kind": "crash", "until": 1.7, "motes": [1]},
+    ]
+    table = scenario(8, 6, 5, hours=2, quorum=4, holders=3, gateway=[{"mote": 1}], fault=faults)
+    run_on_processes(resolve_scenario(table).on_radio(radio), tmp_path, DEFAULT_PROTOCOL, Mote)
+    sealed = [row for row in accepted(tmp_path, 0, 2) if 0 < float(row["sealed_at"] or 0) < 1.5]
+    home = home_at(tmp_path)
+    assert sealed and all(home[row["reading"]] >= 1.8 for row in sealed) and not breaches(tmp_path)
