@@ -34,11 +34,10 @@ from frostline.cli.main import main
 from frostline.cli.options import jobs_option
 from frostline.compiled import restart_compiled
 from frostline.formats.reading import is_marked_urgent
-from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES, Survey
+from frostline.formats.survey import DEFAULT_HOLDERS, HOUR_S, PAYLOAD_BYTES
 from frostline.mote.events import RoundStarted
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import is_accepted
-from frostline.plan.sizing import settled
 from frostline.record.figures import figures_of
 from frostline.record.ledger import Offer, UrgentOffer
 from frostline.record.mote_events import read_mote_events
@@ -76,6 +75,7 @@ class Case(NamedTuple):
     hours: float = 13.5
     radio: str = "board"
     grade: str = "rough"
+    quorum: int | None = None
 
     @property
     def words(self) -> list[str]:
@@ -137,6 +137,7 @@ class Result(NamedTuple):
 @click.option("--hours", default=13.5)
 @click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="board")
 @click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
+@click.option("--quorum", type=int, help="In place of half of a small site.")
 @click.option("--keep", type=Path, help="Leave the runs in this folder.")
 @jobs_option
 def paces(
@@ -145,11 +146,12 @@ def paces(
     hours: float,
     radio: str,
     grade: str,
+    quorum: int | None,
     keep: Path | None,
     jobs: int | None,
 ) -> None:
     numbers = range(int(seeds.split("-")[0]), int(seeds.split("-")[-1]) + 1)
-    runs = [(Case(name, seed, hours, radio, grade), keep) for name in cases for seed in numbers]
+    runs = [(Case(name, seed, hours, radio, grade, quorum), keep) for name in cases for seed in numbers]
     click.echo(f"| {' | '.join(_HEADINGS)} |\n{'| --: ' * len(_HEADINGS)}|")
     for result in sweep(_play_somewhere, runs, jobs):
         click.echo(f"| {' | '.join(result.cells())} |")
@@ -173,9 +175,9 @@ def season(case: Case) -> ResolvedScenario:
         traffic.setdefault(int(offer.at_s // HOUR_S), []).append(offer)
     if case.motes >= _LARGE_MOTES:  # as the promises have it
         return replace(light, readings_per_hour=case.k, traffic=traffic, record_bytes=case.record_bytes)
-    survey = settled(Survey("", case.motes, case.k, DEFAULT_PROTOCOL, b""), case.motes // 2, None)
     settings = {"flash_bytes": _FLASH_BYTES, "record_bytes": case.record_bytes, "may_grow": True}
-    settings |= {"chosen_quorum": survey.quorum, "holders": min(survey.holders, case.motes // 3)}
+    holders = min(case.motes // 3, DEFAULT_HOLDERS)
+    settings |= {"chosen_quorum": case.quorum or case.motes // 2, "holders": holders}
     return replace(light, readings_per_hour=case.k, traffic=traffic, **settings)
 
 

@@ -32,6 +32,7 @@ from tests.support.stub_motes import write_toy
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
 CARRIED = 2_100
+SMALL_SITE = {"holders": 8, "record_bytes": 28, "flash_bytes": 4 << 20}
 FIELDS = {"quorum": "chosen_quorum"}  # where a survey's field is not named as the scenario's key
 
 
@@ -66,7 +67,9 @@ def is_accepted(survey: Survey) -> bool:
         (30_000, 8_000, {}, {"readings_per_hour": 3_200}),
         (6, 6, {"holders": 3}, {"quorum": 4}),
         (6, 6, {"quorum": 3}, {"holders": 5}),
-        (6, 90, {"quorum": 3, "holders": 3, "window_hours": 12}, {"quorum": 4, "readings_per_hour": 72}),
+        (6, 300, {"quorum": 3, "holders": 3, "window_hours": 2}, {"quorum": 4, "readings_per_hour": 255}),
+        (25, 1_601, {"quorum": 12, **SMALL_SITE}, {"quorum": 13, "readings_per_hour": 1_600}),
+        (100, 3_001, {"quorum": 50, **SMALL_SITE}, {"readings_per_hour": 3_000}),
         (600, 1_800, {"quorum": 300}, {"quorum": 347, "readings_per_hour": 1_558}),
     ],
 )

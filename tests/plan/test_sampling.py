@@ -101,7 +101,7 @@ def test_a_refusal_names_a_rate_and_a_visit_that_are_each_accepted(tmp_path: Pat
 @pytest.mark.parametrize(
     ("options", "message"),
     [
-        (("--every", "1min"), "12 motes cannot seal 720 readings an hour"),
+        (("--every", "0.5min"), "12 motes cannot seal 1,440 readings an hour"),
         (("--every", "10m"), "write it as in 10min"),
         (("--every", "10"), "write it as in 10min"),
         (("--every", "0min"), "write it as in 10min"),

@@ -17,6 +17,7 @@ from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
+from frostline.mote.round_table import DEFAULT_PROTOCOL, round_of
 from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent, spare_for_zeros
 from frostline.mote.sizes import room_of, shape_of
 
@@ -26,9 +27,14 @@ _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and highe
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
 _CARRIED = 2_100  # an eighth under the most that did
 _CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000  # at any quorum
-# Batches an hour, which each cost frames however narrow they are, by the most motes that carried them.
-_CARRIED_BATCHES = (12, 72), (40, 48)
-_USUAL_BATCHES = 28  # which the usual shapes may come to
+_USUAL_BATCHES = 28  # an hour, which the usual shapes may come to. Narrower ones need a small site
+# A *small site* has few motes, or some more and a quorum of two fifths of them. It carries bytes rather than
+# readings, and more of them with a higher quorum, since shares are then thinner. `benchmarks.paces` measures
+# these, and journal/small-sites-at-speed.md has its rows.
+_FEW_MOTES, _SMALL_SITE_MOTES = 40, 300
+_SITE_BYTES, _SITE_BYTES_A_QUORUM, _SITE_BYTES_MAX = 46_000, 1_500, 120_000  # an hour
+_HEAD_BYTES, _READING_BYTES_MIN = 12, 32  # that a reading counts for besides its record, and in all
+_PERIOD_MIN_S = 6 * 60  # between pages, which bounds k where batches are narrow
 # A lower quorum asks more rank of every link. Beyond small basins, it takes this one to carry so many.
 _LOWEST_QUORUM, _CARRIED_AT_THE_LOWEST = 154, 800
 _CARRIED_AT_ANY_QUORUM = 487
@@ -69,7 +75,8 @@ def most_readings_per_hour(survey: Survey) -> int:
         is_carried |= k <= survey.readings_per_hour
         return is_carried and other.window_hours <= longest_window_hours(other)
 
-    return last_that(1, max(_CARRIED_BY_THE_LARGEST, survey.readings_per_hour), can_take)
+    most = max(_CARRIED_BY_THE_LARGEST, _carried_as_a_small_site(survey), survey.readings_per_hour)
+    return last_that(1, most, can_take)
 
 
 def most_in_service(deployed: int) -> int:
@@ -152,8 +159,9 @@ def _narrowed(survey: Survey, motes: int) -> Survey | None:
 
 def _has_few_batches(survey: Survey) -> bool:
     config = survey.config_of(0)
-    most = next((batches for motes, batches in _CARRIED_BATCHES if survey.deployed <= motes), _USUAL_BATCHES)
-    return config.stripe_readings_per_hour <= most * shape_of(config).readings
+    if survey.readings_per_hour <= _carried_as_a_small_site(survey):
+        return round_of(DEFAULT_PROTOCOL).period_s(config, shape_of(config)) >= _PERIOD_MIN_S
+    return config.stripe_readings_per_hour <= _USUAL_BATCHES * shape_of(config).readings
 
 
 def _has_room(survey: Survey, motes: int = 0) -> bool:
@@ -260,18 +268,30 @@ def _flash_unfit(survey: Survey) -> str | None:
     return None
 
 
-def _most_carried(motes: int) -> int:
-    return max(_CARRIED, -(-_CARRIED_BY_THE_LARGEST * min(motes, _LARGEST_MOTES) // _LARGEST_MOTES))
+def _carried_as_a_small_site(survey: Survey) -> int:
+    """Readings an hour, or 0 if it is none."""
+    motes, quorum = survey.deployed, survey.quorum
+    if quorum > motes or (motes > _FEW_MOTES and (motes > _SMALL_SITE_MOTES or 5 * quorum < 2 * motes)):
+        return 0
+    hour_bytes = min(_SITE_BYTES + _SITE_BYTES_A_QUORUM * quorum, _SITE_BYTES_MAX)
+    return hour_bytes // max(_HEAD_BYTES + survey.record_bytes, _READING_BYTES_MIN)
+
+
+def _most_carried(survey: Survey) -> int:
+    by_the_largest = -(-_CARRIED_BY_THE_LARGEST * min(survey.deployed, _LARGEST_MOTES) // _LARGEST_MOTES)
+    return max(_CARRIED, by_the_largest, _carried_as_a_small_site(survey))
 
 
 def _is_carried(survey: Survey) -> bool:
-    return survey.readings_per_hour <= _most_carried(survey.deployed)
+    return survey.readings_per_hour <= _most_carried(survey)
 
 
 def _is_carried_at_its_quorum(survey: Survey) -> bool:
     most = max(_CARRIED_AT_THE_LOWEST * survey.stripe_quorum // _LOWEST_QUORUM, _CARRIED_AT_ANY_QUORUM)
     by_the_small = _CARRIED_BY_THE_SMALL * (survey.deployed <= _SMALL_MOTES)
-    return survey.readings_per_hour <= max(most * survey.stripes, by_the_small)
+    return survey.readings_per_hour <= max(
+        most * survey.stripes, by_the_small, _carried_as_a_small_site(survey)
+    )
 
 
 def _too_many_readings(survey: Survey) -> str | None:
@@ -280,7 +300,7 @@ def _too_many_readings(survey: Survey) -> str | None:
     k = survey.readings_per_hour
     return (
         f"on rough ground the radios of {survey.deployed:,} motes cannot seal {k:,} readings an hour in time;"
-        f" make `readings_per_hour` {_most_carried(survey.deployed)} or less"
+        f" make `readings_per_hour` {_most_carried(survey)} or less"
     )
 
 
