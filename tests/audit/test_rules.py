@@ -304,7 +304,7 @@ def _evidence(flight: FlightRow, oldest_held: float = 0) -> Any:
         window_start=flight.at - WINDOW,
         batches=[SimpleNamespace(name="1-2-0-0", holders=[0])],
         first_seals={0: oldest_held},
-        sealed=[SimpleNamespace(sealed_at=0.5)],
+        stored=[SimpleNamespace(stored_by=0.5)],
     )
 
 
@@ -375,3 +375,79 @@ def test_an_unreadable_flash_excuses_what_an_answer_lacks_only_if_its_mote_is_be
     run = quiet(hit("unreadable", 2, 5)._replace(motes=[0, 1]))
     flights = (FlightRow(0, at, False, {0: False, 1: True, 2: False}) for at in (3, 6))
     assert [run.unread_by(flight).nonzero()[0].tolist() for flight in flights] == [[0], []]
+
+
+def source_with(*kinds: tuple[str, int, float, float]) -> list[LedgerRow]:
+    """Each kind is a name, how many full readings it has, and when they were held and sealed."""
+    return [
+        LedgerRow(place + n / 1e4, 0, b"\1" * 64, "accepted", f"{name} {n}", sealed_at, math.inf, held_at)
+        for place, (name, count, held_at, sealed_at) in enumerate(kinds)
+        for n in range(count)
+    ]
+
+
+NEVER = math.inf
+NEWEST = "new", 1, NEVER, NEVER
+
+
+@pytest.mark.parametrize(
+    ("kinds", "radio", "breach"),
+    [
+        ([("gone", 50, 1.5, NEVER), ("kept", 500, 2.5, NEVER), NEWEST], FULL, ""),
+        ([("kept", 100, NEVER, 0.5), ("gone", 50, 1.5, NEVER), NEWEST], FULL, ""),  # they share segments
+        ([("gone", 50, 1.5, NEVER), ("kept", 500, 2.5, 9), NEWEST], FULL, ""),  # those sealed afterwards
+        ([("kept", 500, NEVER, 0.5), ("gone", 50, 1.5, NEVER), NEWEST], FULL, "kept 500 sealed"),
+        ([("kept", 500, 0.5, NEVER), ("gone", 50, 1.5, NEVER), NEWEST], FULL, "kept 500 held"),
+        (
+            [("gone", 50, NEVER, NEVER), ("kept", 500, 1.5, NEVER), NEWEST],
+            FULL,
+            "not sealed, held or fetched",
+        ),
+        ([("gone", 50, 1.5, NEVER), ("kept", 500, 2.5, NEVER), NEWEST], [], "had room to keep it"),
+    ],
+)
+def test_a_held_reading_gives_way_only_for_room_and_in_its_turn(kinds, radio, breach: str) -> None:
+    ledger = source_with(*kinds)
+    evidence = flight_that_brings(20, {row.reading for row in ledger})
+    evidence.window_start = 19  # so that no share is owed
+    evidence.own_sealed = {row.reading: row.sealed_at < 20 for row in ledger if "gone" not in row.reading}
+    checker = NoLoss(History(quiet(ledger=ledger, radio=radio)), 1)
+    checker.examine(evidence)
+    assert breach in "".join(checker.finding.breaches) and bool(breach) == bool(checker.finding.breaches)
+
+
+def test_a_reading_that_is_only_fetched_goes_after_those_that_are_held() -> None:
+    ledger = source_with(("gone", 50, NEVER, NEVER), ("kept", 500, 1.5, NEVER))
+    ledger.append(LedgerRow(8, 0, b"", "accepted", "new", NEVER, NEVER))
+    checker = NoLoss(History(quiet(ledger=ledger, radio=FULL)), 1)
+    for at, given in (5, ledger[:-1]), (20, ledger[50:]):
+        evidence = flight_that_brings(at, {row.reading for row in given})
+        evidence.window_start = at - 1
+        checker.examine(evidence)
+    (breach,) = checker.finding.breaches
+    assert "at 20: readings erased out of order" in breach and "500 held" in breach
+
+
+def test_each_source_has_its_yield_and_a_refusal_counts_as_lost() -> None:
+    offers = [
+        (1, 0, "accepted"),
+        (2, 0, "refused"),
+        (3, 1, "accepted"),
+        (4, 2, "accepted"),
+        (6, 2, "unknown"),
+    ]
+    ledger = [
+        LedgerRow(at, mote, b"", outcome, str(at) * (outcome == "accepted"), NEVER, NEVER)
+        for at, mote, outcome in [*offers, (21, 1, "accepted")]
+    ]
+    death = FaultRow("destroy", 5, NEVER, 0, 0, [2])
+    checker = NoLoss(History(quiet(death, ledger=ledger)), 1)
+    checker.examine(flight_that_brings(20, {"1", "3"}, range(2)))
+    checker.conclude()
+    finding = checker.finding
+    assert [tuple(one.values()) for one in finding.sources] == [(0, 2, 1, 1), (1, 1, 0, 1), (2, 1, 0, 0)]
+    assert finding.margin.endswith("yield 50.00% of 4, 1 refused") and finding.figures["lowest_yield"] == 0
+    assert (
+        "2 of 3 sources lost readings, and the lowest yields are mote 2, 0.00% of 1; mote 0"
+        in finding.notes[0]
+    )

@@ -21,7 +21,7 @@ from frostline.audit.workers import begin
 from frostline.coding.shares import Coding
 from frostline.drone.decode import Decoded, Recovered, decode
 from frostline.errors import Malformed
-from frostline.formats.answer import Answer, HeldShare
+from frostline.formats.answer import EVERY_BATCH, Answer, HeldShare
 from frostline.formats.batch import BatchName
 from frostline.formats.batch_check import places_in, unpack_batch
 from frostline.formats.page_log import name_in
@@ -77,6 +77,7 @@ class FlightEvidence:
         self.attempts: list[DecodeAttempt] = []
         self._found: dict[Recovered, Recovered] = {}  # so that all attempts share one copy of each
         self.copiers: dict[int, list[int]] = {}  # by batch: the motes with copies of its page
+        self.flagged_by: dict[int, set[int]] = {}  # by batch: the motes whose shares say that all sealed
         self._copiers: dict[bytes, list[int]] = defaultdict(list)
         self._pages: dict[bytes, list[tuple[int, HeldShare]]] = defaultdict(list)  # until they are added
         everyone = self.begin_decode("all answers", flight.current)
@@ -91,6 +92,9 @@ class FlightEvidence:
         self._place_the_rest()
         self.window_start = self.drone_at - self.record.survey.window_hours
         self.sealed = [row for row in history.safely_sealed if row.sealed_at <= flight.at]
+        self.stored = self.sealed + [
+            row for row in self.record.ledger if row.held_at <= flight.at < row.sealed_at
+        ]
         self.owed = [row for row in self.sealed if row.at >= self.window_start]
         groups = defaultdict(list)
         for row in self.owed:
@@ -99,9 +103,9 @@ class FlightEvidence:
 
     @cached_property
     def first_seals(self) -> dict[int, float]:
-        """By batch that decoded: when the first of its readings sealed."""
-        latest_first = sorted(self.sealed, key=lambda row: -row.sealed_at)
-        return {number: row.sealed_at for row in latest_first for number in self.symbols.get(row.reading, ())}
+        """By batch that decoded: when the first of its readings was sealed or held."""
+        latest_first = sorted(self.stored, key=lambda row: -row.stored_by)
+        return {number: row.stored_by for row in latest_first for number in self.symbols.get(row.reading, ())}
 
     def decode(self, label: str, motes: Iterable[int], also: Iterable[bytes] = ()) -> DecodeAttempt:
         """Every attempt is kept, so that each can be held to promise 4."""
@@ -140,11 +144,13 @@ class FlightEvidence:
             self._copiers[page].append(mote)
 
     def _add_page(self, page: bytes, given: list[tuple[int, HeldShare]]) -> None:
+        flagged_by = {mote for mote, held in given if held.sealed == EVERY_BATCH}
         for name, matrix, content in batches_of(self.record.survey, page, given):
             coding = matrix.sums.coding
             for reading, unknowns in symbols_of(self.record.survey, name, content, coding) if content else ():
                 self.symbols[reading][len(self.batches)] = unknowns
             self.copiers[len(self.batches)] = self._copiers[page]
+            self.flagged_by[len(self.batches)] = flagged_by
             self.batches.append(matrix)
 
     def _place_the_rest(self) -> None:

@@ -16,6 +16,7 @@ class Finding:
     breaches: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
     figures: dict[str, float] = field(default_factory=dict)
+    sources: list[dict[str, int]] = field(default_factory=list)  # what each offered, and what came of that
 
     @property
     def verdict(self) -> PromiseVerdict:

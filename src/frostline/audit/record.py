@@ -47,6 +47,12 @@ class LedgerRow(NamedTuple):
     reading: str
     sealed_at: float
     expired_at: float
+    held_at: float = math.inf
+
+    @property
+    def stored_by(self) -> float:
+        """When its source knew that other motes had it. A page that seals late was held long before."""
+        return min(self.held_at, self.sealed_at)
 
 
 class FaultRow(NamedTuple):
@@ -258,9 +264,8 @@ class _Reader:
 
     def _offered(self, row: dict[str, str]) -> LedgerRow:
         offer = float(row["at"]), self._mote(row["mote"]), bytes.fromhex(row["payload"])
-        return LedgerRow(
-            *offer, row["outcome"], row["reading"], _time(row["sealed_at"]), _time(row["expired_at"])
-        )
+        times = (_time(row["sealed_at"]), _time(row["expired_at"]), _time(row.get("held_at", "")))
+        return LedgerRow(*offer, row["outcome"], row["reading"], *times)
 
     def _radio_hour(self, row: dict[str, str]) -> RadioRow:
         return parse_as(RadioRow, row)._replace(mote=self._mote(row["mote"]))

@@ -1,9 +1,10 @@
-"""A mote gives up sealed data only to make room, and the oldest first.
+"""A mote gives up the shares of sealed and held readings only to make room, and the oldest first.
 
-The order binds only what a mote has held since the seal. It cannot know the age of a copy from a neighbour,
-whose word is a lower bound.
+The order binds only what a mote has held since the reading was first sealed or held. It cannot know the
+age of a copy from a neighbour, whose word is a lower bound.
 """
 
+import math
 from collections.abc import Iterator
 
 from frostline.audit.monitor.holdings import SEAL_HEARD_HOURS, Holdings, StoredBatch
@@ -16,7 +17,9 @@ class Erasures:
     def __init__(self, holdings: Holdings) -> None:
         self.copies = 0
         self._holdings = holdings
-        self._sealed: dict[StoredBatch, LedgerRow] = {}  # in order of sealing, each with one of its readings
+        self._sealed: dict[
+            StoredBatch, LedgerRow
+        ] = {}  # each with one of its readings. They may be only held
         self._held_since: dict[StoredBatch, int] = {}  # the motes that have held it ever since its seal
 
     def note_seal(self, row: LedgerRow) -> None:
@@ -32,13 +35,13 @@ class Erasures:
 
     def flaws(self, mote: int, given_up: list[StoredBatch], is_full: bool) -> Iterator[tuple[LedgerRow, str]]:
         """Before `note_loss`."""
-        held = (row for one, row in self._sealed.items() if (self._held_since[one] & one.holders) >> mote & 1)
-        oldest = next(held, None)
+        held = (one for one, motes in self._held_since.items() if (motes & one.holders) >> mote & 1)
+        oldest_at = min((one.stored_at for one in held), default=math.inf)
         for stored in filter(self._sealed.__contains__, given_up):
             row = self._sealed[stored]
             if not is_full:
                 yield row, f"was given up by mote {mote}, which had room"
             elif not self._held_since[stored] >> mote & 1:
                 self.copies += 1
-            elif oldest and oldest.sealed_at + SEAL_HEARD_HOURS < row.sealed_at:
-                yield row, f"was given up by mote {mote}, which kept what sealed at {oldest.sealed_at:.3f}"
+            elif oldest_at + SEAL_HEARD_HOURS < stored.stored_at:
+                yield row, f"was given up by mote {mote}, which kept what it had stored at {oldest_at:.3f}"

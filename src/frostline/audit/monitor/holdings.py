@@ -3,6 +3,7 @@
 Only the segments that have changed are read again.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -39,6 +40,8 @@ class StoredBatch:
     holders: int = 0
     # By voter: the hour at which a fault hit it, and its rows then.
     struck: dict[int, tuple[float, list[int]]] = field(default_factory=dict)
+    stored_at: float = 0  # the hour at which a share of it was first seen
+    is_open: bool = False  # its own round could not seal
     weakened: int = 0  # the motes that have given up a codeword of it, until an onlooker clears this
 
 
@@ -57,7 +60,10 @@ class Holdings:
         self.symbols: dict[str, dict[StoredBatch, range]] = defaultdict(dict)
         self.weakened: set[StoredBatch] = set()
         self.destroyed = 0  # the simulator keeps their flash, but it holds nothing for a seal
+        self.hour = 0.0  # of the look in hand
         self._survey = survey
+        self._stored_at: dict[bytes, float] = {}  # by page
+        self._late_votes = [Counter[bytes]() for _ in range(survey.motes)]  # each mote's records
         self._stored: dict[tuple[BatchName, Coding, int], StoredBatch] = {}  # by those and its width
         self._decoders: dict[bytes, PageDecoder] = {}  # of the pages that have a batch yet to decode
         self._decoded: set[StoredBatch] = set()
@@ -85,8 +91,23 @@ class Holdings:
     def note_struck(self, mote: int, last_vote: int, at: float) -> None:
         """A fault is about to take the flash of this mote, which has voted in the round of that nonce."""
         for stored in self._stored.values():
-            if stored.name.nonce == last_vote and stored.holders >> mote & 1:
+            if stored.holders >> mote & 1 and (
+                stored.name.nonce == last_vote or self._has_voted_late(mote, stored)
+            ):
                 stored.struck[mote] = at, list(stored.rows[mote])
+
+    def late_voters(self, stored: StoredBatch) -> int:
+        """The holders that have a late vote record which reaches back to the batch."""
+        holders = (mote for mote in stored.rows if stored.holders >> mote & 1)
+        return sum(1 << mote for mote in holders if self._has_voted_late(mote, stored))
+
+    def _has_voted_late(self, mote: int, stored: StoredBatch) -> bool:
+        """The first page of a vote may since have been erased, but it was once seen."""
+        spans = ((page_log.covered_by(one)[0], page_log.name_in(one)) for one in +self._late_votes[mote])
+        return stored.is_open and any(
+            self._stored_at.get(first, math.inf) <= stored.stored_at <= self._stored_at.get(last, math.inf)
+            for first, last in spans
+        )
 
     def mixers(self, reading: str, sealing_round: int, at: float) -> int:
         """The motes with a codeword in which one of the reading's symbols has some weight.
@@ -98,7 +119,7 @@ class Holdings:
         for stored, symbols in self.symbols[reading].items():
             holders = stored.holders & ~self.destroyed
             held = [(mote, list(some)) for mote, some in stored.rows.items() if holders >> mote & 1]
-            struck = stored.struck.items() if stored.name.nonce == sealing_round else ()
+            struck = stored.struck.items() if stored.name.nonce == sealing_round or stored.is_open else ()
             held += [(mote, some) for mote, (hit_at, some) in struck if at - hit_at <= SEAL_HEARD_HOURS]
             for mote, rows in held:
                 weights = (self._weighed(stored.name[:2], stored.coding, mote, row) for row in rows)
@@ -114,6 +135,9 @@ class Holdings:
         return ShareMatrix(str(stored.name), sums, BatchState.OPEN)
 
     def _count(self, mote: int, record: bytes, change: int) -> None:
+        if record[0] & page_log.KIND_BITS == page_log.LATE_VOTE:
+            self._late_votes[mote][record] += change
+            return
         for stored, row in self._rows_in(mote, record):
             rows = stored.rows[mote]
             rows[row] += change
@@ -132,13 +156,14 @@ class Holdings:
             share = parse_share(raw)
         except Malformed:
             return
-        batches = []
+        batches, stored_at = [], self._stored_at.setdefault(page, self.hour)
         for number, width in enumerate(share.widths):
             name = BatchName.unpack(page + bytes((number, share.max_age_hours)))
             if width:
-                batches.append(
-                    self._stored.setdefault((name, share.coding, width), StoredBatch(name, share.coding))
-                )
+                if (key := (name, share.coding, width)) not in self._stored:
+                    is_open = bool(record[0] & page_log.CANNOT_SEAL)
+                    self._stored[key] = StoredBatch(name, share.coding, stored_at=stored_at, is_open=is_open)
+                batches.append(self._stored[key])
         if not self._decoded.issuperset(batches):
             self._decode(page, mote, raw, batches)
         yield from ((stored, share.row) for stored in batches)
@@ -165,7 +190,7 @@ def _weighed(mesh_key: bytes, page: tuple[int, int], coding: Coding, mote: int, 
 
 
 def _shares_in(chip: Chip, place: int) -> list[bytes]:
-    """The records of shares in that segment, as a boot would find them."""
+    """The records of shares and late votes in that segment, as a boot would find them."""
     header = chip.header_in(place)
     if not header or header.stream != PAGES_STREAM:
         return []
@@ -173,4 +198,5 @@ def _shares_in(chip: Chip, place: int) -> list[bytes]:
     stream.claim(place, header)
     stream.find_head()
     records = (one.record for one in stream.entries())
-    return [record for record in records if record and record[0] & page_log.KIND_BITS == page_log.SHARE]
+    kinds = page_log.SHARE, page_log.LATE_VOTE
+    return [record for record in records if record and record[0] & page_log.KIND_BITS in kinds]

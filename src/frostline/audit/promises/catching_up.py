@@ -110,14 +110,14 @@ class CatchingUp(Checker):
         return min(self.history.clocks.next_setting(mote, loss), at) + self.record.lag_hours
 
     def _erased_until(self, evidence: FlightEvidence, mote: int) -> float:
-        """If the mote is full, and something sealed before all that it holds: when its oldest did."""
+        """If the mote is full, and something was stored before all that it holds: when its oldest was."""
         held = [number for number, batch in enumerate(evidence.batches) if mote in batch.holders]
         is_full = self._full_from.get(mote, math.inf) <= evidence.flight.at
         if not is_full:
             return -math.inf
         seals = evidence.first_seals
         oldest = min((seals[number] for number in held if number in seals), default=-math.inf)
-        return oldest if any(row.sealed_at < oldest for row in evidence.sealed) else -math.inf
+        return oldest if any(row.stored_by < oldest for row in evidence.stored) else -math.inf
 
     @cached_property
     def _full_from(self) -> dict[int, int]:

@@ -1,7 +1,8 @@
-"""The last part of promise 2: a mote that erases sealed data erases the oldest first.
+"""The last part of promise 2: a mote that erases shares of sealed or held readings erases the oldest first.
 
 A breach is a mote that gave a batch to one flight, and at a later one lacks it but gives an older one. Only
-the ledger dates a batch: its round came after the offer of each of its readings, and before each one's seal.
+the ledger dates a batch: its round came after the offer of each of its readings, and before each was held
+or sealed.
 
 The batch that is gone must be of a round for which the mote was there, or the ledger could not date it.
 """
@@ -20,7 +21,7 @@ from frostline.formats.answer import BatchState
 
 
 class _Held(NamedTuple):
-    """A sealed batch, the hours between which its round came, and who gave it when last asked."""
+    """A sealed or held batch, the hours between which its round came, and who gave it when last asked."""
 
     earliest: float
     latest: float
@@ -55,7 +56,7 @@ class EvictionOrder:
                 self.judged += int(gone.sum())
                 flaws += [
                     f"mote {mote} gave up {name}, of hour {held.earliest:.3f} or later,"
-                    f" and kept what had sealed by hour {oldest[mote]:.3f}"
+                    f" and kept what it had stored by hour {oldest[mote]:.3f}"
                     for mote in np.flatnonzero(gone & (oldest < held.earliest)).tolist()
                 ]
         return flaws
@@ -64,14 +65,15 @@ class EvictionOrder:
         """A source that has lost flash may send a reading again after its seal."""
         history = self._history
         readings: dict[int, list[LedgerRow]] = defaultdict(list)
-        for row in evidence.sealed:
+        for row in evidence.stored:
             places = evidence.symbols.get(row.reading, {})
-            if len(places) == 1 and not history.may_have_lost(row.mote, row.sealed_at, evidence.drone_at):
+            if len(places) == 1 and not history.may_have_lost(row.mote, row.stored_by, evidence.drone_at):
                 readings[min(places)].append(row)
         for number, rows in readings.items():
             batch = evidence.batches[number]
-            if batch.state == BatchState.SEALED and batch.name not in self._held:
-                hours = max(row.at for row in rows), min(row.sealed_at for row in rows)
+            is_kept = batch.state == BatchState.SEALED or any(row.held_at < math.inf for row in rows)
+            if is_kept and batch.name not in self._held:
+                hours = max(row.at for row in rows), min(row.stored_by for row in rows)
                 self._held[batch.name] = _Held(*hours, history.record.mask([]))
 
     def _harmed_until(self, evidence: FlightEvidence) -> Hours:

@@ -8,15 +8,14 @@ Sets of motes are integers here, a bit a mote.
 
 import random
 from collections import defaultdict
-from functools import cache, reduce
+from functools import reduce
 from operator import or_
-
-import numpy as np
 
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
-from frostline.audit.record import DATA_LOSSES, LedgerRow, Mask, Record
+from frostline.audit.reach import Reach
+from frostline.audit.record import DATA_LOSSES, Mask, Record
 from frostline.audit.share_matrix import Sums, bits_of
 from frostline.audit.subsets import contiguous
 from frostline.audit.workers import share_out
@@ -57,7 +56,7 @@ class Durability(Checker):
         super().__init__(history, jobs)
         self._ruled_out: dict[str, int] = defaultdict(int)  # by reading: motes seen not to hold it
         self._quarters: dict[bytes, Quarters] = {}  # by who is retired
-        self._within_reach = cache(self._find_within_reach)
+        self._reach = Reach(history)
 
     def examine(self, evidence: FlightEvidence) -> None:
         history = self.history
@@ -86,7 +85,8 @@ class Durability(Checker):
             self._ruled_out[row.reading] |= legible & ~damaged & ~holders
             stripes = {history.stripes[evidence.batches[batch].holders[0]] for batch, _ in places}
             unseen = sum(in_stripe[stripe] for stripe in stripes or range(survey.stripes))
-            possible = (holders | unseen) & self._could_hold(row) & ~self._ruled_out[row.reading]
+            possible = (holders | unseen) & self._reach.could_hold(row, row.sealed_at)
+            possible &= ~self._ruled_out[row.reading]
             outside, quarter = self._quarters_at(row.sealed_at).fewest_outside(possible)
             self.finding.least("fewest_holders", possible.bit_count())
             self.finding.least("fewest_holders_seen", (holders & possible).bit_count())
@@ -125,22 +125,3 @@ class Durability(Checker):
         if retired.tobytes() not in self._quarters:
             self._quarters[retired.tobytes()] = Quarters(self.record, retired)
         return self._quarters[retired.tobytes()]
-
-    def _could_hold(self, row: LedgerRow) -> int:
-        lag_hours = self.record.lag_hours
-        intervals = self.history.intervals(row.at - lag_hours, row.sealed_at + lag_hours)
-        up, sides = self._within_reach(intervals.start, intervals.stop)
-        for side in sides:
-            up &= side if side >> row.mote & 1 else ~side
-        return up & ~(1 << row.mote)
-
-    def _find_within_reach(self, first: int, stop: int) -> tuple[int, list[int]]:
-        """The motes that were up in any of these intervals, and one side of each partition through all."""
-        history = self.history
-        start, end = history.starts[first], min(history.end_of(stop - 1), self.record.hours)
-        sides = [
-            bits_of(history.record.mask(fault.motes))
-            for fault in self.record.faults
-            if fault.kind == "partition" and fault.at <= start and end <= fault.until
-        ]
-        return bits_of(np.asarray(history.running[first:stop].any(axis=0))), sides

@@ -1,0 +1,32 @@
+"""The order in which a source erases its own readings (promise 3): sealed, then held, then only fetched.
+
+Among held readings the oldest goes first. A flight shows what is gone, but not when it went. So a breach is a
+reading that is gone, and others that stay although they should have gone first by the earliest time at which
+it can have. Flash is erased by segments, so two segments of those may stay.
+"""
+
+from collections.abc import Iterator, Mapping
+
+from frostline.audit.record import LedgerRow
+from frostline.formats.survey import Survey
+from frostline.mote.store.chip import SEGMENTS
+
+_SEGMENTS_ALLOWED = 2  # the newest, which is still being written, and one that has readings of both kinds
+_ENTRY_BYTES_MIN = 16  # besides a reading's payload
+
+
+def out_of_order(
+    survey: Survey, kept: list[LedgerRow], gone_after: Mapping[LedgerRow, float], at: float
+) -> Iterator[str]:
+    """For one source, at a flight at that hour. `gone_after` has an hour at which it had each erased one."""
+    allowed_bytes = _SEGMENTS_ALLOWED * survey.flash_bytes // SEGMENTS
+    unsealed = [row for row in gone_after if row.sealed_at > at]
+    for row in sorted(unsealed, key=lambda one: (gone_after[one], one.at))[-1:] + unsealed[-1:]:
+        after, is_held = gone_after[row], row.held_at <= at
+        sooner = {
+            "sealed": [one for one in kept if one.sealed_at < after],
+            "held": [one for one in kept if one.held_at < after and (one.at < row.at or not is_held)],
+        }
+        for kind, rows in sooner.items():
+            if sum(_ENTRY_BYTES_MIN + len(one.payload.rstrip(b"\0")) for one in rows) > allowed_bytes:
+                yield f"mote {row.mote} erased {row.reading}, and kept {len(rows):,} {kind} ones before it"
