@@ -1,7 +1,8 @@
 """Promise 4's times, through drawn steps, drifts, restarts, wipes, rollbacks and wrong drones.
 
 After each good flight, every reading has its true time or lies within its bounds, and every loss lies within
-the stretch that names it. `python -m tests.device.test_drawn_times FIRST LAST` plays more seeds.
+the stretch that names it. Every flight with a wrong clock has lost its date, and no `complete` is false.
+`python -m tests.device.test_drawn_times FIRST LAST` plays more seeds.
 """
 
 import random
@@ -15,6 +16,7 @@ from tempfile import TemporaryDirectory
 import pytest
 
 from frostline.csv_files import rows_of
+from frostline.drone.archive import open_archive
 from frostline.drone.clock_check import allowed_s
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
@@ -35,6 +37,7 @@ class History:
         self.images: list[dict[int, bytes]] = []
         self.troubled: dict[int, list[tuple[float, float]]] = {mote: [] for mote in self.field.all}
         self.wrong: set[int] = set()  # in this leg
+        self.wrong_flights: set[int] = set()
         self.told: list[object] = []
 
     def play(self) -> Counter[str]:
@@ -75,6 +78,7 @@ class History:
                 field.refuse(rng.choice(field.all))
             for _ in range(15):
                 field.wait(120)
+                field.note_seals()
                 for mote, rate in self.rates.items():
                     field._leads_s[mote] += 120 * rate
         field.wait(rng.uniform(100, 200))
@@ -131,6 +135,8 @@ class History:
             self.field.fly("--trust-clock", "--start-over", lead_hours=hours, route=[3, 4])
             self.wrong |= {3, 4}
             self.met.update(wrong_flights=1)
+            with open_archive(self.field.path) as archive:
+                self.wrong_flights.add(len(archive.flights()) - 1)
 
     def fly(self, route) -> None:
         for mote in sorted({*(route or self.field.all)} & {0, 1, 2}):
@@ -144,6 +150,11 @@ class History:
         field = self.field
         field.export()
         rows = {row["reading"]: row for row in rows_of(field.folder / "exports/readings.csv")}
+        with open_archive(field.path) as archive:
+            assert self.wrong_flights <= archive.undated_flights().keys()
+        as_of = field.as_of()
+        for reading in field.sealed_s.keys() - rows.keys():
+            assert as_of.get(field.taken_s[reading][1] // HOUR_S, -1) * HOUR_S < field.sealed_s[reading]
         for reading, row in rows.items():
             mote, at_s = field.taken_s[reading]
             self.met[row["dating"]] += 1

@@ -94,9 +94,12 @@ class Field(Desk):
             for mote in motes:
                 self.offer(mote)
             self.wait(HOUR_S / 2)
-            for reading, fate in (notice for host in self.hosts.values() for notice in host.notices):
-                if fate == "sealed":
-                    self.sealed_s.setdefault(reading, self.now_s)
+            self.note_seals()
+
+    def note_seals(self) -> None:
+        for reading, fate in (notice for host in self.hosts.values() for notice in host.notices):
+            if fate == "sealed":
+                self.sealed_s.setdefault(reading, self.now_s)
 
     def jump(self, hours: float, *motes: int) -> None:
         for mote in motes:

@@ -286,7 +286,10 @@ def _finding(heard: Iterable[tuple[Dispute, float]], overruled_s: Sequence[float
         shown.append((lead_s, one))
         near_s = 2 * one.within_s
         motes = {mote for other_s, other in shown if abs(other_s - lead_s) <= near_s for mote in other.motes}
-        is_borne_out = any(abs(lead_s - other_s) <= near_s for other_s in overruled_s)
+        # The motes that it overruled may have had true time, or the same wrong time as this witness.
+        is_borne_out = any(
+            abs(its_s - other_s) <= near_s for its_s in (lead_s, -one.lead_s) for other_s in overruled_s
+        )
         if (is_borne_out and not one.is_alone) or len(motes) >= _WITNESSES:
             new = Finding(lead_s, ceil(one.sortie - own_s), is_borne_out or one.is_steady or lead_s > 0)
             if new.is_sure:

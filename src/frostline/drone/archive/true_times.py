@@ -16,7 +16,7 @@ time. They stay in doubt, since a crystal that ran fast or slow would have shown
 
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import pairwise
 from math import inf
 from typing import NamedTuple
@@ -44,6 +44,10 @@ class Flights(NamedTuple):
     def fetched_by_s(self, flight: int) -> float:
         """When all the flight's readings had come. Visits after its last report may have brought some."""
         return max(self.landings_s.get(flight, inf), self.dates.set_clocks_until_s(flight))
+
+    def follows_closely(self, flight: int, found_s: float) -> bool:
+        """Whether it is within a window of that time, or is the first flight after that window."""
+        return all(one.at_s <= found_s + self.window_s for one in self.dates.covers[:flight][-1:])
 
 
 class Visit(NamedTuple):
@@ -215,10 +219,12 @@ class TrueTimes:
             last_s = max((one.until.by_s + max(window_s, *one.leads_s) for one in wrong), default=-inf)
             first = min((one.since.flight for one in wrong), default=inf)
             last = max((one.until.flight for one in wrong), default=-1)
+            found_s = max((one.until.at_s for one in wrong), default=-inf)
+            is_close = cache(lambda flight: self._flights.follows_closely(flight, found_s))
             places.update(
                 place
                 for place, (flight, at_s) in enumerate(zip(stamped.flight, stamped.at_s, strict=True))
-                if first <= flight and (flight <= last or at_s <= last_s + VISIT_S_MAX)
+                if first <= flight and (flight <= last or at_s <= last_s + VISIT_S_MAX or is_close(flight))
             )
         return sorted(places)
 
@@ -227,6 +233,7 @@ class TrueTimes:
         dates, window_s, first = self._flights.dates, self._flights.window_s, min(stamped.flight)
         for _, found_s, lead_s in self._errors.jumps:
             is_dated = not dates.may_be_wrong(found_s) and dates.flights_at(found_s)[0] < first
+            is_dated &= not self._flights.follows_closely(first, found_s + VISIT_S_MAX)
             yield is_dated and found_s + 2 * VISIT_S_MAX + max(window_s, lead_s) < stamped.at_s[0]
 
     @cached_property
@@ -273,9 +280,22 @@ class TrueTimes:
                 found.clear()
             elif flight <= one.since.flight:  # so it reached the drone through other motes, after the visit
                 found += [one] * (at_s > one.since.at_s + AGREES_WITHIN_S or not found)
-            elif flight <= one.until.flight or at_s <= one.late_until_s(window_s, landed_s, at_s):
+            elif (
+                flight <= one.until.flight
+                or at_s <= one.late_until_s(window_s, landed_s, at_s)
+                or self._may_have_any_stamp(one, flight)
+            ):
                 found.append(one)
         return found or self._periods
+
+    def _may_have_any_stamp(self, period: Period, flight: int) -> bool:
+        """Whether a reading that this later flight brings may be of the period, whatever its stamp.
+
+        A clock that was found wrong may have been further ahead before. The drone keeps salts for a window
+        after that, and those clear the readings of every later boot that a visit has seen.
+        """
+        has_salts = period.until.next_salt is not None
+        return bool(period.leads_s) and has_salts and self._flights.follows_closely(flight, period.until.at_s)
 
     def _landed_s(self, flight: int) -> float:
         """By the first landing since that flight's whose time can be relied on."""
