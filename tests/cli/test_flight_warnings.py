@@ -120,6 +120,24 @@ def test_a_flight_that_sees_nothing_seal_says_so(desk):
     assert "CHECK MOTES: motes 1 have had readings pending" in desk.fly("--trust-clock").stdout
 
 
+def test_it_says_so_in_the_air_until_a_roll_call_mends_it(tmp_path, monkeypatch):
+    desk = Desk(tmp_path, monkeypatch, ("--motes", 9, "-k", 9, "--quorum", 4, "--holders", 3))
+    desk.provision()
+    desk.start(*range(9))
+
+    def advice_after_two_hours(*options, **keys):
+        for _ in range(4):
+            desk.awake()[1].offer()
+            desk.wait(1800)
+        return "NOTHING IS SEALING" in desk.fly("--trust-clock", *options, **keys).stderr
+
+    assert not advice_after_two_hours()
+    desk.kill(5, 6, 7, 8)
+    assert advice_after_two_hours("--sortie", "1/2", route=range(3))  # which has not landed
+    assert not advice_after_two_hours("--roll-call", "--start-over")
+    assert not advice_after_two_hours()
+
+
 def test_a_reading_that_a_wipe_took_is_not_one_that_waits(desk):
     desk.awake()[1].offer()
     desk.fly("--trust-clock")

@@ -32,13 +32,26 @@ _VISITS = "flight,at,order,mote,x,y,state,codewords,useful,received_bytes,sent_b
 _OF_GEOGRAPHY = "name", "longitude", "latitude"  # always there, since a later flight may know more
 _BARS = "·▁▂▃▄▅▆▇█"
 _SHOWN_MAX = 8
+_CALL_THE_ROLL = (
+    "NOTHING IS SEALING: the last rounds of most motes met so far have sealed no reading\n"
+    "  -> if motes have died, a roll call will mend that. Before you leave, fly over the whole site with"
+    " --roll-call"
+)
 
 
-def show_progress(flight: Flight, quorum: int, visits: Iterable[object], briefings: Iterable[int]) -> None:
-    """Exhaust the visits, and then the briefings. On a terminal each hour's bar fills with its rank."""
-    console = Console(stderr=True)
+def show_progress(
+    flight: Flight, quorum: int, visits: Iterable[object], briefings: Iterable[int], calls_roll: bool
+) -> None:
+    """Exhaust the visits, and then the briefings. On a terminal each hour's bar fills with its rank.
+
+    If nothing is sealing, the pilot is told at once, while there may still be time to call the roll.
+    """
+    console, has_advised = Console(stderr=True), calls_roll
     with Live(console=console, transient=True) as live:
         for _ in visits:
+            if not has_advised and flight.decoder.has_found_nothing_sealing():
+                has_advised = True
+                console.print(_CALL_THE_ROLL, markup=False, highlight=False, soft_wrap=True)
             if console.is_terminal:
                 live.update(Text(_progress_of(flight, quorum)))
         for told, _ in enumerate(briefings, 1):

@@ -47,6 +47,7 @@ _ROUND_ENDS_WITHIN_S = 3 * HOUR_S  # a round that began longer before the take-o
 _COPIED_WITHIN_S = 50 * HOUR_S  # of its name, so the last visit had the copies of any older page
 _OPENING_S_MAX = 20
 _SWITCHED_ON_WITHIN_S = HOUR_S // 2  # of hour 0, which leaves no time to seal and then be set up again
+_WITNESSES_OF_A_STOP = 5  # so that a few motes that are cut off do not speak for the site
 _UNKNOWN = None, b""  # of a reading that the archive lacks
 _SINCE_THE_NOTICE = 1  # any tick will do
 
@@ -102,6 +103,7 @@ class Collector:
         self._left: dict[int, set[bytes]] = {}  # by mote: short ids of sealed readings that were not fetched
         self._whole: set[int] = set()  # of `reaching`: those whose last run reaches that far by itself
         self._listed_since_s: dict[int, float] = {}  # by mote: from when it last listed its own readings
+        self._stopped: set[int] = set()  # the motes whose last rounds have sealed nothing
         self._judged_at = 0  # so many motes that reach
         self._frontier: list[bytes] = []
         self._were_current = {row.mote for row in archive.motes() if row.state == "current"}
@@ -147,6 +149,11 @@ class Collector:
             if client.mark not in (b"", mark) and not has_stored_the_time and log.runs[-1].since_s >= read_s:
                 self.untold_boots[mote] = client.mark, read_s
             self._date_birth(mote)
+            if (
+                log.has_stopped_sealing
+                and client.report.roster_version == self._rosters.members.standing.version
+            ):
+                self._stopped.add(mote)
         wanted: list[list[int]] = []
         if index.listings:
             with archive.saving():
@@ -300,6 +307,12 @@ class Collector:
 
     def count_short(self) -> int:
         return self._haul.count_short()
+
+    def has_found_nothing_sealing(self) -> bool:
+        """Whether the last rounds of most motes met so far have sealed nothing, under the standing roster."""
+        return len(self._stopped) >= min(_WITNESSES_OF_A_STOP, self._survey.quorum // 2 + 1) and (
+            2 * len(self._stopped) > len(self._logs)
+        )
 
     def ranks(self) -> dict[int, tuple[int, int]]:
         return self._haul.ranks()

@@ -31,6 +31,7 @@ from frostline.formats.page_log import AFTER_BOOT, CANNOT_SEAL, CLOSES_SHARE, KI
 from frostline.mote.store.stream import LOSS, NOTHING
 
 FRONTIER_PAGES = 4  # the last of a chain up to its frontier, of which most motes have one
+_ROUNDS_OF_A_STOP = 2  # since one may fail by chance
 _WITNESSES_OF_ORDER = 2  # so that no one mote can tie the chain in a knot
 
 
@@ -127,6 +128,12 @@ class MoteLog:
         """
         void = [one._replace(since_s=inf) if to_join else one for one in self.void if not one.was_offered]
         return replace(self, void=void) if self.void else self
+
+    @property
+    def has_stopped_sealing(self) -> bool:
+        """Whether the mote knows that none of its last few rounds sealed."""
+        last = self.series[-1][-_ROUNDS_OF_A_STOP:]
+        return len(last) == _ROUNDS_OF_A_STOP and self.unsealed.issuperset(last)
 
     def date_birth(self, items: bytes, met_s: float) -> None:
         """The mote has booted only once, and had by then. So that dates its first run as a visit would."""
