@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from frostline.cli.event_options import event_options, take_event
 from frostline.cli.options import (
     Number,
     depths_option,
@@ -89,6 +90,7 @@ _POSITIVE = Number(0, 1e9, min_open=True)
     metavar="P",
     help="Of the motes, by one landslide; 25 by default. The rest of the 40% die at random.",
 )
+@event_options
 @click.option(
     "--take-off",
     "take_offs",
@@ -154,6 +156,7 @@ def plan(
     Examples:
       frostline plan scenarios/cirque.geojson -k 40 --range-m 140 --motes 170
       frostline plan boreholes.csv --every 10min --visited monthly --range-m 300
+      frostline plan boreholes.csv --every 10min --visited monthly --range-m 300 --event-every 1min
     """
     from frostline.assessment.standing_cost import SLEEP_UA
     from frostline.audit.workers import cores
@@ -164,7 +167,7 @@ def plan(
     from frostline.plan.survey_plan import SurveyPlan
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
-    words = Words.take(given)
+    words, event = Words.take(given), take_event(given)
     options = Options(**given)
     if site.suffix == ".toml":
         refuse_options(Words._fields, "with a scenario")
@@ -187,7 +190,7 @@ def plan(
     with status_line(is_logged=not as_json) as say:
         say("laying out the routes")
         flights = Flights(proposal, drone)
-        made = SurveyPlan(proposal, out, hours, jobs, say, sleep_ua or SLEEP_UA, places_m)
+        made = SurveyPlan(proposal, out, hours, jobs, say, sleep_ua or SLEEP_UA, places_m, event)
         remedies = find_remedies(made, options, read, tries, jobs, say)
     files = write_outputs(made, flights, remedies)
     if as_json:
@@ -250,6 +253,8 @@ def _print_plan(made: "SurveyPlan", flights: "Flights", remedies: "Remedies", fi
     click.echo(calm.energy.describe_deployed())
     click.echo(made.holding_time.describe())
     click.echo(made.landslide.describe())
+    if made.event_loss:
+        click.echo(made.event_loss.describe())
     for budget in made.budgets:
         if not budget.holds:
             click.echo(f"for {budget.name.lower()}: {budget.mend}")

@@ -28,7 +28,7 @@ _UNITS_S = (
 )
 
 
-def _parse_hours(_context: click.Context, option: click.Parameter, text: str | None) -> float | None:
+def parse_hours(_context: click.Context, option: click.Parameter, text: str | None) -> float | None:
     if text is None:
         return None
     found = re.fullmatch(r"(\d{1,6}(?:\.\d{1,3})?)? *([a-z]+?)s?", text.strip().lower())
@@ -57,7 +57,7 @@ def sampling_options(command: Callable[..., None]) -> Callable[..., None]:
             help="In each, if not by --depths.",
         ),
         click.option(
-            "--every", metavar="TIME", callback=_parse_hours, help="How often each one logs, as in 10min."
+            "--every", metavar="TIME", callback=parse_hours, help="How often each one logs, as in 10min."
         ),
         click.option("--boreholes", type=count, metavar="N", help="One on each mote by default."),
     ):
@@ -68,7 +68,7 @@ def sampling_options(command: Callable[..., None]) -> Callable[..., None]:
 visited_option = click.option(
     "--visited",
     metavar="TIME",
-    callback=_parse_hours,
+    callback=parse_hours,
     help="How often the drone comes, as in monthly or 6months. The window is a fifth longer.",
 )
 flash_option = click.option(

@@ -110,6 +110,7 @@ def summary(plan: SurveyPlan, flights: Flights, remedies: Remedies, files: list[
             "cut_off": landslide.worst.cut_off,
             "sealed_percent": landslide.percent,
         },
+        "event": plan.event_loss and plan.event_loss.figures(),
         "caution": flights.caution,
         "flights": [flight.figures() for flight in flights.all],
         "necks": necks,

@@ -14,6 +14,7 @@ from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError, writing
 from frostline.geo.geography import Point
 from frostline.plan.calm_run import Budget, CalmRun, play
+from frostline.plan.event import Event, play_event
 from frostline.plan.landslides import (
     BURIED_PERCENT,
     TRIAL_HOURS,
@@ -37,7 +38,7 @@ class PeakLoad(NamedTuple):
 
 
 class SurveyPlan:
-    """Making one plays both runs, into `out`."""
+    """Making one plays both runs, and the `event` if there is one, into `out`."""
 
     def __init__(
         self,
@@ -48,6 +49,7 @@ class SurveyPlan:
         say: Callable[[str], None] = lambda _: None,
         sleep_ua: float = SLEEP_UA,
         landslides_m: Sequence[Point] = (),
+        event: Event | None = None,
     ) -> None:
         if out.exists() and (not out.is_dir() or any(out.iterdir())):
             raise UserError(f"{out} is in use; choose another --out")
@@ -81,6 +83,7 @@ class SurveyPlan:
         survey = self.calm.record.survey
         failing = percent_not_withstood(site, survey, scenario.seed, landslides_m, proposal.buried_percent)
         self.landslide = LandslideRun(slides, out / _LANDSLIDE_RUN, failing)
+        self.event_loss = play_event(scenario, site, slides, event, out, jobs, say) if event else None
 
     @property
     def budgets(self) -> list[Budget]:

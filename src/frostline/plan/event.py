@@ -1,0 +1,168 @@
+"""An event: the sensors near a slope speed up, and some hours later it fails. How many last minutes are lost?
+
+The loss is the plan's own, of 40% of the motes. A flight over the survivors follows, and its answers are
+decoded. How much is lost depends on where in a round the slope fails, so the event is played a few times.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from pathlib import Path
+from statistics import median
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.assessment.wording import counted
+from frostline.audit.record import read_record
+from frostline.audit.subsets import distances_m
+from frostline.audit.workers import share_out
+from frostline.drone.decode import decode
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.plan.landslides import Landslide
+from frostline.plan.site import Site
+from frostline.record.ledger import Offer, UrgentOffer
+from frostline.sim.faults import Destroy
+from frostline.sim.random_streams import stream
+from frostline.sim.scenario.resolved import FlightPlan, ResolvedScenario
+from frostline.sim.simulator import Simulator
+
+_BEGINS_S = 2 * HOUR_S  # so that the mesh has settled into its usual rounds
+_FAILS_LATER_S = 30, 7 * 60 + 30, 17 * 60 + 30  # than the event's hours, in each trial
+_FLIGHT_AFTER_S = HOUR_S  # by when the survivors have stored all that the dead had sent
+
+
+class Event(NamedTuple):
+    """What the team expects of its sensors before a slope fails."""
+
+    every_s: float  # between the readings of a sensor that has sped up
+    hours: float
+    percent: int  # of the motes. Those nearest to the slope speed up, and all read at the same moments
+    is_urgent: bool
+
+
+class EventLoss(NamedTuple):
+    """Of all the trials. A refused reading counts as lost."""
+
+    event: Event
+    trials: int
+    usual_minutes: float  # the median over the lost motes of how long before the slide their loss begins
+    worst_minutes: float
+    offered_to_the_lost: int  # from the event's start
+    home_from_the_lost: int
+    offered: int
+    home: int
+    refused: int
+
+    def describe(self) -> str:
+        event = self.event
+        kind = "an urgent reading" if event.is_urgent else "a reading"
+        every = f"{event.every_s / 60:g} min" if event.every_s >= 60 else f"{event.every_s:g} s"
+        refused = f", and {self.refused:,} were refused" if self.refused else ""
+        return (
+            f"Event: {event.percent}% of the motes took {kind} every {every} for {event.hours:g} h, and then"
+            f" 40% were lost. In {self.trials} trials a lost mote usually lost its last"
+            f" {counted(math.ceil(self.usual_minutes), 'minute')}, and at worst readings from"
+            f" {counted(math.ceil(self.worst_minutes), 'minute')} before. Of the lost motes'"
+            f" {self.offered_to_the_lost:,} readings {self.home_from_the_lost:,} came home. Of all"
+            f" {self.offered:,} readings {self.home:,} did{refused}."
+        )
+
+    def figures(self) -> dict[str, object]:
+        return self._asdict() | {"event": self.event._asdict()}
+
+
+def play_event(
+    scenario: ResolvedScenario,
+    site: Site,
+    slides: Sequence[Landslide],
+    event: Event,
+    out: Path,
+    jobs: int = 1,
+    say: Callable[[str], None] = lambda _: None,
+) -> EventLoss:
+    """The trials take the worst of `slides` in turn, and leave their runs in `out` as event-1 and so on."""
+
+    def trial(number: int) -> list[_Fate]:
+        fails_s = _BEGINS_S + event.hours * HOUR_S + _FAILS_LATER_S[number]
+        played = _with_event(replace(scenario, basin=site.basin), site, slides[number], event, fails_s)
+
+        def on_progress(hour: float) -> None:
+            if number % jobs == 0:  # of those that run side by side, one speaks for all
+                say(f"simulating the event, trial {number + 1}: hour {hour:.1f} of {played.hours:.1f}")
+
+        Simulator(played, run := out / f"event-{number + 1}", DEFAULT_PROTOCOL).run(None, on_progress)
+        return _fates_in(run, slides[number], fails_s)
+
+    trials = share_out(trial, range(len(_FAILS_LATER_S)), min(jobs, len(_FAILS_LATER_S)))
+    minutes = [one for fates in trials for one in _minutes_lost(fates)] or [0]
+    every = [one for fates in trials for one in fates]
+    of_the_lost = [one for one in every if one.is_of_a_lost_mote]
+    counts = len(of_the_lost), sum(one.is_home for one in of_the_lost), len(every)
+    home, refused = sum(one.is_home for one in every), sum(one.is_refused for one in every)
+    return EventLoss(event, len(trials), median(minutes), max(minutes), *counts, home, refused)
+
+
+class _Fate(NamedTuple):
+    """Of one reading of the event."""
+
+    mote: int
+    minutes_before: float  # the slide
+    is_of_a_lost_mote: bool
+    is_refused: bool
+    is_home: bool
+
+
+def _with_event(
+    calm: ResolvedScenario, site: Site, slide: Landslide, event: Event, fails_s: float
+) -> ResolvedScenario:
+    motes, flight_s = len(site.basin), fails_s + _FLIGHT_AFTER_S
+    nearest = np.argsort(distances_m(site.points, np.array(slide.place_m)), kind="stable")
+    fast = set(nearest[: math.ceil(event.percent * motes / 100)].tolist())
+    calm, rng = replace(calm, traffic=None), stream(calm.seed, "event")
+    usual = (
+        one for hour in range(math.ceil(flight_s / HOUR_S)) for one in calm.offers_in(hour, is_full=True)
+    )
+    offers = [one for one in usual if one.at_s < (_BEGINS_S if one.mote in fast else fails_s)]
+    kind = UrgentOffer if event.is_urgent else Offer
+    for step in range(math.ceil((fails_s - _BEGINS_S) / event.every_s)):
+        for mote in sorted(fast):
+            payload = rng.randbytes(calm.record_bytes).ljust(PAYLOAD_BYTES, b"\0")
+            offers.append(kind(_BEGINS_S + step * event.every_s, mote, payload))
+    traffic = defaultdict(list)
+    for one in sorted(offers):
+        traffic[int(one.at_s // HOUR_S)].append(one)
+    lost = Destroy(number=0, at_s=fails_s, motes=tuple(np.flatnonzero(slide.lost).tolist()), until_s=None)
+    flight = FlightPlan(0, flight_s, tuple(range(motes)), roll_call=False)
+    return replace(
+        calm, hours=(flight_s + 1) / HOUR_S, traffic=dict(traffic), faults=[lost], flights=[flight]
+    )
+
+
+def _fates_in(run: Path, slide: Landslide, fails_s: float) -> list[_Fate]:
+    record = read_record(run)
+    (flight,) = record.flights
+    decoded = decode(record.survey, (record.answer(flight, mote) for mote in flight.current))
+    home = {one.reading for one in decoded.readings}
+    return [
+        _Fate(
+            row.mote,
+            (fails_s - row.at * HOUR_S) / 60,
+            bool(slide.lost[row.mote]),
+            row.outcome == "refused",
+            row.reading in home,
+        )
+        for row in record.ledger
+        if row.at * HOUR_S >= _BEGINS_S
+    ]
+
+
+def _minutes_lost(fates: Sequence[_Fate]) -> list[float]:
+    """For each lost mote that took a reading: the age of its oldest that is not home, or 0."""
+    minutes = defaultdict[int, float](float)
+    for one in fates:
+        if one.is_of_a_lost_mote:
+            minutes[one.mote] = max(minutes[one.mote], 0 if one.is_home else one.minutes_before)
+    return list(minutes.values())
