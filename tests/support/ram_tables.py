@@ -37,7 +37,7 @@ from frostline.mote.refill import asking
 from frostline.mote.refusals import AWAITED_MAX
 from frostline.mote.roster import parts_max
 from frostline.mote.source import CHOSEN_MAX
-from frostline.mote.store import ages, pages, spreading
+from frostline.mote.store import ages, pages, ranges, receipts, spreading
 from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 
@@ -218,7 +218,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     waves = rounds._WAVES_MAX + 1  # an owner may not yet have let go of its last
     peers = PEERS_MAX if config.link_layer == DEFAULT_SLEEPING else NEIGHBOURS_MAX
     transfers = 2 * peers
-    kinds = 21  # of registers (mote/store/registers.py)
+    kinds = 22  # of registers (mote/store/registers.py)
     listed = {
         "Chip.free": SmallTable(SEGMENTS, 6),
         "Chip.worn": SmallTable(SEGMENTS, 1),
@@ -227,13 +227,15 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Readings.moves": SmallTable(SEGMENTS, 24),  # a place on a flash of up to 16 MB
         "Chip._is_blank": SmallTable(SEGMENTS, 1),
         "Stream.segments": SmallTable(SEGMENTS, 2 + 27 + 6 + 30 + 29),  # stream, number, place, time and note
-        "Readings._tallies": SmallTable(SEGMENTS, 2 * 14 + 3 + 6),
+        "Readings._tallies": SmallTable(SEGMENTS, 3 * 14 + 3 + 6),
+        "Ranges.edges": SmallTable(2 * ranges.RANGES_MAX, 30),  # positions of held readings
+        "Receipt.pairs": SmallTable(receipts.PAIRS_MAX, 35 + 10),  # of the last that was written
         "Readings._doubted": SmallTable(SEGMENTS, 1),
         # The hint, the spread, the refusals, the fates and the proofs may fill a record.
         # The seals have up to 144 bytes, and the state, marks, keys and visits up to 110.
-        # Five have a flag, a count or a position, of 7 bytes at most. No other has 40.
+        # Six have a flag, a count or a position, of 7 bytes at most. No other has 40.
         "Registers._values": SmallTable(
-            kinds, -(-8 * (5 * RECORD_BYTES_MAX + 144 + 4 * 110 + 5 * 7 + (kinds - 15) * 40) // kinds)
+            kinds, -(-8 * (5 * RECORD_BYTES_MAX + 144 + 4 * 110 + 6 * 7 + (kinds - 16) * 40) // kinds)
         ),
         "Registers._blocks": SmallTable(kinds, 27),
         "Registers._stale": SmallTable(kinds, 1),

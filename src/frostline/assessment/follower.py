@@ -54,7 +54,7 @@ class RunFollower:
         """It ends at this hour, or at its last event if that is later."""
         ledger = [
             LedgerRow(at_s / HOUR_S, mote, payload, outcome, reading, _hours(sealed_s), _hours(expired_s))
-            for (at_s, mote, payload), outcome, reading, sealed_s, expired_s, _ in self.state.ledger
+            for (at_s, mote, payload), outcome, reading, sealed_s, expired_s, *_ in self.state.ledger
         ]
         return Record(
             self.run,

@@ -28,6 +28,7 @@ NOT_SEALED = 1
 IN_TROUBLE = 1
 NO_REPLY = 3
 _TAKES_NONE = "the flash is failing"  # as a whole, which may pass
+_HELD_LINE = "of the pending, {held:,} are held by other motes; it has erased {held_and_erased:,} of those"
 
 
 @click.group()
@@ -190,6 +191,7 @@ def status(client: Sensor, as_json: bool) -> None:
         "mote {mote} of {survey} at {now}, with {neighbours} neighbours".format(now=now, **found),
         "readings: {pending:,} pending, {sealed:,} sealed, {expired:,} expired".format_map(found)
         + (", of the latest {of_latest:,} with a fate".format_map(found) if found.get("of_latest") else ""),
+        *([_HELD_LINE.format_map(found)] if found.get("held") else []),
         *([f"of the pending, {found['fetched']:,} are fetched by a drone"] if found.get("fetched") else []),
         "flash: room for {room_bytes:,} more bytes".format_map(found),
         *(f"trouble: {trouble}" for trouble in found["troubles"]),

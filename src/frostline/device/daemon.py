@@ -139,10 +139,10 @@ def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Call
 
 
 def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
-    """A fetched reading is pending. Once it is erased it is only in the archive, and never seals."""
-    if fate != "fetched":
+    """A fetched or held reading is pending, also once it is erased. Only a held one can then still seal."""
+    if fate not in ("fetched", "held"):
         return {"state": fate}
-    return {"state": "pending", "fetched": True} | ({} if may_be_kept else {"erased": True})
+    return {"state": "pending", fate: True} | ({} if may_be_kept else {"erased": True})
 
 
 class Daemon:
@@ -370,7 +370,7 @@ class Daemon:
             return {"state": "sealed"}
         try:
             if self._own.is_pending(reading):  # even one that an earlier release called expired
-                return _reply_of("fetched" if self._is_fetched(reading) else "pending", may_be_kept=True)
+                return _reply_of(self._kind_of_pending(reading), may_be_kept=True)
             if (state := self._fates.state_of(reading)) != "sealed" and self._own.is_sealed(reading):
                 state = "sealed"
             if state:
@@ -389,13 +389,13 @@ class Daemon:
             return {"error": str(error)}
         return {"state": "unknown"}
 
-    def _is_fetched(self, reading: str) -> bool:
-        """Of a pending reading. The file is searched only if the newest fates may be too few to say."""
-        if reading in self._fates.states or len(self._fates.states) < KEPT:
-            return self._fates.states.get(reading) == "fetched"
-        with suppress(UserError):
-            return self._mote.source.fetched_count > 0 and self._fates.state_of(reading) == "fetched"
-        return False
+    def _kind_of_pending(self, reading: str) -> str:
+        """Fetched, held or just pending. The file is searched only if the newest fates are too few."""
+        source, state = self._mote.source, self._fates.states.get(reading)
+        if not state and len(self._fates.states) >= KEPT and (source.fetched_count or source.held_count):
+            with suppress(UserError):
+                state = self._fates.state_of(reading)
+        return state if state in ("fetched", "held") else "pending"
 
     def _may_hide_readings(self) -> bool:
         store = self._mote.state.store
@@ -432,6 +432,7 @@ class Daemon:
         mote = self._mote
         hour = (self._fresh_s() + mote.clock.correction_s) / HOUR_S
         fates = list(self._fates.states.values())
+        erased = mote.source.held_count - mote.state.store.readings.held_count
         troubles = [self._radio.trouble, self._flash_trouble(), self._fates.trouble, *self._keys.troubles()]
         troubles += [*self._store_troubles(), self._binding.trouble]
         if mote.state.is_disowned and not self._binding.is_another_board:
@@ -457,7 +458,9 @@ class Daemon:
             "hour": hour,
             "neighbours": self._seals.neighbours(),
             "in_round": mote.rounds.is_in_round(),
-            "pending": mote.source.pending_count,
+            "pending": mote.source.pending_count + erased,
+            "held": mote.source.held_count,
+            "held_and_erased": erased,
             "fetched": mote.source.fetched_count,
             "sealed": fates.count("sealed"),
             "expired": fates.count("expired"),

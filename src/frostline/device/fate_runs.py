@@ -16,7 +16,8 @@ _RUN = Struct(">QII")  # the first has the bits of its fate, its first number, a
 _COUNTS = 1 << 28
 _SEALED = 1 << 63
 _FETCHED = 1 << 27
-_BITS = {"sealed": _SEALED, "fetched": _FETCHED, "expired": 0}
+_BITS = {"sealed": _SEALED, "fetched": _FETCHED, "held": _SEALED + _FETCHED, "expired": 0}
+_STATES = {bits: state for state, bits in _BITS.items()}
 RUN_BYTES = _RUN.size
 RUNS_MAX = (RECORD_BYTES_MAX - 1) // RUN_BYTES
 
@@ -65,6 +66,6 @@ def parse_runs(packed: bytes) -> list[Run]:
     runs = []
     for head, earliest_s, latest_s in _RUN.iter_unpack(packed[: len(packed) // RUN_BYTES * RUN_BYTES]):
         first, more = divmod(head % _SEALED, _COUNTS)
-        state = "sealed" if head >= _SEALED else "fetched" if more >= _FETCHED else "expired"
+        state = _STATES[head & (_SEALED + _FETCHED)]
         runs.append(Run(state, first, first + more % _FETCHED, earliest_s, latest_s))
     return runs

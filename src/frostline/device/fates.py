@@ -1,4 +1,4 @@
-"""Which of a mote's readings are sealed or fetched, kept for a sensor that asks late.
+"""Which of a mote's readings are sealed, held or fetched, kept for a sensor that asks late.
 
 A mote forgets a reading when it needs the room. This file never does.
 A mote runs on while it cannot be read or written, says so, and keeps the new fates on its flash as runs.
@@ -10,23 +10,26 @@ It ends in empty lines, over which new fates are written. So a disk that fills u
 import logging
 import os
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from math import inf
 from pathlib import Path
 from typing import BinaryIO
 from zlib import crc32
 
-from frostline.device.fate_runs import RUN_BYTES, RUNS_MAX, pack_runs, parse_runs, runs_of
+from frostline.device.fate_runs import RUN_BYTES, RUNS_MAX, Run, pack_runs, parse_runs, runs_of
 from frostline.device.files import OWNER_ONLY, sync_folder
 from frostline.errors import UserError
+from frostline.formats.numbers import range_in
 from frostline.mote.ports import ReadingEvent
 
 KEPT = 10_000  # the newest are in RAM too, and the file has room for as many more
-_STATES = "sealed", "fetched", "expired"  # each outranks the later ones. Only earlier releases wrote the last
+# Each outranks the later ones. Only earlier releases wrote the last.
+_STATES = "sealed", "fetched", "held", "expired"
 _LINE_BYTES_MAX = 41
 _PIECE_BYTES = 1 << 20
 _RUN_LINE = re.compile(rb"\n#([0-9a-f]{%d})([0-9a-f]{6})" % (2 * RUN_BYTES))
+_UNSEALED_LINE = re.compile(rb"\n([0-9a-f-]+) (?:held|fetched)")
 
 _log = logging.getLogger("frostline.mote")
 
@@ -49,14 +52,15 @@ class Fates:
         self._is_read = False
         self._unwritten: dict[str, str] = {}
         self._unwritten_at = inf  # where a write of those began, if it failed
+        self._sealed_numbers: list[range] = []  # of erased readings, whose ids only the file may have
         self.add(())
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
         """Also tries again whatever has failed, even with no notices."""
-        new = _news(self.states, notices)
+        new = _news(self.states, self._by_id(list(notices)))
         self.states |= new
         self._unwritten |= new
-        is_due = bool(self._unwritten or self.trouble) or not self._is_read
+        is_due = bool(self._unwritten or self._inherited or self.trouble) or not self._is_read
         try:
             if not self._is_read:
                 old = self._read_newest()
@@ -80,6 +84,34 @@ class Fates:
                 self._put_on_flash(packed)
                 self._on_flash = packed
 
+    def _by_id(self, notices: list[ReadingEvent]) -> list[tuple[str, str]]:
+        """A notice of a range of numbers stands for each held reading that has one of them."""
+        fates: list[tuple[str, str]] = [one for one in notices if not range_in(one.reading)]
+        self._sealed_numbers += filter(None, (range_in(one.reading) for one in notices))
+        if not (ranges := self._sealed_numbers):
+            return fates
+        known, runs = [*self.states, *(reading for reading, _ in fates)], list(self._runs)
+        with suppress(OSError):  # and then the next call tries again
+            for text in self._pieces():
+                known += [one.decode() for one in _UNSEALED_LINE.findall(text)]
+                runs += _runs_in(text)
+            self._sealed_numbers = []
+        for run in [run for run in runs if run.state in ("held", "fetched")]:
+            parts = [(max(run.first, one.start), min(run.last, one.stop - 1)) for one in ranges]
+            sealed = [Run("sealed", first, last, *run[3:]) for first, last in parts if first <= last]
+            sealed = [one for one in sealed if one not in runs]
+            self._inherited, self._runs = self._inherited + sealed, runs_of([], self._runs + sealed)
+        numbered = ((reading, run.first) for reading in known for run in runs_of([(reading, "")]))
+        return fates + [(reading, "sealed") for reading, at in numbered if any(at in one for one in ranges)]
+
+    def _pieces(self) -> Iterator[bytes]:
+        """Of the file, if there is one. Each line is whole in one of them."""
+        with suppress(FileNotFoundError), self._path.open("rb") as file:
+            text = b""
+            while piece := file.read(_PIECE_BYTES):
+                text = text[-_LINE_BYTES_MAX:] + piece
+                yield text
+
     def state_of(self, reading: str) -> str | None:
         """However old it is. Raises `UserError` if only the file could say."""
         state, start = self.states.get(reading), b"\n%s " % reading.encode(errors="replace")
@@ -87,16 +119,11 @@ class Fates:
             return None
         runs, failure = list(self._runs), None
         try:
-            with self._path.open("rb") as file:
-                text = b""
-                while state != "sealed" and (piece := file.read(_PIECE_BYTES)):
-                    text = text[-_LINE_BYTES_MAX:] + piece
-                    state = _best(state, *(one for one in _STATES if start + one.encode() in text))
-                    for line in _RUN_LINE.finditer(text):
-                        packed = bytes.fromhex(line[1].decode())
-                        runs += parse_runs(packed) if _run_line(packed) == line[0] else ()
-        except FileNotFoundError:
-            pass
+            for text in self._pieces() if state != "sealed" else ():
+                state = _best(state, *(one for one in _STATES if start + one.encode() in text))
+                runs += _runs_in(text)
+                if state == "sealed":
+                    break
         except OSError as error:
             failure = error
         found = {state, *(run.state for run in runs if run.includes(reading))}
@@ -149,6 +176,12 @@ def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, 
 
 def _best(*states: str | None) -> str | None:
     return next((one for one in _STATES if one in states), None)
+
+
+def _runs_in(text: bytes) -> Iterator[Run]:
+    for line in _RUN_LINE.finditer(text):
+        packed = bytes.fromhex(line[1].decode())
+        yield from parse_runs(packed) if _run_line(packed) == line[0] else ()
 
 
 def _run_line(packed: bytes) -> bytes:

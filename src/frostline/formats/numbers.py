@@ -25,3 +25,14 @@ def follows_refusal(salt: int) -> bool:
 def surely_before(number: int) -> int:
     """Its boot had accepted at least so many readings before this one."""
     return number % (BASE_STEP // 2)
+
+
+def range_name(start: int, end: int) -> str:
+    """What a notice calls the readings with the numbers from `start` to just before `end`. It is no id."""
+    return f"#{start:x}-{end:x}"
+
+
+def range_in(name: str) -> range:
+    """It is empty if that is a reading's id."""
+    start, _, end = name[1:].partition("-")
+    return range(int(start, 16), int(end, 16)) if name.startswith("#") else range(0)

@@ -352,4 +352,4 @@ class Mote:
             self._discovery.tell_news()
             self._refill.scrub()
             with suppress(OSError):
-                self.state.store.try_bad_blocks(self.state.now_s)
+                self.source.look_again()

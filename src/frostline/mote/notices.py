@@ -1,6 +1,7 @@
-"""What a source tells its sensor later than it happens: the seals that a boot finds, and fetched readings.
+"""What a source tells its sensor later than it happens: the seals and held readings that a boot finds,
+and fetched readings.
 
-A flash can have more of either than RAM could list, so they are told a few at each call. Those of a segment
+A flash can have more of these than RAM could list, so they are told a few at each call. Those of a segment
 that is about to be erased cannot wait for their turn.
 """
 
@@ -76,16 +77,18 @@ class LateNotices:
                     yield one
 
     def _tell_fetched(self, segment: Segment, start: int) -> int:
-        """Some of that segment's. Return the position from which the others are untold."""
+        """Some of that segment's, and held ones too. Return the position from which the rest are untold."""
         readings, rest = self._readings, self._stream.end_of(segment)
         found: list[Entry] = []
-        if readings.tally_of(segment).fetched:
+        if readings.tally_of(segment).fetched or readings.tally_of(segment).held:
             for one in readings.counting(segment):
                 if len(found) >= _TOLD_AT_ONCE:
                     rest = min(rest, one.position)
                 elif one.position >= start and not one.is_flagged:
                     found.append(one)
         tally = readings.tally_of(segment)
+        held = [one for one in found if readings.held.has(one.position)]
+        self._notices.extend([ReadingEvent(id_in(one.record), "held") for one in held])
         fetched = [one for one in found if readings.is_fetched(one, tally)]
         self._notices.extend([ReadingEvent(id_in(one.record), "fetched") for one in fetched])
         return rest

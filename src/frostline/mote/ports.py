@@ -36,10 +36,14 @@ class Refused(Exception):
 
 @named("reading state")
 class ReadingEvent(NamedTuple):
-    """News of a reading, for its sensor. It may be given again. A fetched reading is still pending."""
+    """News of a reading, for its sensor. It may be given again. A held or fetched reading is still pending.
+
+    A held reading may seal after it was erased, when its source knows only its number. `reading` is then a
+    range of numbers (`range_name` in formats/numbers.py), and stands for each held reading that has one.
+    """
 
     reading: str
-    state: Literal["sealed", "fetched"]
+    state: Literal["sealed", "held", "fetched"]
 
 
 class MoteProtocol(Protocol):

@@ -24,6 +24,7 @@ from frostline.mote.refusals import Refusals
 from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
+from frostline.mote.store.held import HeldReadings
 from frostline.mote.store.readings import READING_FOOTPRINT, age_s, is_urgent_in
 from frostline.mote.store.room import READING_SEGMENTS_MIN
 from frostline.mote.store.spreading import Spreading
@@ -34,6 +35,7 @@ from frostline.mote.time.stamps import Stamper
 
 CHOSEN_MAX = 960  # readings for one round. Half of them fill any page
 _UNSPENT_MAX = 128
+_DRAWS_MAX = 8  # of a boot's first number
 _HEAVY_TURNS = 8
 _YOUNG, _WAITING, _STORED = range(3)  # the kinds of pending reading, in the order of their claims to a round
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
@@ -47,7 +49,8 @@ class Source:
 
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
-        self.next_number = numbers.BASE_STEP // 2 * rng.getrandbits(27)
+        self._held = HeldReadings(state.store, state.pages, self._mark, self._tell_sealed)
+        self.next_number = self._draw_number(rng)
         self.stamps = Stamper(state.clock, config.window_s)
         self._config = config
         self._state = state
@@ -74,8 +77,16 @@ class Source:
         self._heavy_turns, self._heavy_s = 0, 0.0  # with no whole window between two, and the last of them
         self._is_long_overloaded = False  # as no upload leaves it
         self._recall_sent()
+        succeeds(self._held.refresh, tries=1)
         store.erasure.before_drop = self.late.tell_of
         self.late.tell_more()
+
+    def _draw_number(self, rng: Random) -> int:
+        for _ in range(_DRAWS_MAX):
+            first = numbers.BASE_STEP // 2 * rng.getrandbits(27)
+            if self._held.are_free(first):
+                break
+        return first
 
     def _age_s(self, one: Entry) -> int:
         return age_s(one.record, self._state.now_s)
@@ -88,6 +99,11 @@ class Source:
     def fetched_count(self) -> int:
         """Of the pending readings."""
         return self._readings.fetched_count
+
+    @property
+    def held_count(self) -> int:
+        """With those that it has erased, which `pending_count` leaves out."""
+        return max(self._held.count, self._readings.held_count)
 
     @property
     def refusals(self) -> list[tuple[int, int, int]]:
@@ -145,8 +161,8 @@ class Source:
         So as much again as the pages are ahead is kept for them.
         """
         store, room = self._store, self._store.room
-        unfetched = self.pending_count - self.fetched_count
-        has_many = unfetched * READING_FOOTPRINT > READING_SEGMENTS_MIN * room.segment_bytes
+        must_stay = self.pending_count - max(self.fetched_count, self._readings.held_count)
+        has_many = must_stay * READING_FOOTPRINT > READING_SEGMENTS_MIN * room.segment_bytes
         if not (self._is_long_overloaded and has_many):
             return False
         return store.page_room_bytes(self._state.now_s) < room.spare_bytes - store.spare_bytes()
@@ -185,14 +201,23 @@ class Source:
         self._refusals.save()
         self.late.tell_more()
         self.seal()
+        if not self.notices:
+            self._held.tidy()
         if not self.notices and self.late.has_told_seals and not self._is_settled:
             self._readings.advance_settled()
             self._store.save_marks()
             self._is_settled = True
 
+    def look_again(self) -> None:
+        """Now and then, for readings and receipts that could not be read. It may raise `OSError`."""
+        self._held.look_again()
+        self._store.try_bad_blocks(self._state.now_s)
+
     # With the round
 
-    def choose(self, can_seal: bool, backlog_share: float) -> tuple[list[OwnReading], int]:
+    def choose(
+        self, can_seal: bool, backlog_share: float, skips_held: bool = False
+    ) -> tuple[list[OwnReading], int]:
         """The readings that may go in a round, by position, and how many are backlog.
 
         The young have the first claim, then the others that wait for a seal or for a first copy, and last
@@ -202,11 +227,11 @@ class Source:
         now_s = int(self._clock.monotonic_s)
         kinds: list[list[OwnReading]] = [[], [], []]
         count = young = 0
-        for kind, one in self._wanted(can_seal, backlog_share):
+        for kind, one in self._wanted(can_seal, backlog_share, skips_held):
             if one.position not in self._owed:
-                kinds[kind].append(
-                    OwnReading(now_s - self._age_s(one), one.position, is_urgent_in(one.record))
-                )
+                reading = OwnReading(now_s - self._age_s(one), one.position, is_urgent_in(one.record))
+                reading.is_fetched = self._readings.seems_fetched(one)
+                kinds[kind].append(reading)
                 count, young = count + 1, young + (kind == _YOUNG)
                 if count > CHOSEN_MAX:
                     last = kinds[_STORED] or kinds[_WAITING] or kinds[_YOUNG]
@@ -214,7 +239,7 @@ class Source:
         chosen = sorted(kinds[_YOUNG] + kinds[_WAITING] + kinds[_STORED], key=lambda one: one.address)
         return chosen, max(self.pending_count - len(self._owed) - young, 0)
 
-    def _wanted(self, can_seal: bool, backlog_share: float) -> Iterator[tuple[int, Entry]]:
+    def _wanted(self, can_seal: bool, backlog_share: float, skips_held: bool) -> Iterator[tuple[int, Entry]]:
         """A reading is spread once whatever the prospects. It goes again to be sealed, or to reach other
         motes, and once it is old only as the round has room.
 
@@ -224,7 +249,8 @@ class Source:
         is_deaf = self._unanswered >= _UNANSWERED_MIN and waited_s >= _URGENT_S_MAX
         if can_seal and not is_deaf:
             in_place_of_refused = self._unspent
-            for one in readings.pending(min(readings.start_of_newest(CHOSEN_MAX), self._sent_until)):
+            start = min(readings.start_of_newest(CHOSEN_MAX, skips_held), self._sent_until)
+            for one in readings.pending(start, True, skips_held):
                 if self._is_young(one):
                     yield _YOUNG, one
                 elif self._rng.random() < backlog_share:
@@ -234,7 +260,8 @@ class Source:
                     yield _WAITING, one
             return
         for one in readings.pending(self._sent_until) if is_deaf else self._spreading.unstored():
-            yield _YOUNG if self._is_young(one) else _WAITING, one
+            if not readings.held.has(one.position):  # which a move has put among the new ones
+                yield _YOUNG if self._is_young(one) else _WAITING, one
         if due := 0 if is_deaf else sum(1 for _ in islice(self._spreading.due(), CHOSEN_MAX // 2)):
             for one in islice(self._spreading.due(), int(due * backlog_share + self._rng.random())):
                 yield _STORED, one
@@ -342,9 +369,34 @@ class Source:
         self._sent_until = self._spreading.until
         succeeds(self._spreading.save, tries=1)
 
+    def note_held(self, name: bytes, passed: list[OwnReading], fits: int) -> None:
+        """That page is held, and has these readings. `open_receipts` gives `fits` back."""
+        with suppress(OSError, NoRoom):
+            ids = self._held.add(name, fits, [one.address for one in passed], self._state.now_s)
+            self.notices.extend([ReadingEvent(one, "held") for one in ids])
+
+    def open_receipts(self) -> Iterator[tuple[bytes, int]]:
+        """Each held page that has a reading which has not sealed, oldest first. It may raise `OSError`."""
+        return self._held.open_receipts()
+
+    def seal_pages(self, names: list[bytes]) -> None:
+        """A list has sealed these pages, and so the readings that they have, erased or not."""
+        with suppress(OSError):
+            self._held.seal_pages(names, self._state.now_s)
+        succeeds(self._held.refresh, tries=1)
+
+    def _tell_sealed(self, start: int, end: int) -> None:
+        self.notices.append(ReadingEvent(numbers.range_name(start, end), "sealed"))
+
     def seal(self, passed: Sequence[OwnReading] = ()) -> None:
         """Seal these readings durably, and any whose seal the flash would not take, and tell the sensor."""
-        self._owed += [reading.address for reading in passed]
+        positions = [reading.address for reading in passed]
+        self._mark(positions)
+        with suppress(OSError):
+            self._held.note_sealed_at(positions, self._state.now_s)
+
+    def _mark(self, positions: list[int]) -> None:
+        self._owed += positions
         with suppress(OSError):
             while self._owed:
                 if record := self._readings.seal(self._owed[0]):

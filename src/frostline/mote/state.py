@@ -47,6 +47,7 @@ class OwnReading:
         self.is_urgent = is_urgent
         self.created = created
         self.address = address
+        self.is_fetched = False
 
 
 class State:

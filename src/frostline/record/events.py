@@ -99,14 +99,14 @@ class OfferAnswered(Event):
 
 
 class Finalised(Event):
-    """A mote told its sensor that a reading is sealed or fetched. Only earlier releases said expired.
+    """A mote told its sensor that a reading is sealed, held or fetched. Only earlier releases said expired.
 
-    A fetched reading is still pending, and may seal later.
+    A held or fetched reading is still pending, and may seal later. `reading` is as in `ReadingEvent`.
     """
 
     mote: int
     reading: str
-    state: Literal["sealed", "fetched", "expired"]
+    state: Literal["sealed", "held", "fetched", "expired"]
 
 
 class FaultBegan(Event):

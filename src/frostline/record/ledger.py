@@ -7,6 +7,8 @@ acted on the first by then, so the first stands.
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from frostline.formats import numbers
+from frostline.formats.reading import salt_of
 from frostline.record.events import Finalised, OfferAnswered, OfferMade, OfferOutcome
 
 
@@ -31,6 +33,7 @@ class LedgerEntry(NamedTuple):
     sealed_at_s: float | None = None
     expired_at_s: float | None = None  # only in a run of an earlier release
     fetched_at_s: float | None = None  # when its source said that a drone had it, while it was pending
+    held_at_s: float | None = None  # when its source said that it was held, if that was before a seal
 
     @property
     def state(self) -> str:
@@ -52,6 +55,7 @@ class Ledger:
         self._numbers: dict[str, int] = {}  # by reading
         self._finals: dict[tuple[int, str], Finalised] = {}  # which may overtake the answers
         self._fetched_s: dict[tuple[int, str], float] = {}
+        self._held_s: dict[int, dict[str, float]] = {}  # by mote and reading
 
     def __len__(self) -> int:
         return len(self._entries)
@@ -73,6 +77,13 @@ class Ledger:
                 self._numbers[event.reading] = event.number
         elif event.state == "fetched":
             self._fetched_s.setdefault((event.mote, event.reading), event.at_s)
+        elif event.state == "held":
+            if (event.mote, event.reading) not in self._finals:
+                self._held_s.setdefault(event.mote, {}).setdefault(event.reading, event.at_s)
+        elif sealed := numbers.range_in(event.reading):
+            for reading in self._held_s.get(event.mote, {}):
+                if numbers.number_in(salt_of(reading)) in sealed:
+                    self.apply(Finalised(event.at_s, event.mote, reading, "sealed"))
         elif self._finals.setdefault((event.mote, event.reading), event) is event and event.state == "sealed":
             self.last_seal_s = event.at_s
             if entry := self.find(event.reading):
@@ -82,6 +93,8 @@ class Ledger:
         final = self._finals.get((entry.offer.mote, entry.reading))
         if (fetched_s := self._fetched_s.get((entry.offer.mote, entry.reading))) is not None:
             entry = entry._replace(fetched_at_s=fetched_s)
+        if (held_s := self._held_s.get(entry.offer.mote, {}).get(entry.reading)) is not None:
+            entry = entry._replace(held_at_s=held_s)
         if final is None:
             return entry
         if final.state == "sealed":

@@ -10,6 +10,9 @@ open_pages.py  finding the pages that were stored and have not sealed
 readings.py    the mote's own readings, and which are pending
 seals.py       recording that one is sealed
 fetched.py     the proof that one is in the drone's archive
+receipts.py    the proof that one is held: which page has it
+held.py        recording, counting and sealing held readings
+ranges.py      a set of integers, for the two above
 erasure.py     the proof that a segment of them may go
 room.py        what a window takes, and what that leaves
 ages.py        how old a segment of pages is shown to be

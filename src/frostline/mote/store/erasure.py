@@ -1,18 +1,25 @@
 """Erasing a segment of the mote's own readings, which takes proof (promise 3).
 
-A fresh read must find no hole in the segment, and each of its readings sealed, fetched or *moved*. A move
-writes a reading again at the stream's end, unless the same record has been read there. So it may be cut short
-and repeated at any point. A tally from an earlier read only chooses the segment.
+A fresh read must find no hole in the segment, and each of its readings sealed, held, fetched or *moved*.
+A move writes a reading again at the stream's end, unless the same record has been read there. So it may be
+cut short and repeated at any point. A tally from an earlier read only chooses the segment.
 """
 
 from collections.abc import Callable, Iterator
+from itertools import islice
 
 from frostline.mote.ports import BadBlock
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.fetched import with_entry
 from frostline.mote.store.marks import Marks
 from frostline.mote.store.readings import Readings, Tally
-from frostline.mote.store.stream import Entry, Segment
+from frostline.mote.store.receipts import proof_for
+from frostline.mote.store.registers import Registers
+from frostline.mote.store.stream import Entry, Segment, Stream
+
+
+def _never(_one: Entry) -> bool:
+    return False
 
 
 def next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
@@ -25,12 +32,14 @@ def next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
 class Erasure:
     """Each `drop` method returns whether it has erased a segment. The newest is never one."""
 
-    def __init__(self, chip: Chip, readings: Readings, marks: Marks) -> None:
+    def __init__(self, chip: Chip, readings: Readings, marks: Marks, pages: Stream, saved: Registers) -> None:
         self.before_drop: Callable[[Segment], None] | None = None
         self._chip = chip
         self._readings = readings
         self._stream = readings.stream
         self._marks = marks
+        self._pages = pages
+        self._saved = saved
         if not any(self._is_half_erased(one) for one in readings.with_holes()):
             marks.erasing = 0
 
@@ -43,11 +52,16 @@ class Erasure:
     def _with_sealed(self) -> list[Segment]:
         return [one for one in self._whole() if self._readings.tally_of(one).has_sealed]
 
+    def _with_held(self) -> list[Segment]:
+        """A move always takes a segment's first pending reading, so one held reading may free no room."""
+        tallies = [(one, self._readings.tally_of(one)) for one in self._whole()]
+        return [one for one, tally in tallies if tally.held > 1 or 0 < tally.held == tally.pending]
+
     def _all_fetched(self) -> list[Segment]:
         return [one for one in self._whole() if self._readings.tally_of(one).is_all_fetched]
 
     def has_any(self) -> bool:
-        return bool(self._with_sealed() or self._all_fetched())
+        return bool(self._with_sealed() or self._with_held() or self._all_fetched())
 
     def drop_sealed(self, now_s: int, must_be_fetched: bool = False) -> bool:
         """The oldest with a sealed reading."""
@@ -59,6 +73,31 @@ class Erasure:
             if is_worth_it and not tally.has_hole and self._move_and_drop(segment, tally, now_s):
                 return True
         return False
+
+    def drop_held(self, now_s: int) -> bool:
+        """The oldest with held readings. Its other pending readings are moved."""
+        for segment in self._with_held():
+            may_go = self._may_go(segment)
+            tally = self._readings.recount(segment, is_whole=True)
+            if not any(may_go(one) for one in self._unsealed(segment)):
+                self._readings.forget_held(segment)
+            elif not tally.has_hole and self._move_and_drop(segment, tally, now_s, may_go):
+                return True
+        return False
+
+    def _unsealed(self, segment: Segment) -> Iterator[Entry]:
+        return (one for one in self._readings.entries_of(segment) if not one.is_flagged)
+
+    def _may_go(self, segment: Segment) -> Callable[[Entry], bool]:
+        """Which of its unsealed readings need no move, since a receipt on flash names them.
+
+        If any needs one, so does the first, by whose copy a boot knows of a move that was cut short.
+        """
+        is_held = proof_for(self._unsealed(segment), self._pages, self._saved)
+        if all(is_held(one) for one in self._unsealed(segment)):
+            return is_held
+        first = sum([one.position for one in islice(self._unsealed(segment), 1)])
+        return lambda one: one.position != first and is_held(one)
 
     def drop_fetched(self, saves_marks: bool = True) -> bool:
         """The oldest whose pending readings, if it has any, are all fetched."""
@@ -75,43 +114,49 @@ class Erasure:
         for segment in self._stream.segments[:-1] if readings.moves or self._marks.erasing else []:
             is_half_erased = self._is_half_erased(segment)  # so its holes hide nothing that must stay
             if is_half_erased or (segment.number in readings.moves and segment in self._whole()):
+                may_go = self._may_go(segment)
                 tally = readings.recount(segment, is_whole=True)
                 if is_half_erased or not tally.has_hole:
-                    self._move_and_drop(segment, tally, now_s)
+                    self._move_and_drop(segment, tally, now_s, may_go)
 
-    def _move_and_drop(self, segment: Segment, tally: Tally, now_s: int) -> bool:
+    def _move_and_drop(
+        self, segment: Segment, tally: Tally, now_s: int, may_go: Callable[[Entry], bool] = _never
+    ) -> bool:
         """Unless its unsealed readings lack room, or no longer read as they did for that tally, the last."""
         readings, digest, counted = self._readings, 0, self._readings.unsealed_digest
         if counted:
             self._stream.prove_end()  # which may take some of the room
             try:
-                unmoved = (one for one, copy in self._unsealed_with_copies(segment) if not copy)
-                if not (self._stream.fits(unmoved) or self._chip.free or self._undo_move(segment)):
+                pairs = self._unsealed_with_copies(segment, may_go)
+                unmoved = (one for one, copy in pairs if not (copy or may_go(one)))
+                if not (self._stream.fits(unmoved) or self._chip.free or self._undo_move(segment, may_go)):
                     return False
             except BadBlock:
                 return False
-            for one, copy in self._unsealed_with_copies(segment):
+            for one, copy in self._unsealed_with_copies(segment, may_go):
                 digest = with_entry(digest, one)
-                if not copy:
+                if not (copy or may_go(one)):
                     readings.moves.setdefault(segment.number, self._stream.end)
-                    readings.add(one.record, now_s, not tally.has_hole and readings.is_fetched(one, tally))
+                    is_fetched = not tally.has_hole and readings.is_fetched(one, tally)
+                    readings.add(one.record, now_s, is_fetched, readings.held.has(one.position))
         if digest == counted:
             self._drop(segment)
         return digest == counted
 
-    def _unsealed_with_copies(self, segment: Segment) -> "Iterator[tuple[Entry, Entry | None]]":
+    def _unsealed_with_copies(
+        self, segment: Segment, may_go: Callable[[Entry], bool]
+    ) -> "Iterator[tuple[Entry, Entry | None]]":
         """Copies lie in the order of their originals."""
         start = self._readings.moves.get(segment.number, -1)
         copies = self._stream.entries(start) if start >= 0 else None
-        for one in self._readings.entries_of(segment):
-            if not one.is_flagged:
-                yield one, next_with(copies, one.record) if copies else None
+        for one in self._unsealed(segment):
+            yield one, next_with(copies, one.record) if copies and not may_go(one) else None
 
-    def _undo_move(self, segment: Segment) -> bool:
+    def _undo_move(self, segment: Segment, may_go: Callable[[Entry], bool]) -> bool:
         """Torn writes can use up a move's room. It gets back a segment that has only its copies."""
         newest = self._stream.segments[-1]
         start, copies = self._stream.start_of(newest), 0
-        for _, copy in self._unsealed_with_copies(segment):
+        for _, copy in self._unsealed_with_copies(segment, may_go):
             copies += copy is not None and copy.position >= start and not copy.is_flagged
         tally = self._readings.recount(newest, is_whole=True)
         if tally.has_hole or tally.has_sealed or tally.pending != copies:

@@ -12,17 +12,21 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from frostline.coding.primitives import crc32
+from frostline.formats import numbers
+from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.page_log import CUT_READING_BYTES_MAX, cut_reading, whole_reading
 from frostline.formats.reading import is_urgent
 from frostline.mote.store.chip import ROOM_START, Chip
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.fetched import DIGESTS_MAX, Fetched, with_entry
 from frostline.mote.store.marks import Marks, bitmap_of
+from frostline.mote.store.ranges import Ranges
 from frostline.mote.store.registers import Registers
 from frostline.mote.store.seals import Seals
 from frostline.mote.store.stream import Entry, Segment, Stream
 
 MINUTE_BYTES = 2
+_SALT_END = MINUTE_BYTES + 7  # in a record (formats/reading.py)
 _MINUTES = 1 << 8 * MINUTE_BYTES
 READING_FOOTPRINT = MINUTE_BYTES + CUT_READING_BYTES_MAX + OVERHEAD_BYTES  # at most
 
@@ -44,6 +48,11 @@ def age_s(record: bytes, now_s: int) -> int:
     return (now_s // 60 - int.from_bytes(record[:MINUTE_BYTES], "big")) % _MINUTES * 60
 
 
+def number_in(record: bytes) -> int:
+    """Its reading's number within the boot that accepted it."""
+    return numbers.number_in(int.from_bytes(record[MINUTE_BYTES:_SALT_END], "big"))
+
+
 def lead_s(record: bytes, now_s: int) -> int:
     """How long until its minute begins, or begins again."""
     return max(-age_s(record, now_s) % (60 * _MINUTES) - now_s % 60, 0)
@@ -55,6 +64,7 @@ class Tally:
     def __init__(self) -> None:
         self.pending = 0
         self.fetched = 0  # of the pending
+        self.held = 0  # of the pending, by `Readings.held`
         self.has_sealed = False
         self.has_hole = False
         self.proof = -1  # the index of its digest, if its readings from before the drone's notice are fetched
@@ -68,6 +78,7 @@ class Readings:
         self.stream = stream
         self.settled = min(marks.settled, stream.end)
         self.fetched = Fetched(saved)
+        self.held = Ranges()  # of positions, in which the pending readings are taken to be held (held.py)
         self.unsealed_digest = 0  # of all readings with no seal that the last count has read
         self.newest = b""  # the last record that the boot found pending
         self.moves: dict[int, int] = {}  # by the number of a segment: where its copies begin (erasure.py)
@@ -161,6 +172,7 @@ class Readings:
             if one.position >= since:
                 tally.has_sealed |= one.is_flagged
                 tally.pending += not one.is_flagged
+                tally.held += not one.is_flagged and self.held.has(one.position)
                 tally.fetched += not one.is_flagged and one.is_fetched
                 listed += not (one.is_flagged or one.is_fetched) and one.position < until
                 yield one
@@ -192,6 +204,7 @@ class Readings:
         self._tallies.pop(segment.number, None)
         self._doubted.discard(segment.number)
         self.moves.pop(segment.number, None)
+        self.forget_held(segment)
 
     def tally_of(self, segment: Segment) -> Tally:
         if tally := self._tallies.get(segment.number):
@@ -208,6 +221,11 @@ class Readings:
     def fetched_count(self) -> int:
         return sum([one.fetched for one in self._tallies.values()])
 
+    @property
+    def held_count(self) -> int:
+        """Of those that are still on flash."""
+        return sum([one.held for one in self._tallies.values()])
+
     def pending_in(self, segment: Segment) -> int:
         return self.tally_of(segment).pending
 
@@ -216,13 +234,17 @@ class Readings:
 
     # Changes
 
-    def add(self, record: bytes, now_s: int, is_fetched: bool = False) -> int:
+    def add(self, record: bytes, now_s: int, is_fetched: bool = False, is_held: bool = False) -> int:
         self.stream.prepare(record, now_s)
         self.save_marks()  # a boot must know of a new segment, even if it cannot read it
         position = self.stream.append(record, now_s, is_fetched)
         tally = self._tallies.setdefault(position // self.stream.segment_bytes, Tally())
         tally.pending, tally.fetched = tally.pending + 1, tally.fetched + is_fetched
         tally.is_all_fetched &= is_fetched
+        if is_held:
+            tally.held += 1
+            self.held.put(position, self.stream.end)
+            self.held.trim()
         return position
 
     def seal(self, position: int) -> bytes | None:
@@ -236,6 +258,7 @@ class Readings:
         for segment in self._segments_at(position):
             if (tally := self.tally_of(segment)).pending > 1:
                 tally.pending, tally.has_sealed = tally.pending - 1, True
+                tally.held = min(max(tally.held - self.held.has(position), 0), tally.pending)
                 tally.fetched = min(max(tally.fetched - self.is_fetched(one, tally), 0), tally.pending)
             else:  # a segment with no pending reading is skipped, so only the flash may say so
                 self.recount(segment)
@@ -248,11 +271,44 @@ class Readings:
     def _is_oldest(self, one: Entry) -> bool:
         return next(self.pending(), one).position >= one.position
 
+    # Which are held
+
+    def note_held(self, held_numbers: Ranges, start: int) -> None:
+        """The readings with those numbers are held, and none of them is before the block at `start`.
+
+        A range also takes in the sealed readings before a held one, but never bytes that cannot be read.
+        """
+        stream, since = self.stream, -1
+        starts = [self.unsettled_from(one) for one in stream.segments if self.pending_in(one)]
+        for one in stream.entries(max(starts[0], start - start % BLOCK_BYTES), -1, True) if starts else ():
+            if since < 0 or one.before:
+                since = one.position
+            if one.record and not one.is_flagged:
+                end, is_new = one.position + len(one.record) + OVERHEAD_BYTES, not self.held.has(one.position)
+                tally = self._tallies.get(one.position // stream.segment_bytes)
+                if tally and (held_numbers.has(number_in(one.record)) or not is_new):
+                    tally.held = min(tally.held + is_new, tally.pending)
+                    self.held.put(since, end)
+                    self.held.trim()
+                since = end
+
+    def forget_held(self, segment: Segment | None = None) -> None:
+        """Of that segment, or of all."""
+        for one in [segment] if segment else self.stream.segments:
+            self.held.put(self.stream.start_of(one), self.stream.end_of(one), False)
+            self.tally_of(one).held = 0
+        self.held.trim()
+
     # The drone's notice
 
     def is_fetched(self, one: Entry, tally: Tally) -> bool:
         """It is a proof only if the tally is of the read that gave the entry."""
         return one.is_fetched or (tally.proof >= 0 and one.position < self.fetched.until)
+
+    def seems_fetched(self, one: Entry) -> bool:
+        """By the last tally of its segment, which is no proof."""
+        tally = self._tallies.get(one.position // self.stream.segment_bytes)
+        return tally is not None and self.is_fetched(one, tally)
 
     def lacks_a_proof(self) -> bool:
         """Whether a pending reading from before the drone's last notice is not fetched."""
@@ -297,12 +353,14 @@ class Readings:
 
     # Reading
 
-    def pending(self, start: int = 0, skips_unread: bool = True) -> Iterator[Entry]:
+    def pending(self, start: int = 0, skips_unread: bool = True, skips_held: bool = False) -> Iterator[Entry]:
         """From that position on, oldest first."""
         for segment in list(self.stream.segments):
             tally = self._tallies.get(segment.number)
-            if tally and (tally.pending or tally.has_hole):
-                yield from self._unflagged_in(segment, start, skips_unread)
+            if tally and (tally.pending > tally.held * skips_held or tally.has_hole):
+                for one in self._unflagged_in(segment, start, skips_unread):
+                    if not (skips_held and self.held.has(one.position)):
+                        yield one
 
     def _unflagged_in(self, segment: Segment, start: int, skips_unread: bool) -> Iterator[Entry]:
         first, end = max(self.unsettled_from(segment), start), self.stream.end_of(segment)
@@ -310,10 +368,10 @@ class Readings:
             if one.record and not one.is_flagged:
                 yield one
 
-    def start_of_newest(self, count: int) -> int:
+    def start_of_newest(self, count: int, skips_held: bool = False) -> int:
         """A position after which at least so many are pending, or 0."""
         for segment in reversed(self.stream.segments):
-            count -= self.pending_in(segment)
+            count -= self.pending_in(segment) - self.tally_of(segment).held * skips_held
             if count <= 0:
                 return self.stream.start_of(segment)
         return 0

@@ -2,7 +2,7 @@
 
 Nothing goes until its room is wanted. Then the oldest of the first of these kinds goes: readings that are
 sealed and fetched; pages from before the window, and copies of other motes' shares; other sealed readings;
-and readings that are only fetched. ages.py says which pages are old, and erasure.py has the proofs.
+held ones; and those that are only fetched. ages.py says which pages are old, and erasure.py has the proofs.
 
 Not finding data never makes room. The marks list the places that have readings, and such a place stays as it
 is until it can be read, or a probe proves it empty.
@@ -137,7 +137,7 @@ class Store:
             chip.is_damaged = True
             own.doubt_end(marks.newest + 1)
         self.readings = Readings(chip, own, saved, marks)
-        self.erasure = Erasure(chip, self.readings, marks)
+        self.erasure = Erasure(chip, self.readings, marks, self.pages, saved)
         note = marks.pages_note
         if note < 0 or saved.is_damaged:
             note = self.pages.segments[-1].note if self.pages.segments else 0
@@ -257,7 +257,7 @@ class Store:
     def _add_reading(self, record: bytes, now_s: int, kept: int) -> int:
         self.ages.advance(now_s)
         self.erasure.finish(now_s)
-        if self._unfetched() >= self.room.pending_max - kept:
+        if self._must_stay() >= self.room.pending_max - kept:
             raise NoRoom
         self._make_room(self.readings.stream, len(record), now_s)
         return self.readings.add(record, now_s)
@@ -265,7 +265,7 @@ class Store:
     def is_full(self, now_s: int) -> bool:
         """Whether a new reading would be refused for want of room, if it came in an upload."""
         self.ages.advance(now_s)
-        if self._unfetched() >= self.room.pending_max - self._kept_from_uploads():
+        if self._must_stay() >= self.room.pending_max - self._kept_from_uploads():
             return True
         has_codewords_to_drop = bool(self.copies.segments or self.ages.old())
         if len(self.chip.free) >= _FREE_MIN or has_codewords_to_drop or self.erasure.has_any():
@@ -357,7 +357,7 @@ class Store:
         """Whether its own should go again. Its pending readings count against that, unless pages are few."""
         self.ages.advance(now_s)
         has_slack = self._page_segments_left() > _SLACK_SEGMENTS
-        return self.spare_bytes(0 if has_slack else self._unfetched()) > self.room.batch_bytes
+        return self.spare_bytes(0 if has_slack else self._must_stay()) > self.room.batch_bytes
 
     def _own_excess(self) -> int:
         """The most since any segment of the window. What older ones have saved is no credit."""
@@ -394,7 +394,7 @@ class Store:
         return max(self._page_segments_left(), 0) * self.room.segment_bytes + in_newest
 
     def _page_segments_left(self) -> int:
-        pending = 1 + self._unfetched() * READING_FOOTPRINT // self.room.segment_bytes
+        pending = 1 + self._must_stay() * READING_FOOTPRINT // self.room.segment_bytes
         kept = len(self.pages.segments) - len(self.ages.old())
         return DATA_SEGMENTS - self.bad_segments() - max(pending, READING_SEGMENTS_MIN) - kept
 
@@ -403,14 +403,14 @@ class Store:
         with_holes = len(self.readings.with_holes()) + len(self.readings.stream.displaced)
         return len(self.chip.worn) + len(self.chip.unread) + with_holes
 
-    def _unfetched(self) -> int:
-        """The pending readings of the segments that cannot be erased as fetched, in readings of full size.
+    def _must_stay(self) -> int:
+        """The pending readings of the segments that cannot be erased as fetched, but for the held ones.
 
-        However many short ones a segment has, it takes no more room.
+        They count as readings of full size. However many short ones a segment has, it takes no more room.
         """
         most = self.chip.blocks_each * ((ROOM_END - ROOM_START) // READING_FOOTPRINT)
         tallies = [self.readings.tally_of(one) for one in self.readings.stream.segments]
-        return sum([min(one.pending, most) for one in tallies if one.pending > one.fetched])
+        return sum([min(one.pending - one.held, most) for one in tallies if one.pending > one.fetched])
 
     # Segments that could not be read or written
 
@@ -487,7 +487,8 @@ class Store:
             self.erasure.drop_sealed(now_s, must_be_fetched=True)
             or self._drop_codewords(now_s, 0)
             or self.erasure.drop_sealed(now_s)
-            or self.erasure.drop_fetched()  # promise 3 puts held readings just before these
+            or self.erasure.drop_held(now_s)
+            or self.erasure.drop_fetched()
         )
 
     def _drop_codewords(self, now_s: int, copy_age_s: int) -> bool:

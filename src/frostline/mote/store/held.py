@@ -1,0 +1,213 @@
+"""A source's held readings: recording them, counting them, and sealing them when a list seals their pages.
+
+The receipts on flash are the truth (receipts.py). RAM has a count, and in `Readings.held` some ranges of
+positions. Those only choose what to send and which segment to try, and no erasure or seal rests on them.
+Any call may raise `OSError`, and `add` may raise `NoRoom`.
+"""
+
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from itertools import islice
+
+from frostline.formats import numbers
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.reading import reading_id
+from frostline.mote.store.pages import Pages
+from frostline.mote.store.ranges import Ranges
+from frostline.mote.store.readings import number_in, reading_in
+from frostline.mote.store.receipts import PAIRS_MAX, Receipt, first_receipt, receipts_in
+from frostline.mote.store.registers import RECEIPTS
+from frostline.mote.store.store import NoRoom, Store
+from frostline.mote.store.stream import POSITION_BYTES, Entry
+
+_AT_ONCE = 256  # readings or receipts whose positions are in RAM, and whose notices the host must take
+_BOOT_NUMBERS = 1 << 24  # more than a boot gives in a window
+
+
+class HeldReadings:
+    """`mark` seals the readings at some positions, and `tell` gives the sensor a range of sealed numbers."""
+
+    def __init__(
+        self, store: Store, pages: Pages, mark: Callable[[list[int]], None], tell: Callable[[int, int], None]
+    ) -> None:
+        self.count = 0  # of the held readings, erased ones too
+        self._store = store
+        self._pages = pages
+        self._readings = store.readings
+        self._mark = mark
+        self._tell = tell
+        self._start = first_receipt(store.registers)
+        self._open_from = -1  # the position of the first open receipt, if there is one
+        self._last: Receipt | None = None  # that this boot has written
+        self._is_stale = self._start >= 0  # the count and the positions, until the next `refresh`
+        self._has_unfinished_seals = self._start >= 0  # which the sensor or a reading's entry may lack
+
+    def _receipts(self) -> Iterator[Receipt]:
+        return receipts_in(self._store.pages, self._start)
+
+    def _sealed(self) -> Iterator[Ranges]:
+        """The numbers in the records of seals, as many at a time as RAM may keep."""
+        table = Ranges()
+        for receipt in self._receipts():
+            table.put_all([] if receipt.name else receipt.pairs)
+            if table.is_full():
+                yield table
+                table = Ranges()
+        if table.edges:
+            yield table
+
+    def are_free(self, first: int) -> bool:
+        """Whether a boot may number its readings from there, so that no receipt can name two readings."""
+        for one in self._readings.pending():
+            if (number_in(one.record) - first) % numbers.NUMBERS < _BOOT_NUMBERS:
+                return False
+        for receipt in self._receipts():
+            for start, end in receipt.pairs:
+                if (end - first) % numbers.NUMBERS < _BOOT_NUMBERS + end - start:
+                    return False
+        return True
+
+    # Writing
+
+    def add(self, name: bytes, fits: int, positions: list[int], now_s: int) -> list[str]:
+        """That page is held, and has the readings at these positions. Return the ids of the pending ones."""
+        readings, table, new = self._readings, Ranges(), 0
+        ids = []
+        for one in self._entries_at(positions):
+            if not one.is_flagged:
+                table.put(number_in(one.record), number_in(one.record) + 1)
+                new += not readings.held.has(one.position)
+                ids.append(reading_id(reading_in(one.record)))
+        if ids:
+            self._write(name, fits, table, now_s)
+            self.count += new
+            readings.note_held(table, min(positions) - BLOCK_BYTES)
+        return ids
+
+    def _entries_at(self, positions: list[int]) -> Iterator[Entry]:
+        for position in positions:
+            if (one := self._readings.stream.entry_at(position)) and one.is_sure:
+                yield one
+
+    def _write(self, name: bytes, fits: int, table: Ranges, now_s: int) -> None:
+        pages, pairs = self._pages, table.pairs()
+        if not self._store.registers.get(RECEIPTS):
+            start = self._store.pages.end if self._start < 0 else self._start
+            self._store.registers.put(RECEIPTS, start.to_bytes(POSITION_BYTES, "big"))
+            self._start = start
+        for at in range(0, len(pairs), PAIRS_MAX):
+            receipt, stretch = Receipt(name, fits, pairs[at : at + PAIRS_MAX]), pages.stretch
+            last, self._last = self._last, None
+            short = receipt.pack(pages.last_named, last if last and last.position >= stretch else None)
+            receipt.position = pages.add_private(short, now_s)
+            if pages.stretch != stretch and short != receipt.pack():  # so a reader cannot complete it
+                receipt.position = pages.add_private(receipt.pack(), now_s)
+            self._last = receipt
+            if name and self._open_from < 0:
+                self._open_from = receipt.position
+
+    # Seals
+
+    def open_receipts(self) -> Iterator[tuple[bytes, int]]:
+        """The name and the `fits` of each held page that has a reading which has not sealed, oldest first."""
+        for receipt in receipts_in(self._store.pages, self._open_from):
+            if receipt.is_open:
+                yield receipt.name, receipt.fits
+
+    def seal_pages(self, names: list[bytes], now_s: int) -> None:
+        """Seal every reading that a receipt puts in one of these pages."""
+        after = -1
+        while self._open_from >= 0:
+            table, positions = Ranges(), []
+            for receipt in receipts_in(self._store.pages, max(self._open_from, after)):
+                if receipt.is_open and receipt.position > after and receipt.name in names:
+                    table.put_all(receipt.pairs)
+                    positions.append(receipt.position)
+                    if table.is_full() or len(positions) == _AT_ONCE:
+                        break
+            if not positions:
+                break
+            marked = self._mark_some(table)  # first, since that may make room
+            self._add_seals(table, now_s)
+            if marked < table.size():
+                self._tell_of(table)
+            self._pages.watch.set_flags(positions)
+            after = positions[-1]
+
+    def note_sealed_at(self, positions: list[int], now_s: int) -> None:
+        """The readings there have sealed in a page of their own, so those that were held need no list."""
+        table = Ranges()
+        for one in self._entries_at([at for at in positions if self._readings.held.has(at)]):
+            table.put(number_in(one.record), number_in(one.record) + 1)
+        if table.edges:
+            self._add_seals(table, now_s)
+            self.refresh()
+
+    def _add_seals(self, table: Ranges, now_s: int) -> None:
+        self._is_stale = True
+        with suppress(NoRoom):  # then the flags record the seal, and no boot tells the sensor of it again
+            self._write(b"", 0, table, now_s)
+
+    def _mark_some(self, table: Ranges) -> int:
+        """Seal the first few readings on flash that have those numbers. Return how many."""
+        wanted = (one for one in self._readings.pending() if one.is_sure and table.has(number_in(one.record)))
+        positions = [one.position for one in islice(wanted, _AT_ONCE)]
+        self._has_unfinished_seals |= len(positions) == _AT_ONCE
+        self._mark(positions)
+        return len(positions)
+
+    def _tell_of(self, table: Ranges) -> None:
+        for start, end in table.pairs():
+            self._tell(start, end)
+
+    # Counting
+
+    def refresh(self) -> None:
+        """Count them from the flash, if it has changed, and close the receipts whose readings have sealed."""
+        if not self._is_stale:
+            return
+        readings, sealed, table = self._readings, Ranges(), Ranges()
+        done: list[int] = []
+        readings.forget_held()
+        for sealed in self._sealed():
+            readings.note_held(sealed, 0)  # they must not go again while they wait for their marks
+        self.count, self._open_from = 0, -1
+        for receipt in (one for one in self._receipts() if one.is_open):
+            rest = Ranges()
+            rest.put_all(receipt.pairs)
+            rest.put_all(sealed.pairs(), False)
+            if rest.edges and self._open_from < 0:
+                self._open_from = receipt.position
+            elif not rest.edges and len(done) < _AT_ONCE:
+                done.append(receipt.position)
+            table.put_all(rest.pairs())
+            if table.is_full():
+                self._count(table)
+        self._count(table)
+        self._is_stale = False
+        self._pages.watch.set_flags(done)
+
+    def _count(self, table: Ranges) -> None:
+        if table.edges:
+            self._readings.note_held(table, 0)
+        self.count, table.edges = self.count + table.size(), []
+
+    def tidy(self) -> None:
+        """Now and then, when the host has taken every notice."""
+        store = self._store
+        if self._has_unfinished_seals:
+            self._has_unfinished_seals = False
+            for table in self._sealed():
+                self._mark_some(table)
+                self._tell_of(table)
+        elif self._start >= 0 > self._open_from and not (self._is_stale or store.chip.is_damaged):
+            store.registers.put(RECEIPTS, b"")
+            self._start = -1
+        segments = store.pages.segments
+        self._is_stale |= bool(segments) and 0 <= self._open_from < store.pages.start_of(segments[0])
+        self.refresh()
+
+    def look_again(self) -> None:
+        """Now and then. Receipts and readings that seemed damaged count again if they can be read."""
+        if self._start >= 0 and self._store.chip.is_damaged:
+            self._is_stale = self._has_unfinished_seals = True

@@ -1,0 +1,98 @@
+"""A source's receipt records: which of its readings are in which held page (journal/held-readings.md).
+
+They lie in the pages stream, so they last as long as the pages do. They name readings by their numbers
+(formats/numbers.py), and so outlast the readings too. A record is a byte of marks, and then:
+
+    name      of its page. It is left out if that is the page of the last share
+    fits      a number that the round keeps with the page. It is left out if the last receipt has the same
+    numbers   pairs of a gap and a count. The first gap is from the last receipt's end, or else from 0
+
+"The last" is always of the same block, with no unreadable bytes between. A busy source needs 3 bytes a page.
+A record with the mark `_SEALS` has only numbers, and is the durable seal of those readings. The flag of any
+other says that its readings have all sealed. No checksum covers a flag, so it only saves work.
+"""
+
+from collections.abc import Callable, Iterator
+
+from frostline.formats.limits import BLOCK_BYTES
+from frostline.formats.packing import pack_integers, unpack_integers
+from frostline.formats.page_log import KIND_BITS, NAMED_BYTES, RECEIPT, SHARE, name_in
+from frostline.formats.records import to_signed, to_unsigned
+from frostline.mote.store.ranges import Ranges
+from frostline.mote.store.readings import number_in
+from frostline.mote.store.registers import RECEIPTS, Registers
+from frostline.mote.store.stream import Entry, Stream
+
+_SEALS = 0x08
+_HAS_NAME = 0x10
+_HAS_FITS = 0x20
+_FROM_ZERO = 0x40
+PAIRS_MAX = 24  # in one record
+
+
+class Receipt:
+    """`pairs` has the start and the end of each range of numbers. With no `name`, those have sealed."""
+
+    def __init__(self, name: bytes, fits: int, pairs: list[tuple[int, int]]) -> None:
+        self.name = name
+        self.fits = fits
+        self.pairs = pairs
+        self.position = 0
+        self.is_open = name != b""  # and it has no flag
+
+    def pack(self, last_named: bytes = b"", last: "Receipt | None" = None) -> bytes:
+        name = b"" if self.name == last_named else self.name
+        fields = [] if last and last.fits == self.fits else [self.fits]
+        marks = _SEALS * (not self.name) | _HAS_NAME * (name != b"") | _HAS_FITS * len(fields)
+        before = last.pairs[-1][1] if last else 0
+        for start, end in self.pairs:
+            fields, before = fields + [to_unsigned(start - before), end - start], end
+        return bytes((RECEIPT | marks | _FROM_ZERO * (not last),)) + name + pack_integers(fields)
+
+
+def _parse(record: bytes, last_named: bytes, last: Receipt | None) -> Receipt | None:
+    """It is None if it leaves out what is not known."""
+    marks = record[0]
+    name = name_in(record) if marks & _HAS_NAME else b"" if marks & _SEALS else last_named
+    if not (name or marks & _SEALS) or not (last or marks & _FROM_ZERO):
+        return None
+    fields = list(unpack_integers(record[NAMED_BYTES if marks & _HAS_NAME else 1 :]))
+    fits = last.fits if last and not marks & _HAS_FITS else fields.pop(0)
+    pairs, before = [], last.pairs[-1][1] if last and not marks & _FROM_ZERO else 0
+    for at in range(0, len(fields), 2):
+        start = before + to_signed(fields[at])
+        before = start + fields[at + 1]
+        pairs.append((start, before))
+    return Receipt(name, fits, pairs)
+
+
+def first_receipt(saved: Registers) -> int:
+    """A position before every receipt that still matters, or -1 if there is none."""
+    if saved.may_be_stale(RECEIPTS):
+        return 0
+    return int.from_bytes(saved.get(RECEIPTS), "big") if saved.get(RECEIPTS) else -1
+
+
+def receipts_in(pages: Stream, start: int) -> Iterator[Receipt]:
+    """From the block at that position on, oldest first. There are none if `start` is -1."""
+    last, last_named, block = None, b"", -1
+    for one in pages.entries(start - start % BLOCK_BYTES, skips_unread=True) if start >= 0 else ():
+        if one.before or one.position // BLOCK_BYTES != block:
+            last, last_named, block = None, b"", one.position // BLOCK_BYTES
+        kind = one.record[0] & KIND_BITS if one.record and one.is_sure else -1
+        if kind == SHARE:
+            last_named = name_in(one.record)
+        elif kind == RECEIPT and (last := _parse(one.record, last_named, last)):
+            last.position, last.is_open = one.position, last.is_open and not one.is_flagged
+            yield last
+
+
+def proof_for(entries: Iterator[Entry], pages: Stream, saved: Registers) -> Callable[[Entry], bool]:
+    """Read the receipts afresh. The result says of each of those readings whether it is held or sealed."""
+    asked, unproven, start = Ranges(), Ranges(), first_receipt(saved)
+    for one in entries if start >= 0 else ():
+        asked.put(number_in(one.record), number_in(one.record) + 1)
+    unproven.edges = list(asked.edges)
+    for receipt in receipts_in(pages, start):
+        unproven.put_all(receipt.pairs, False)
+    return lambda one: asked.has(number_in(one.record)) and not unproven.has(number_in(one.record))
