@@ -47,11 +47,11 @@ def listable(stream: Stream, first: int) -> Iterator[tuple[bytes, int, bool]]:
 def _entries_since(stream: Stream, first: int, oldest: bytes) -> Iterator[Entry]:
     """From a block before the page of that name, to the end. A large flash is not read whole for it."""
     older = 0
-    for segment in stream.segments[::-1]:
+    for segment in reversed(stream.segments):
         last = min(stream.end_of(segment) - 1, stream.end) // BLOCK_BYTES * BLOCK_BYTES
         for start in range(last, max(stream.start_of(segment) - 1, first), -BLOCK_BYTES):
             entries = stream.entries(start, start + BLOCK_BYTES, True)
-            for name in [name_in(one.record) for one in entries if _opens_share(one.record)][::-1]:
+            for name in reversed([name_in(one.record) for one in entries if _opens_share(one.record)]):
                 older = older + 1 if name < oldest else 0
             if older >= _OLDER_PAGES:
                 return stream.entries(start, skips_unread=True)
