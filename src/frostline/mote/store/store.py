@@ -43,7 +43,6 @@ if TYPE_CHECKING:
 
 PAGES_STREAM = PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
-_FREE_MIN = 2  # before a stream of data may take one
 
 
 class NoRoom(Exception):
@@ -268,7 +267,7 @@ class Store:
         if self._must_stay() >= self.room.pending_max - self._kept_from_uploads():
             return True
         has_codewords_to_drop = bool(self.copies.segments or self.ages.old())
-        if len(self.chip.free) >= _FREE_MIN or has_codewords_to_drop or self.erasure.has_any():
+        if self._has_free() or has_codewords_to_drop or self.erasure.has_any():
             return False
         return not self.readings.stream.fits([Entry(0, bytes(READING_FOOTPRINT - OVERHEAD_BYTES), False, 0)])
 
@@ -294,7 +293,7 @@ class Store:
         self._copied_bytes += len(record) + OVERHEAD_BYTES
 
     def _add_to_copies(self, record: bytes, now_s: int) -> None:
-        while self.copies.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
+        while self.copies.needs_segment(len(record)) and not self._has_free():
             if not (self.erasure.drop_sealed(now_s, True) or self._drop_codewords(now_s, self.room.copied_s)):
                 raise NoRoom
         self.copies.append(record, now_s)
@@ -305,7 +304,7 @@ class Store:
         return past_bad_blocks(lambda: self._add_to_roster(record, now_s))
 
     def _add_to_roster(self, record: bytes, now_s: int) -> int:
-        while self.roster.needs_segment(len(record)) and len(self.chip.free) < _FREE_MIN:
+        while self.roster.needs_segment(len(record)) and not self._has_free():
             if not self._reclaim(now_s):
                 break
         return self.roster.append(record, now_s)
@@ -471,13 +470,18 @@ class Store:
 
     # Erasure
 
+    def _has_free(self) -> bool:
+        """Whether data may take a segment. One stays free for a move, and any that the registers lack."""
+        lacking = max(registers.SEGMENTS_KEPT - len(self._streams[REGISTERS].segments), 0)
+        return len(self.chip.free) > 1 + lacking
+
     def _make_room(self, stream: Stream, record_bytes: int, now_s: int) -> None:
         if not self.chip.free:  # a power cut may have come while the last free one was in use
             self.registers.tidy()
             self.erasure.finish(now_s)
         if not self.chip.free:
             self._reclaim(now_s)
-        while stream.needs_segment(record_bytes) and len(self.chip.free) < _FREE_MIN:
+        while stream.needs_segment(record_bytes) and not self._has_free():
             if not self._reclaim(now_s):
                 raise NoRoom
 
