@@ -37,7 +37,7 @@ from frostline.mote.refill import asking
 from frostline.mote.refusals import AWAITED_MAX
 from frostline.mote.roster import parts_max
 from frostline.mote.source import CHOSEN_MAX
-from frostline.mote.store import ages, pages, ranges, receipts, spreading
+from frostline.mote.store import ages, pages, ranges, readings, spreading
 from frostline.mote.store.chip import SEGMENTS
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 
@@ -224,12 +224,12 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Chip.worn": SmallTable(SEGMENTS, 1),
         "Chip.unread": SmallTable(SEGMENTS, 1),
         "Ages._visits": SmallTable(ages._VISITS_MAX, 29 + 48 + 31 + 27),
-        "Readings.moves": SmallTable(SEGMENTS, 24),  # a place on a flash of up to 16 MB
+        "Readings.moves": SmallTable(readings.MOVES_MAX, 6 + 24),  # a place on a flash of up to 16 MB
         "Chip._is_blank": SmallTable(SEGMENTS, 1),
         "Stream.segments": SmallTable(SEGMENTS, 2 + 27 + 6 + 30 + 29),  # stream, number, place, time and note
         "Readings._tallies": SmallTable(SEGMENTS, 3 * 14 + 3 + 6),
-        "Ranges.edges": SmallTable(2 * ranges.RANGES_MAX, 30),  # positions of held readings
-        "Receipt.pairs": SmallTable(receipts.PAIRS_MAX, 35 + 10),  # of the last that was written
+        "Ranges.edges": SmallTable(2 * ranges.RANGES_MAX, 24),  # places of held readings
+        "Receipt.pairs": SmallTable(1, 35),  # where the last that was written ends
         "Readings._doubted": SmallTable(SEGMENTS, 1),
         # The hint, the spread, the refusals, the fates and the proofs may fill a record.
         # The seals have up to 144 bytes, and the state, marks, keys and visits up to 110.

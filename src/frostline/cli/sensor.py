@@ -61,12 +61,14 @@ def _print_fate(reading: str, state: str, as_json: bool) -> None:
 @_mote_argument
 @click.argument("payload")
 @click.option("--hex", "in_hex", is_flag=True, help="PAYLOAD is hex digits, not text.")
+@click.option("--urgent", is_flag=True, help="Start a round for it, and send it first. With --csv, each row.")
 @csv_options
 @_waiting_options
 def submit(
     client: Sensor,
     payload: str,
     in_hex: bool,
+    urgent: bool,
     is_csv: bool,
     wait: bool,
     timeout: float | None,
@@ -85,21 +87,21 @@ def submit(
     """
     check_csv_options(is_csv, in_hex, of_csv)
     if is_csv:
-        _submit_profiles(client, payload, patience_s(wait, timeout), as_json, of_csv)
+        _submit_profiles(client, payload, patience_s(wait, timeout), as_json, urgent, of_csv)
         return
     try:
         raw = bytes.fromhex(payload) if in_hex else os.fsencode(payload)
     except ValueError as error:
         raise UserError("the payload is not hex; give two digits a byte, or leave --hex out") from error
     with _asking():
-        reading = client.submit(raw, limit_s(timeout))
+        reading = client.submit(raw, limit_s(timeout), urgent=urgent)
     _print_fate(reading, "pending", as_json)  # at once, so that the id outlives a wait that is cut short
     if wait or timeout is not None:
         _wait(client, reading, timeout, as_json)
 
 
 def _submit_profiles(
-    client: Sensor, path: str, timeout_s: float | None, as_json: bool, of_csv: dict[str, Any]
+    client: Sensor, path: str, timeout_s: float | None, as_json: bool, urgent: bool, of_csv: dict[str, Any]
 ) -> None:
     from frostline.cli.logger_file import Source
     from frostline.cli.logger_follow import Follower
@@ -129,7 +131,7 @@ def _submit_profiles(
         found = client.status(limit_s(timeout_s))
     mote = identity(found)
     file = logger_file(path, found.get("depths_m", ()), mote, of_csv)  # a daemon of 0.2.0 tells no depths
-    turns = Turns(record_for(mote[0], kind="turn"), partial(client.submit, will_retry=True))
+    turns = Turns(record_for(mote[0], kind="turn"), partial(client.submit, will_retry=True, urgent=urgent))
     click.get_current_context().call_on_close(turns.close)
     source = Source(found["mote"], turns.submit, wait, (NotAccepted, NoReply), require_the_same)
     if of_csv["follow"]:

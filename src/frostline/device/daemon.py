@@ -326,14 +326,19 @@ class Daemon:
     def _answer_sensor(self, request: dict[str, Any]) -> dict[str, Any]:
         match request:
             case {"do": "submit", "payload": str(digits)}:
-                return self._submit(digits, request.get("uptime_s"), request.get("will_retry") is True)
+                if not isinstance(is_urgent := request.get("urgent", False), bool):
+                    return {"error": "urgent is true or false"}
+                will_retry = request.get("will_retry") is True
+                return self._submit(digits, request.get("uptime_s"), will_retry, is_urgent)
             case {"do": "fate", "reading": str(reading)}:
                 return self._fate(reading)
             case {"do": "status"}:
                 return self._status()
         return {"error": "the requests are submit with a payload, fate with a reading, and status"}
 
-    def _submit(self, digits: str, told_uptime_s: object, will_retry: bool) -> dict[str, Any]:
+    def _submit(
+        self, digits: str, told_uptime_s: object, will_retry: bool, is_urgent: bool
+    ) -> dict[str, Any]:
         try:
             payload = bytes.fromhex(digits).ljust(PAYLOAD_BYTES, b"\0")
         except ValueError:
@@ -358,7 +363,7 @@ class Daemon:
         now_s = self._clock.reckoned_s() if isinstance(self._clock, CoprocessorPort) else self._clock.now_s()
         ago_s = max(waited_s * self._settings.clock.speed - max(now_s - clock_s, 0), 0)
         try:
-            return {"reading": self._mote.submit_reading(payload, clock_s, ago_s, will_retry)}
+            return {"reading": self._mote.submit_reading(payload, clock_s, ago_s, will_retry, is_urgent)}
         except Refused as refusal:
             cause = self._flash.last_error if self._mote.is_flash_failing else ""
             return {"refused": f"{refusal}: {cause}" if cause else str(refusal)}

@@ -57,14 +57,16 @@ class Sensor:
         self.socket = MoteFolder(Path(path)).socket if is_folder else Path(path)
         self._reply_within_s = reply_within_s
 
-    def submit(self, payload: bytes, timeout_s: float = inf, will_retry: bool = False) -> str:
+    def submit(
+        self, payload: bytes, timeout_s: float = inf, will_retry: bool = False, urgent: bool = False
+    ) -> str:
         """Return the reading's id once it is on flash. Zeros fill the payload up to 64 bytes.
 
         The drone is told of a refusal. If the caller `will_retry`, it is forgiven once this reading is taken,
-        unless another was taken first.
+        unless another was taken first. An `urgent` reading starts a round, and goes before others.
         """
         request = {"do": "submit", "payload": payload.hex(), "uptime_s": uptime_s(), "will_retry": will_retry}
-        reply = self._ask(request, timeout_s)
+        reply = self._ask(request | {"urgent": True} if urgent else request, timeout_s)
         if "refused" in reply:
             raise NotAccepted(f"the mote refused the reading: {reply['refused']}")
         return str(reply["reading"])

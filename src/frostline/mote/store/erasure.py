@@ -136,7 +136,7 @@ class Erasure:
             for one, copy in self._unsealed_with_copies(segment, may_go):
                 digest = with_entry(digest, one)
                 if not (copy or may_go(one)):
-                    readings.moves.setdefault(segment.number, self._stream.end)
+                    readings.note_move(segment.number, self._stream.end)
                     is_fetched = not tally.has_hole and readings.is_fetched(one, tally)
                     readings.add(one.record, now_s, is_fetched, readings.held.has(one.position))
         if digest == counted:

@@ -102,7 +102,7 @@ class HeldReadings:
             receipt.position = pages.add_private(short, now_s)
             if pages.stretch != stretch and short != receipt.pack():  # so a reader cannot complete it
                 receipt.position = pages.add_private(receipt.pack(), now_s)
-            self._last = receipt
+            self._last, receipt.pairs = receipt, receipt.pairs[-1:]
             if name and self._open_from < 0:
                 self._open_from = receipt.position
 

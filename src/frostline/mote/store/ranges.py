@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 
-RANGES_MAX = 64  # in a set that RAM keeps
+RANGES_MAX = 24  # in a set that RAM keeps
 
 
 class Ranges:

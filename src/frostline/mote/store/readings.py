@@ -28,6 +28,7 @@ from frostline.mote.store.stream import Entry, Segment, Stream
 MINUTE_BYTES = 2
 _SALT_END = MINUTE_BYTES + 7  # in a record (formats/reading.py)
 _MINUTES = 1 << 8 * MINUTE_BYTES
+MOVES_MAX = 8  # that were cut short. More than one takes damage
 READING_FOOTPRINT = MINUTE_BYTES + CUT_READING_BYTES_MAX + OVERHEAD_BYTES  # at most
 
 
@@ -103,14 +104,20 @@ class Readings:
             has_pending, was_damaged = False, self._chip.is_damaged
             for one in self.counting(segment):
                 number = firsts.get(crc32(one.record), segment.number)
-                if number != segment.number and number not in self.moves:
-                    self.moves[number] = one.position
+                if number != segment.number:
+                    self.note_move(number, one.position)
                 if not one.is_flagged:
                     if not has_pending:
                         firsts[crc32(one.record)] = segment.number
                     has_pending, self.newest = True, one.record
             if self.stream.end_of(segment) == self._marks.erasing:  # a torn erase is no damage
                 self._chip.is_damaged = was_damaged
+
+    def note_move(self, number: int, position: int) -> None:
+        """The copies of that segment begin there. A move that is forgotten may leave second copies."""
+        if number not in self.moves and len(self.moves) == MOVES_MAX:
+            del self.moves[min(self.moves)]
+        self.moves.setdefault(number, position)
 
     def save_marks(self) -> None:
         """With the places of its segments. One that is about to be erased has none."""
