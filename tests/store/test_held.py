@@ -270,8 +270,9 @@ def test_blocks_of_receipts_that_go_back_or_are_lost_erase_and_seal_nothing_fals
     for _ in range(6):
         earlier = history.flash.snapshot()
         fill(history, rng, 3, 0.9)
-        blocks, block = list(history.flash.snapshot()), rng.choice(blocks_of(history.store.pages))
-        blocks[block] = rng.choice([earlier[block], b""])
+        blocks, used = list(history.flash.snapshot()), blocks_of(history.store.pages)
+        for block in rng.sample(used, min(len(used), 1)):
+            blocks[block] = rng.choice([earlier[block], b""])
         history.flash.restore(tuple(blocks))
         if rng.random() < 0.5:
             history.boot()

@@ -86,8 +86,10 @@ class Fates:
 
     def _by_id(self, notices: list[ReadingEvent]) -> list[tuple[str, str]]:
         """A notice of a range of numbers stands for each held reading that has one of them."""
-        fates: list[tuple[str, str]] = [one for one in notices if not range_in(one.reading)]
-        self._sealed_numbers += filter(None, (range_in(one.reading) for one in notices))
+        fates: list[tuple[str, str]] = [
+            (reading, state) for reading, state in notices if not range_in(reading)
+        ]
+        self._sealed_numbers += filter(None, (range_in(reading) for reading, _ in notices))
         if not (ranges := self._sealed_numbers):
             return fates
         known, runs = [*self.states, *(reading for reading, _ in fates)], list(self._runs)

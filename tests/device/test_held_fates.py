@@ -1,0 +1,69 @@
+"""A daemon tells the fate of a held reading, also one that it has erased, and takes the mark of urgency."""
+
+import pytest
+
+from frostline.device import fates
+from frostline.formats.reading import is_marked_urgent
+from frostline.formats.survey import HOUR_S
+from tests.support.small_mesh import fail
+from tests.support.stored import pending_on
+
+pytestmark = pytest.mark.slow
+
+PAGE, LATER_PAGE = b"1234567", b"2345678"
+
+
+def fate(board, reading):
+    return board.ask(do="fate", reading=reading)
+
+
+def held_and_erased(board):
+    """Two readings, in two held pages."""
+    readings = []
+    for name in PAGE, LATER_PAGE:
+        readings.append(board.first_reading())
+        board.mote.source.note_held(name, board.mote.source.choose(True, 1.0, True)[0], 4)
+        board.wait(1)
+    assert fate(board, readings[0]) == {"state": "pending", "held": True}
+    board.fate_for_room(readings[0])
+    return readings
+
+
+@pytest.mark.parametrize("trouble", ["none", "only the file has the ids", "the disk takes no writes"])
+def test_an_erased_reading_is_held_until_a_list_seals_its_page(board, monkeypatch, trouble):
+    if trouble == "the disk takes no writes":
+        monkeypatch.setattr(fates.Fates, "_append", fail)
+    first, second = held_and_erased(board)
+    board.restart()
+    assert fate(board, first) == fate(board, second) == {"state": "pending", "held": True, "erased": True}
+    status = board.ask(do="status")
+    assert status["held"] == 98 and 96 <= status["held_and_erased"] == status["pending"] - len(
+        pending_on(board.mote)
+    )
+    if trouble == "only the file has the ids":
+        board.daemon._fates.states.clear()
+    board.mote.source.seal_pages([PAGE])
+    for _ in range(2):
+        board.wait(HOUR_S)
+        assert (fate(board, first), fate(board, second)["state"]) == ({"state": "sealed"}, "pending")
+        assert board.ask(do="status")["held"] == 49
+        board.restart()
+
+
+def test_a_kill_between_a_late_seal_and_its_notice_loses_no_fate(board):
+    first, second = held_and_erased(board)
+    board.restart()  # which finds the free segments again
+    board.mote.source.seal_pages([PAGE, LATER_PAGE])
+    board.restart()
+    board.wait(300)
+    assert fate(board, first) == fate(board, second) == {"state": "sealed"}
+
+
+def test_the_mark_of_urgency_is_signed_and_outlasts_a_restart(board):
+    plain, urgent = board.offer(), board.submit(urgent=True)["reading"]
+    assert board.submit(urgent="yes") == {"error": "urgent is true or false"}
+    assert (is_marked_urgent(plain), is_marked_urgent(urgent)) == (False, True)
+    board.restart()
+    assert [one.is_urgent for one in board.mote.source.choose(True, 1.0)[0]] == [False, True]
+    board.seal()
+    assert board.fate(urgent) == "sealed"
