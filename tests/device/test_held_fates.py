@@ -5,12 +5,14 @@ import pytest
 from frostline.device import fates
 from frostline.formats.reading import is_marked_urgent
 from frostline.formats.survey import HOUR_S
+from tests.support.mote_host import SEGMENT_READINGS
 from tests.support.small_mesh import fail
 from tests.support.stored import pending_on
 
 pytestmark = pytest.mark.slow
 
 PAGE, LATER_PAGE = b"1234567", b"2345678"
+PAGE_READINGS = SEGMENT_READINGS + 1
 
 
 def fate(board, reading):
@@ -37,16 +39,15 @@ def test_an_erased_reading_is_held_until_a_list_seals_its_page(board, monkeypatc
     board.restart()
     assert fate(board, first) == fate(board, second) == {"state": "pending", "held": True, "erased": True}
     status = board.ask(do="status")
-    assert status["held"] == 98 and 96 <= status["held_and_erased"] == status["pending"] - len(
-        pending_on(board.mote)
-    )
+    assert status["held"] == 2 * PAGE_READINGS >= status["held_and_erased"] > PAGE_READINGS
+    assert status["pending"] == status["held_and_erased"] + len(pending_on(board.mote))
     if trouble == "only the file has the ids":
         board.daemon._fates.states.clear()
     board.mote.source.seal_pages([PAGE])
     for _ in range(2):
         board.wait(HOUR_S)
         assert (fate(board, first), fate(board, second)["state"]) == ({"state": "sealed"}, "pending")
-        assert board.ask(do="status")["held"] == 49
+        assert board.ask(do="status")["held"] == PAGE_READINGS
         board.restart()
 
 

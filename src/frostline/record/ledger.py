@@ -46,11 +46,12 @@ class LedgerEntry(NamedTuple):
 
 
 class Ledger:
-    """Yields its entries in order of time. `on_seal` is given each entry as it seals."""
+    """Yields its entries in order of time. `on_held` and `on_seal` get each as it is held or seals."""
 
     def __init__(self) -> None:
         self.last_seal_s = 0.0
         self.on_seal: Callable[[LedgerEntry], None] = lambda entry: None
+        self.on_held: Callable[[LedgerEntry], None] = lambda entry: None
         self._entries: dict[int, LedgerEntry] = {}  # by the offer's number, without their final states
         self._numbers: dict[str, int] = {}  # by reading
         self._finals: dict[tuple[int, str], Finalised] = {}  # which may overtake the answers
@@ -78,8 +79,11 @@ class Ledger:
         elif event.state == "fetched":
             self._fetched_s.setdefault((event.mote, event.reading), event.at_s)
         elif event.state == "held":
-            if (event.mote, event.reading) not in self._finals:
-                self._held_s.setdefault(event.mote, {}).setdefault(event.reading, event.at_s)
+            held_s = self._held_s.setdefault(event.mote, {})
+            if event.reading not in held_s and (event.mote, event.reading) not in self._finals:
+                held_s[event.reading] = event.at_s
+                if entry := self.find(event.reading):
+                    self.on_held(entry)
         elif sealed := numbers.range_in(event.reading):
             for reading in self._held_s.get(event.mote, {}):
                 if numbers.number_in(salt_of(reading)) in sealed:
