@@ -15,6 +15,7 @@ def in_plain_words(survey: Survey) -> dict[str, str]:
         "5": "A mote that was restarted, damaged or given a wrong clock spoils no reading.",
         "6": "No mote uses more than its fixed share of storage and radio.",
         "7": "While enough motes are in touch, readings seal within hours.",
+        "8": "With a gateway, the office has the readings within an hour, and knows which motes are silent.",
         "+": "A mote that lost data is not counted on until it has caught up.",
         "A": "The drone's archive holds only exact values, and names any hour that may lack some.",
         "R": "The simulated radio kept to what a real one can do.",

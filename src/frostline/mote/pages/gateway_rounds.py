@@ -42,9 +42,10 @@ _ASKINGS_MAX: Final = 12  # for each round, so that a gateway in a dead mesh doe
 class _Taken:
     """What the gateway has of one round."""
 
-    def __init__(self, name: bytes, began_s: int, now_s: int) -> None:
-        self.name = name
-        self.began_s = began_s
+    def __init__(self, wave: Wave, age_s: int, now_s: int) -> None:
+        self.name = wave.name
+        self.began_s = now_s - age_s  # at the leader, as the time until the next round shows
+        self.came_late = bool(wave.is_closed)  # so that time was already as short as the terms made it
         self.progress_s = now_s  # when the round last brought anything, or the gateway changed its parent
         self.terms: Terms | None = None
         self.batches = 0  # that have gone to the host
@@ -81,8 +82,8 @@ class GatewayRounds(PageRounds):
     def _join(self, wave: Wave, parent: int) -> Branch:
         mote, self._askings = self._mote, 0
         if not self._taken_of(wave.name):
-            began_s = mote.now_s() - max(mote.period_s - wave.due_in_s, 0)
-            self._taken = self._taken[1 - _ROUNDS_KEPT :] + [_Taken(wave.name, began_s, mote.now_s())]
+            age_s = max(mote.pace.longest_s(wave.forecast) - wave.due_in_s, 0)
+            self._taken = self._taken[1 - _ROUNDS_KEPT :] + [_Taken(wave, age_s, mote.now_s())]
         return super()._join(wave, parent)
 
     # Handing over
@@ -108,6 +109,8 @@ class GatewayRounds(PageRounds):
     def _take_from(self, branch: Branch, terms: Terms, taken: _Taken) -> list[Item]:
         """Note what the branch has of the round, and return its new batches."""
         batches = branch.page.batches[taken.batches :] if branch.page else []
+        if taken.came_late and not taken.terms:
+            taken.began_s = min(taken.began_s + terms.sooner_s, taken.progress_s)
         if batches or not taken.terms:
             taken.terms, taken.progress_s = terms, self._mote.now_s()
         is_listing = not branch.wave.depth and (branch.is_over() or not taken.heard)
