@@ -109,7 +109,15 @@ class GatewayService:
         stepped_s = self._steady_s()
         while True:
             before_s, stepped_s = stepped_s, self._steady_s()
-            if not self._uploader.step(self._now_s(), stepped_s - before_s):
+            before = self._uploader.trouble
+            cost = self._uploader.step(self._now_s(), stepped_s - before_s)
+            if (trouble := self._uploader.trouble) != before:
+                _log.log(
+                    logging.WARNING if trouble else logging.INFO,
+                    "as a gateway, %s",
+                    trouble or "it uploads again",
+                )
+            if not cost:
                 time.sleep(self._step_real_s)
             if self._disk.is_damaged:
                 try:

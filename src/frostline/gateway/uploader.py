@@ -10,7 +10,6 @@ follow, the newest first. Under a limit of bytes an hour there are three more ru
 Every attempt is on the disk before it is made, and counts in full even if it fails.
 """
 
-import logging
 from contextlib import suppress
 from math import inf
 from typing import Protocol
@@ -34,8 +33,6 @@ _WORTH_TIMES = 6  # what a request takes besides. With that, a reading costs und
 _RETRY_S_MIN = 30.0
 _RETRY_S_MAX = 300.0
 _SAVE_EVERY_S = 300.0  # of running, while bytes count against a limit
-
-_log = logging.getLogger("frostline.gateway")
 
 
 class Line(Protocol):
@@ -108,8 +105,6 @@ class Uploader:
             self._number = max(number, refusal.last_number or 0)
             self._fail(f"it keeps what it takes for later: {refusal}", cost)
             return cost
-        if self.trouble:
-            _log.info("the gateway reaches the office again")
         self.trouble, self._pause_s, self._heartbeat_s = "", _RETRY_S_MIN, allowance.run_s + HEARTBEAT_S
         self._most_bytes = min(max(2 * self._most_bytes, _UPLOAD_BYTES_MIN), _UPLOAD_BYTES_MAX)
         with suppress(OSError):  # they go again, which does no harm, unless the next attempt's record fails
@@ -118,8 +113,6 @@ class Uploader:
 
     def _fail(self, why: str, cost: int) -> None:
         """Failures take a quarter of the limit at most."""
-        if not self.trouble:
-            _log.warning("as a gateway, %s", why)
         pause_s = max(self._pause_s, 4 * HOUR_S * cost / self._limit if self._limit else 0)
         self._retry_s = self._allowance.run_s + min(pause_s, HEARTBEAT_S)
         self.trouble, self._pause_s, self._most_bytes = why, min(2 * self._pause_s, _RETRY_S_MAX), 0
