@@ -1,10 +1,13 @@
 """What `status`, the page and the metrics say of a survey that has an office."""
 
 import json
+import re
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
+from frostline.drone.archive.office_file import office_file_of
 from frostline.formats import uplink
 from frostline.formats.survey import HOUR_S
 from frostline.office.core import Office
@@ -66,6 +69,18 @@ def test_a_sound_mesh_is_shown_as_such_with_its_newest_values_and_no_flight(offi
     assert page.metric("ground_temperature_celsius", "depth_m")["0"] == 9.8
     assert page.metric("pending_readings", "cause") == {}  # of which no gateway tells
     assert "48 readings from 24 motes" in page.words("header") and "Sealing yes" in page.words("office")
+
+
+def test_the_guide_lists_exactly_the_metrics_that_an_office_adds(office):
+    def served():
+        return set(re.findall(r"# TYPE frostline_(\w+)", Watched(office.folder).client.get("/metrics").text))
+
+    play(office, {9.8: ALL})
+    guide = (Path(__file__).parents[2] / "docs/gateway.md").read_text().partition("| metric |")[2]
+    cells = re.findall(r"^\| (`.*?) \|", guide.partition("\n\n")[0], re.MULTILINE)
+    with_an_office = served() - {"known_as_of_seconds", "sealing_stopped"}  # which a flight gives too
+    office_file_of(office.archive).unlink()
+    assert {name for cell in cells for name in re.findall(r"`(\w+)", cell)} == with_an_office - served()
 
 
 def test_a_landslide_is_one_line_until_the_motes_are_heard_again(office):

@@ -135,7 +135,9 @@ def run_office(
         for sink, done in zip(sinks, destinations, strict=True):
             own = Store(setup.archive, survey)
             publishers.append(
-                Publisher(sink, own, done, declared.reader, declared.plain, lambda: service.disk_alarm)
+                Publisher(
+                    sink, own, done, declared.reader, declared.plain, lambda: service.disk_alarm, service.turn
+                )
             )
         jobs = [
             *(one.run for one in publishers),

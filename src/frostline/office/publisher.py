@@ -7,14 +7,15 @@ come twice. Events go before any waiting values.
 import logging
 import sqlite3
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 
+from frostline.drone.archive.office_file import Arrival
 from frostline.errors import UserError
 from frostline.office.alarms import Event
-from frostline.office.sinks import Message, Sink, Undelivered
+from frostline.office.sinks import Sink, Undelivered
 from frostline.office.store import Destination, Store
-from frostline.office.values import Notice, Reader
+from frostline.office.values import Notice, Reader, Values
 
 _RETRY_S = 0.5, 30.0  # the first wait after a failure, and the longest
 _IDLE_S = 5.0  # between looks for readings that a merge has added
@@ -26,7 +27,8 @@ class Publisher:
     """`run` it in a thread of its own, and set `news` whenever there may be something to send.
 
     `reader` gives the present reader of records, and raises `UserError` while the site file cannot be read.
-    `plain` needs no site file, so that alarms never wait for one.
+    `plain` needs no site file, so that alarms never wait for one. It reads records only while it holds
+    `turn`, since threads that all compute at once are much slower than the same threads in turn.
     """
 
     def __init__(
@@ -37,10 +39,12 @@ class Publisher:
         reader: Callable[[], Reader],
         plain: Reader,
         disk_alarm: Callable[[], Event | None],
+        turn: threading.Lock,
     ) -> None:
         self.news = threading.Event()
         self._sink, self._store, self._done = sink, store, done
         self._reader, self._plain, self._disk_alarm = reader, plain, disk_alarm
+        self._turn = turn
         self._disk_alarm_sent: Event | None = None
 
     def run(self) -> None:
@@ -67,17 +71,22 @@ class Publisher:
             self._note(done._replace(event=events[-1][0]))
             return True
         if done.reading is not None and (arrivals := self._store.arrivals_after(done.reading, sink.at_once)):
-            reader, messages = self._reader(), list[Message]()
-            for number, one in arrivals:
-                parts = [one] if one else []
-                if one and (wanted := reader.other_parts(one)):
-                    parts = reader.completed_by(one, self._store.earlier_parts(number, one, wanted))
-                messages += [reader.values_of(parts)] if parts else []
+            with self._turn:
+                messages = list(self._values_in(arrivals))
             sink.send(messages)
             self._note(done._replace(reading=arrivals[-1][0]))
             return True
         self._note(done)
         return False
+
+    def _values_in(self, arrivals: Iterable[tuple[int, Arrival | None]]) -> Iterator[Values]:
+        reader = self._reader()
+        for number, one in arrivals:
+            parts = [one] if one else []
+            if one and (wanted := reader.other_parts(one)):
+                parts = reader.completed_by(one, self._store.earlier_parts(number, one, wanted))
+            if parts:
+                yield reader.values_of(tuple(parts))
 
     def _notice_of(self, event: Event) -> Notice:
         reader = self._plain
@@ -85,7 +94,7 @@ class Publisher:
             reader = self._reader()
         one = self._store.arrival(event.motes[0], event.reading) if event.reading else None
         is_whole = one and not reader.other_parts(one)
-        return reader.notice_of(event, reader.values_of([one]) if one and is_whole else None)
+        return reader.notice_of(event, reader.values_of((one,)) if one and is_whole else None)
 
     def _note(self, done: Destination) -> None:
         if done.trouble != self._done.trouble:

@@ -36,19 +36,19 @@ class Service:
         self.office = office
         self.disk_alarm: Event | None = None  # while nothing can be saved. It is published from memory
         self._store, self._now_s, self._admitted, self._on_news = store, now_s, admitted, on_news
-        self._lock = threading.Lock()
+        self.turn = threading.Lock()  # held while the memory changes, and while a publisher reads records
         self._saved = copy_of(office.memory)
         self._saved_real_s = -inf
 
     def take(self, gateway: int, raw: bytes) -> int:
         """Return how many of the upload's readings are new. Raises `Refused` or `NotSaved`."""
         checked = self.office.check(gateway, raw, self._now_s())  # while others are being saved
-        with self._lock:
+        with self.turn:
             return self._save(self.office.accept(checked, self._now_s()), gateway)
 
     def tick(self) -> None:
         """Call it every few seconds."""
-        with self._lock:
+        with self.turn:
             if withdrawn := self.office.memory.gateways.keys() - self._admitted():
                 for gateway in withdrawn:
                     self.office.forget(gateway)
@@ -63,12 +63,12 @@ class Service:
 
     def use(self, survey: Survey) -> None:
         """A later version of the survey's file, which may have more motes."""
-        with self._lock:
+        with self.turn:
             self.office.survey = survey
 
     def stop(self) -> None:
         """Wait for any save that is under way, and let no other begin."""
-        self._lock.acquire()
+        self.turn.acquire()
 
     def _save(self, outcome: Outcome, gateway: int = -1) -> int:
         try:

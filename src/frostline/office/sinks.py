@@ -169,7 +169,6 @@ class Influx(_Http):
     """Posts line protocol to the address of a write, which InfluxDB 1, 2 and 3 all have."""
 
     takes_notices = False
-    at_once = 500
 
     def __init__(self, url: str, token: str | None = None, ca_file: str | None = None) -> None:
         super().__init__("influx", url, ca_file)

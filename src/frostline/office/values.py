@@ -7,6 +7,7 @@ is judged alone, as it arrives: what later readings or flights show of it is onl
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import lru_cache
 from hashlib import blake2b
 from typing import Literal
 
@@ -28,6 +29,7 @@ from frostline.sites.series import Flag
 from frostline.sites.stations import Site, Station, name_channel
 
 CELSIUS = "°C"
+_RECORDS_KEPT = 2_000
 
 
 class Values(Struct, kw_only=True):
@@ -71,6 +73,8 @@ class Reader:
 
     def __init__(self, survey: str, metadata: SurveyMetadata, site: Site | None) -> None:
         self._survey, self._metadata, self._site = survey, metadata, site
+        # Two destinations mostly want the same records at about the same time.
+        self.values_of = lru_cache(_RECORDS_KEPT)(self._values_of)
 
     def other_parts(self, one: Arrival) -> int:
         """How many more readings its record has."""
@@ -89,7 +93,7 @@ class Reader:
             return []
         return [*parts.values(), one]
 
-    def values_of(self, parts: Sequence[Arrival]) -> Values:
+    def _values_of(self, parts: tuple[Arrival, ...]) -> Values:
         """Of a whole record, whose last part came last."""
         one, metadata, readings = parts[-1], self._metadata, _as_readings(parts)
         message = Values(

@@ -170,7 +170,7 @@ def _of_each_probe(view: View) -> Iterator[Metric]:
             ages.add_metric([str(one.mote), one.station], one.age_s)
         for field, value in one.values.items():
             values.add_metric([str(one.mote), one.station, field, one.units[field]], value)
-    yield from (values, ages) if view.sensor_values else ()
+    yield from (values, ages)
 
 
 def _of_the_office(view: View, office: OfficeView) -> Iterator[Metric]:
