@@ -17,9 +17,11 @@ from frostline.formats.late import (
     parse_list,
     sum_of_counts,
 )
+from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HERE, HOLDS, SURE
 from frostline.formats.roster import Roster
 from frostline.formats.waves import Offer, Outcome, Report, Wave, parse_outcome, parse_wave
+from frostline.mote.pages.claims import Claims
 from frostline.mote.pages.listing import LAST_PRIORITY, Listing, is_held
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.tally import Tally
@@ -143,6 +145,66 @@ def test_a_list_has_the_open_pages_from_the_claim_back_and_sealed_ones_only_for_
     assert ticks(FIRST_PASS + name_of(6)) == [6, 4, 2, 0]
     assert ticks(FIRST_PASS + name_of(3)) == [3, 2, 1, 0]
     assert ticks(bytes([LAST_PRIORITY]) + name_of(4)) == [4, 3, 2, 1, 0]
+
+
+# A source's claims
+
+
+class Claimant:
+    """A source with these held pages, each of which fits a roster of 64."""
+
+    def __init__(self, ticks):
+        self.open, self.clock_s, self._round = {name_of(tick) for tick in ticks}, 0, 0
+        self.claims = Claims(self, 0)
+        self.config = SimpleNamespace(stripes=1)
+        self.source = SimpleNamespace(open_receipts=lambda: [(name, 64) for name in self.open])
+
+    def now_s(self):
+        return self.clock_s
+
+    def claim(self):
+        self._round += 1
+        return self.claims.renew(wave(self._round))
+
+    def serve(self, claim, failing=()):
+        stripes = self.config.stripes
+        stored = [(name, 2, False) for name in self.open if (name[-1] - claim[-1]) % stripes == 0]
+        names = parse_list(Listing(claim, stored).packed)
+        self.open -= {name for name in names if name not in failing}
+        self.claims.note_decided(names)
+
+
+def test_a_source_claims_a_list_at_a_time_and_gives_a_page_up_for_hours_after_three_tries():
+    source, failing, lists = Claimant(range(600)), {name_of(590)}, 0
+    while claim := source.claim():
+        source.serve(claim, failing)
+        lists += 1
+    assert (source.open, lists) == (failing, 5)
+    source.clock_s += 5 * HOUR_S
+    assert not source.claim()
+    source.clock_s += HOUR_S
+    assert source.claim().endswith(name_of(590))
+
+
+def test_a_source_has_the_pages_of_each_stripe_listed_in_that_stripes_turn():
+    source = Claimant([])
+    source.config.stripes, source.open = 3, {wave(nonce, tick=nonce).name for nonce in range(30)}
+    for _ in range(5):
+        if claim := source.claim():
+            source.serve(claim)
+    assert not source.open
+
+
+def test_a_source_that_no_leader_serves_stops_waiting():
+    source = Claimant(range(3))
+    assert [bool(source.claim()) for _ in range(8)] == [True] * 6 + [False] * 2
+
+
+def test_a_source_that_missed_an_outcome_comes_after_one_that_did_not():
+    missed, served = Claimant(range(600)), Claimant(range(600))
+    missed.claim()
+    served.serve(served.claim())
+    assert missed.claim() < served.claim()
 
 
 # A mote in the tree

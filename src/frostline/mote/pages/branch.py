@@ -131,6 +131,7 @@ class Branch:
     def start(self, owed_frames: int = 0) -> None:
         mote, own, sums = self._mote, self._mote.config.mote, self._own_sums
         sums[MOTES] = 1
+        self._own_claim = self._stakes.late.claim(self.wave)
         self.cargo = self._stakes.offer_readings(self.wave, sums)
         self._is_source = self._stakes.has_readings_in(self.wave.name) or bool(self._own_claim)
         can_vote, vote = self._stakes.could_vote(self.wave), self._vote()

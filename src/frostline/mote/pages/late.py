@@ -7,7 +7,8 @@ from contextlib import suppress
 from typing import Final
 
 from frostline.formats.late import LISTED_MAX, pack_counts, parse_counts, parse_list
-from frostline.formats.waves import Outcome
+from frostline.formats.waves import Outcome, Wave
+from frostline.mote.pages.claims import Claims
 from frostline.mote.pages.context import Context
 from frostline.mote.store.store import NoRoom
 
@@ -19,6 +20,7 @@ class LateSeals:
 
     def __init__(self, mote: Context) -> None:
         self._mote = mote
+        self._claims = Claims(mote, 0)
         self._round = b""
         self._list = b""
         self._lacking = _LACKS_ALL
@@ -26,6 +28,18 @@ class LateSeals:
 
     def held_bytes(self) -> int:
         return len(self._list) + len(self._lacking) if self._list else 0
+
+    def claim(self, wave: Wave) -> bytes:
+        if wave.forecast.can_seal and not wave.is_closed and self._mote.state.works():
+            if self._claims.roster_version != wave.roster_version:
+                self._claims = Claims(self._mote, wave.roster_version)
+            with suppress(OSError):
+                return self._claims.renew(wave)
+        return b""
+
+    def awaits_a_list(self) -> bool:
+        """Held readings do not go again while it does."""
+        return bool(self._claims.next_key)
 
     def take_list(self, name: bytes, packed: bytes) -> None:
         """The list of a page that has just been closed, which is mostly empty. It may raise `Malformed`."""
@@ -55,5 +69,7 @@ class LateSeals:
             return
         self._is_settled = True
         if sealed := [name for name, has_sealed in zip(names, parse_counts(outcome.late)) if has_sealed]:
+            mote.source.seal_pages(sealed)
             with suppress(OSError):
                 mote.state.pages.note_sealed(sealed)
+        self._claims.note_decided(names)

@@ -6,7 +6,7 @@ stakes.py     the mote's own readings, shares and votes;  order.py  their order;
 courier.py    getting a message to a neighbour;  ways.py, search.py  round a link that fails
 pace.py       a shorter period under load;  alarm.py  a turn that a source starts for its own readings
 groups.py     counting newcomers while nothing seals
-late.py       voting on pages that were stored earlier;  listing.py  the leader's part in that
+late.py       voting on pages that were stored earlier;  claims.py  asking for that;  listing.py  leading it
 lifted.py     leaving out of a batch what the child has already
 """
 

@@ -240,7 +240,7 @@ class Stakes:
         if not forecast.can_seal:
             source.expect_company(forecast.reach)
         try:
-            chosen, backlog = source.choose(can_seal, float(has_room))
+            chosen, backlog = source.choose(can_seal, float(has_room), can_seal and self.late.awaits_a_list())
         except OSError:
             return [], 0
         return chosen, max(source.pending_count - backlog - len(chosen), 0)
@@ -411,6 +411,8 @@ class Stakes:
                 stripe, holders = stripe_of_page(stake.name, mote.config.stripes), max(outcome.holders, 1)
                 census = dict(self._censuses).get(stake.name, Census(0, []))
                 mote.source.note_spread(receipted, census, stripe, holders, outcome.lacking, spared)
+                if outcome.is_held and receipted:  # H3
+                    mote.source.note_held(stake.name, receipted, holders + spared)
             if batches:
                 passed = batches if outcome.is_sealed else 0
                 mote.state.pages.note_outcome(stake.name, stake.positions, batches, passed, mote.state.now_s)
