@@ -15,6 +15,7 @@ import numpy as np
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.promises.base import Checker
+from frostline.audit.promises.p7_urgent import check_urgent
 from frostline.audit.record import LedgerRow
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 
@@ -57,6 +58,7 @@ class Liveness(Checker):
             margins = [self._check_any_seal()]
         elif survey.protocol == DEFAULT_PROTOCOL:
             margins = [self._check_tier(FAST_TIER), self._check_tier(SLOW_TIER), self._check_backlogs()]
+            margins.append(check_urgent(self.history, finding))
         else:
             margins = [self._check_tier(FAST_TIER)]
         self._check_necks_pass_some()
