@@ -16,9 +16,22 @@ Much of that served no board. The formats have the drone's half of each message,
 | `micropython.const` in the source | | | not tried. It does only the second of those, only within a file, and CPython and mypyc would need a stand-in |
 | the drone's halves in files of their own | | | not tried. It would part each message's packing from its parsing |
 | bytecode mapped from ROM, as on a real board | | | not tried. The test would then measure less than it does |
-| short names for functions and fields | | | not tried. A traceback from a board has no line numbers, so it needs the names |
+| all files joined into one module | | | not tried. By a count of modules and imports it might save 50 KB |
 
 Both rows are of 656035e9's mote, from `python -m micro size` and from the heap in use after `frostline.mote.mote` is loaded.
 
+## Shorter names
+Held readings, gateways and urgent readings took 35 KB of that back at once. So names were shortened too (`micro/renaming.py`). These rows are of 87d698d9's mote.
+
+| | bytecode | heap for the code | distinct names |
+| --- | --: | --: | --: |
+| linked | 265 KB | 527 KB | 3,376 |
+| with short parameters and private fields, and no empty methods of protocols | 257 KB | 521 KB | 2,866 |
+| **with short private functions and methods too** | **255 KB** | **488 KB** | 2,426 |
+
+The first step gained far less than a count of bytes had promised. MicroPython's table of names grows by doubling, and only the second step got under a doubling. It will be crossed again at about 2,550 names, which costs 28 KB at once.
+The price is that a traceback from a board names a private function by a number. `python -m micro show` prints the linked file.
+
+## Why it is safe
 `micro/linking.py` goes by names alone. It keeps every method called `parse` if any `parse` is mentioned, so it keeps too much, and needs no knowledge of types.
 The replays run the linked code against traces of the source, so they check the linker too.

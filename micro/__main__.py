@@ -36,6 +36,13 @@ def size() -> None:
 
 
 @main.command()
+@click.argument("file", type=click.Choice(sources.needed()), metavar="FILE")
+def show(file: str) -> None:
+    """Print a FILE of the mote, such as mote/source.py, as it is linked for the small host."""
+    click.echo(sources.linked_files()[Path("frostline", file)])
+
+
+@main.command()
 @_script
 @click.option("--heap-kb", default=interpreter.HEAP_KB, show_default=True)
 @click.option("--least-heap", is_flag=True, help="Also search for the least heap in which it runs.")

@@ -8,12 +8,15 @@ name and import takes room, so three things are done to a copy before it is comp
 - a function, class or variable goes if no code that is kept mentions its name.
 
 The last goes by names alone, so it keeps too much and never too little. A word in a string is a mention too.
+What is left then gets shorter names (renaming.py).
 """
 
 import ast
 import re
 from collections.abc import Iterable, Iterator, Mapping
 from importlib import import_module
+
+from micro.renaming import shorten_names
 
 _SMALL_INTEGERS = range(-(2**30), 2**30)  # which take no heap on a 32-bit board
 
@@ -31,6 +34,7 @@ def linked(sources: Mapping[str, str], constants_of: Iterable[str], users: Itera
     for tree in trees.values():
         tree.body = _kept(tree.body, reached)
     _drop_unused_imports(trees, programs)
+    shorten_names(list(trees.values()), programs)
     return {module: ast.unparse(ast.fix_missing_locations(tree)) for module, tree in trees.items()}
 
 
@@ -42,6 +46,13 @@ class _Bare(ast.NodeTransformer):
 
     def visit_Assert(self, _: ast.Assert) -> ast.AST:
         return ast.Pass()
+
+    def visit_ClassDef(self, node: ast.ClassDef) -> ast.AST:
+        self.generic_visit(node)
+        if "Protocol" in map(ast.unparse, node.bases):  # whose empty methods only describe an interface
+            empty = [one for one in node.body if isinstance(one, ast.FunctionDef) and _is_empty(one)]
+            node.body = [one for one in node.body if one not in empty] or [ast.Pass()]
+        return node
 
     def visit_arg(self, node: ast.arg) -> ast.AST:
         return ast.arg(node.arg)
@@ -60,6 +71,10 @@ class _Bare(ast.NodeTransformer):
     def visit_Call(self, node: ast.Call) -> ast.AST:
         is_cast = isinstance(node.func, ast.Name) and node.func.id == "cast"
         return self.generic_visit(node) if not is_cast else ast.copy_location(self.visit(node.args[1]), node)
+
+
+def _is_empty(function: ast.FunctionDef) -> bool:
+    return all(isinstance(one, ast.Pass) for one in function.body)
 
 
 def _bare(source: str) -> ast.Module:

@@ -50,7 +50,7 @@ def module_of(name: str) -> str:
 def bytecode(name: str, source: str) -> bytes:
     """The source as `mpy-cross` compiles it for a board. Raises `SyntaxError` if it will not.
 
-    `-O3` leaves out the tables of line numbers, which take 6% of the room. A traceback still names functions.
+    `-O3` leaves out the tables of line numbers, which take 6% of the room.
     """
     with TemporaryDirectory() as folder:
         path, output = Path(folder) / "in.py", Path(folder) / "out.mpy"
@@ -64,8 +64,8 @@ def bytecode(name: str, source: str) -> bytes:
 
 
 @cache
-def image(*programs: Path) -> dict[Path, bytes]:
-    """The compiled files of a board, with all that the small host and these programs can reach."""
+def linked_files(*programs: Path) -> dict[Path, str]:
+    """The files of a board, with all that the small host and these programs can reach."""
     own = {Path("frostline", name): PACKAGE / name for name in (*needed(), *_OTHERS)}
     whole = {path.relative_to(HERE.parent): path for path in HERE.glob("host/*.py")}
     whole |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
@@ -76,13 +76,19 @@ def image(*programs: Path) -> dict[Path, bytes]:
         users=[path.read_text() for path in (*whole.values(), *programs)],
     )
     sources = {name: texts[module] for name, module in modules.items()}
-    sources |= {name: path.read_text() for name, path in whole.items()}
-    return {name.with_suffix(".mpy"): bytecode(str(name), source) for name, source in sources.items()}
+    return sources | {name: path.read_text() for name, path in whole.items()}
+
+
+def image(*programs: Path) -> dict[Path, bytes]:
+    """Those files, compiled."""
+    files = linked_files(*programs)
+    return {name.with_suffix(".mpy"): bytecode(str(name), source) for name, source in files.items()}
 
 
 def sizes() -> dict[str, int]:
     """The bytes of each file of `needed()` on a board."""
-    return {name: len(image()[Path("frostline", name).with_suffix(".mpy")]) for name in needed()}
+    compiled = image()
+    return {name: len(compiled[Path("frostline", name).with_suffix(".mpy")]) for name in needed()}
 
 
 def faults(name: str) -> list[str]:

@@ -30,6 +30,29 @@ def test_what_is_reached_runs_as_before_and_the_rest_is_gone():
     assert [word for word in ("unused", "join", "Decimal", "Final", "cast", "size") if word in text] == []
 
 
+PRIVATE = """
+_START = [1]
+def _double(number): return 2 * number
+class Parent:
+    def __init__(self): self._inherited = 3
+class Child(Parent):
+    def answer(self): return self._inherited
+class Alone:
+    def __init__(self, first, by_keyword):
+        self._hidden, self._seen_outside = [first + one for one in _START], by_keyword
+    def _total(self, more): return _double(sum(self._hidden)) + (lambda more=more: more)()
+    def answer(self, other): return self._total(5) + other._seen_outside
+"""
+
+
+def test_only_names_that_nothing_else_can_use_are_shortened():
+    program = "one = Alone(1, by_keyword=7); answer = one.answer(one), Child().answer()"
+    (text,) = linked({"private": PRIVATE}, [], [program]).values()
+    exec(f"{text}\n{program}", names := {})
+    assert names["answer"] == (16, 3)
+    assert [word for word in ("_START", "_double", "_hidden", "_total", "first") if word in text] == []
+
+
 def test_a_name_that_is_passed_on_by_another_file_stays_in_both():
     sources = {"first": "def kept(): ...\ndef dropped(): ...", "second": "from first import dropped, kept"}
     texts = linked(sources, [], ["from second import kept"])
