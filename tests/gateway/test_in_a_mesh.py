@@ -1,12 +1,13 @@
 """Gateways in simulated meshes, and on real processes: what comes home, and what the office says."""
 
+import random
 import subprocess
 import sys
 
 import pytest
 
 from frostline.audit.check import check_run
-from frostline.csv_files import rows_of
+from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
 from frostline.mote.mote import Mote
 from frostline.mote.protocols import DEFAULT_PROTOCOL
@@ -139,3 +140,16 @@ def test_a_gateways_process_keeps_its_disk_when_it_is_killed(tmp_path, radio):
     sealed = [row for row in accepted(tmp_path, 0, 2) if 0 < float(row["sealed_at"] or 0) < 1.5]
     home = home_at(tmp_path)
     assert sealed and all(home[row["reading"]] >= 1.8 for row in sealed) and not breaches(tmp_path)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", [1, 2])
+def test_an_urgent_reading_among_25_motes_is_at_the_office_in_five_minutes(tmp_path, seed):
+    rng = random.Random(seed)
+    rows = [(1 + 0.37 * step, rng.randrange(25), rng.randbytes(64).hex(), 1) for step in range(5)]
+    write_rows(tmp_path / "readings.csv", "at,mote,payload,urgent", rows)
+    mesh = {"hours": 2.7, "seed": seed, "holders": 8, "quorum": 15, "gateway": [{"mote": GATEWAY}]}
+    radio, traffic = {"shadowing": "rough", "model": "board"}, {"readings": str(tmp_path / "readings.csv")}
+    play_mesh(run := tmp_path / "run", motes=25, k=25, radio=radio, traffic=traffic, **mesh)
+    minutes = [60 * (home_at(run)[row["reading"]] - float(row["at"])) for row in accepted(run, 0, 3)]
+    assert len(minutes) == 5 and max(minutes) <= 5

@@ -32,6 +32,7 @@ from frostline.routes.missions import SPEED_M_S
 
 if TYPE_CHECKING:
     from frostline.plan.flights import Flights
+    from frostline.plan.proposal import Proposal
     from frostline.plan.remedies import Remedies
     from frostline.plan.site import Site
     from frostline.plan.survey_plan import SurveyPlan
@@ -92,6 +93,13 @@ _POSITIVE = Number(0, 1e9, min_open=True)
 )
 @event_options
 @click.option(
+    "--gateways",
+    type=click.IntRange(min=0),
+    default=0,
+    metavar="N",
+    help="Choose places for so many gateways, and simulate the site with them.",
+)
+@click.option(
     "--take-off",
     "take_offs",
     multiple=True,
@@ -131,6 +139,7 @@ def plan(
     site: Path,
     hours: int,
     tries: int,
+    gateways: int,
     out: Path | None,
     as_json: bool,
     jobs: int | None,
@@ -161,6 +170,7 @@ def plan(
     from frostline.assessment.standing_cost import SLEEP_UA
     from frostline.audit.workers import cores
     from frostline.plan.flights import Drone, Flights
+    from frostline.plan.gateways import with_gateways
     from frostline.plan.outputs import summary, write_outputs
     from frostline.plan.proposal import Options, read_proposal
     from frostline.plan.remedies import find_remedies
@@ -174,7 +184,11 @@ def plan(
     elif any(words):
         every = partial(words.sampling, k=options.readings_per_hour, depths=options.depths)
         options = options._replace(every=every, window_hours=words.window_hours(options.window_hours))
-    read = partial(read_proposal, site, radio=radio, link_layer=link_layer, origin=origin)
+
+    def read(options: Options, **more: Any) -> "Proposal":
+        found = read_proposal(site, options, radio=radio, link_layer=link_layer, origin=origin, **more)
+        return with_gateways(found, gateways)
+
     with status_line(is_logged=not as_json) as say:
         proposal = read(options, say=say)
     places_m = [_place("--landslide", text, proposal.site) for text in landslides]
@@ -255,6 +269,8 @@ def _print_plan(made: "SurveyPlan", flights: "Flights", remedies: "Remedies", fi
     click.echo(made.landslide.describe())
     if made.event_loss:
         click.echo(made.event_loss.describe())
+    if made.gateways:
+        click.echo("\n".join(made.gateways.describe()))
     for budget in made.budgets:
         if not budget.holds:
             click.echo(f"for {budget.name.lower()}: {budget.mend}")

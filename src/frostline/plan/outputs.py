@@ -45,6 +45,9 @@ def write_outputs(plan: SurveyPlan, flights: Flights, remedies: Remedies) -> lis
         "radio": {"links": f"{CALM_RUN}/links.csv", **radio_keys(scenario.link_layer, scenario.board)},
         "flight": [{"at": hours - 0.1}],
     }
+    if scenario.gateways:
+        rows = (one._asdict().items() for one in scenario.gateways)
+        table["gateway"] = [{key: value for key, value in row if value is not None} for row in rows]
     with writing(plan.out):
         write_scenario(plan.out / "scenario.toml", table)
     files = write_field_files(plan, flights)
@@ -111,6 +114,7 @@ def summary(plan: SurveyPlan, flights: Flights, remedies: Remedies, files: list[
             "sealed_percent": landslide.percent,
         },
         "event": plan.event_loss and plan.event_loss.figures(),
+        "gateways": plan.gateways and plan.gateways.figures(),
         "caution": flights.caution,
         "flights": [flight.figures() for flight in flights.all],
         "necks": necks,
@@ -149,5 +153,8 @@ def _map(plan: SurveyPlan, flights: Flights) -> BasinMap:
         routes_m = [sortie.round_trip_m for sortie in flight.sorties]
         layers.append(layout._replace(name=flight.title, note=note, routes_m=routes_m))
     pins = [Pin(f"neck {number}", neck.place_m) for number, neck in enumerate(plan.necks, 1)]
+    pins += [
+        Pin(f"gateway {one.mote}", one.place_m) for one in (plan.gateways.costs if plan.gateways else [])
+    ]
     relief = Relief.of(terrain) if terrain else None
     return BasinMap(site.points, site.ground, layers, pins, geography=site.basin.geography, relief=relief)

@@ -15,6 +15,7 @@ from frostline.errors import UserError, writing
 from frostline.geo.geography import Point
 from frostline.plan.calm_run import Budget, CalmRun, play
 from frostline.plan.event import Event, play_event
+from frostline.plan.gateways import GatewayPlan
 from frostline.plan.landslides import (
     BURIED_PERCENT,
     TRIAL_HOURS,
@@ -80,6 +81,7 @@ class SurveyPlan:
 
         share_out(simulate, range(len(names)), min(jobs, len(names)))
         self.calm = CalmRun(site, out / CALM_RUN, sleep_ua)
+        self.gateways = GatewayPlan(self.calm) if scenario.gateways else None
         survey = self.calm.record.survey
         failing = percent_not_withstood(site, survey, scenario.seed, landslides_m, proposal.buried_percent)
         self.landslide = LandslideRun(slides, out / _LANDSLIDE_RUN, failing)

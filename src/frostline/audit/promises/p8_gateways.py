@@ -15,6 +15,7 @@ from frostline.audit.necks import binding_necks
 from frostline.audit.promises.base import Checker
 from frostline.audit.promises.p7_liveness import PACED_MOTES, PERCENT_IN_TIME
 from frostline.audit.record import OUTAGES, LedgerRow
+from frostline.formats.survey import Survey
 
 _HOME_HOURS = 1
 _BACKLOG_HOURS = 12  # after an unlimited uplink is back
@@ -27,6 +28,12 @@ _DEAD_HOURS = 2  # for each stripe. No mote that has been down so long is still 
 _NEWS_BYTES = 12_000
 _READING_TIMES = 1.3
 _READING_HEAD_BYTES = 11
+
+
+def bytes_that_suffice(survey: Survey, readings_per_hour: int) -> int:
+    return math.ceil(
+        _NEWS_BYTES + _READING_TIMES * readings_per_hour * (_READING_HEAD_BYTES + survey.record_bytes)
+    )
 
 
 class GatewayService(Checker):
@@ -95,10 +102,8 @@ class GatewayService(Checker):
         self.finding.breach("a reading came home in no upload", unsent)
 
     def _suffices(self, gateway: int, at: float) -> bool:
-        survey = self.record.survey
         readings = max(self._load[hour] for hour in range(int(at) - 1, int(at) + 2))
-        needed = _NEWS_BYTES + _READING_TIMES * readings * (_READING_HEAD_BYTES + survey.record_bytes)
-        return self._gateways.limits[gateway] >= needed
+        return self._gateways.limits[gateway] >= bytes_that_suffice(self.record.survey, readings)
 
     def _takers(self, row: LedgerRow) -> list[int]:
         """The gateways that were joined to the reading's source for the hour after it."""
