@@ -151,7 +151,7 @@ def closed_without(absent, spare_bytes=6, room_bytes=4_000, batches=1, has_faile
     return closing, terms, Plan(3_000, host.mote.shape, terms.plan), tally
 
 
-@pytest.mark.parametrize(("absent", "batch_bytes"), [(0, 12), (153, 12), (500, 14), (613, 18)])
+@pytest.mark.parametrize(("absent", "batch_bytes"), [(0, 8), (153, 10), (250, 12), (500, 14), (613, 18)])
 def test_an_owner_seals_by_the_thin_bound(absent, batch_bytes):
     _, terms, plan, tally = closed_without(absent)
     needed = 3_000 - 920 + plan.blind_max() + 1
@@ -161,8 +161,8 @@ def test_an_owner_seals_by_the_thin_bound(absent, batch_bytes):
 
 def test_an_owner_leaves_room_for_missing_votes_at_no_cost_in_flash():
     _, _, plan, _ = closed_without(0)
-    assert plan.batch_bytes == 12
-    assert plan.blind_max() < 920 - 150
+    assert plan.batch_bytes == 8
+    assert plan.blind_max() < 920 - 250
 
 
 def test_after_a_failure_it_leaves_room_for_more():
@@ -194,5 +194,5 @@ def test_readings_wait_in_thin_shares_if_a_seal_would_cost_the_window():
 
 def test_an_owner_takes_on_only_the_batches_that_fit():
     assert closed_without(0, batches=7)[1].batches == 7
-    assert closed_without(0, room_bytes=100, batches=7)[1].batches == 6
-    assert closed_without(0, room_bytes=60, batches=5)[1].batches == 3
+    assert closed_without(0, room_bytes=70, batches=7)[1].batches == 6
+    assert closed_without(0, room_bytes=45, batches=5)[1].batches == 3

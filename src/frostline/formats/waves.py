@@ -88,12 +88,13 @@ class Forecast:
         self.is_asked = 0  # as a wave has it: a source has started this turn before it was due
         self.is_strained = 0  # relays are short of frames, so sources should seldom do that
         self.period_s = 0  # that a heavy load has set, or 0 for the usual one (mote/pages/pace.py)
+        self.whole = 0  # about so many pieces were as long as the page
 
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
         flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6
         flags |= self.is_asked << 7 | self.is_strained << 8 | bool(self.period_s) << 9
-        fields = [flags, self.reach, self.fresh, self.old, self.load, self.wear]
+        fields = [flags, self.reach, self.fresh, self.old, self.load, self.wear, self.whole]
         return pack_integers(fields + _if_any(self.period_s))
 
     def copy(self) -> "Forecast":
@@ -101,12 +102,13 @@ class Forecast:
 
 
 def _forecast_in(reader: _Reader) -> Forecast:
-    flags, reach, fresh, old, load, wear = reader.integers(6)
+    flags, reach, fresh, old, load, wear, whole = reader.integers(7)
     forecast = Forecast(flags & 1, reach, fresh, old, load, wear, flags >> 1 & 1, flags >> 2 & 1)
     forecast.is_overloaded, forecast.is_sparse = flags >> 3 & 1, flags >> 4 & 1
     forecast.is_early, forecast.is_sudden = flags >> 5 & 1, flags >> 6 & 1
     forecast.is_asked, forecast.is_strained = flags >> 7 & 1, flags >> 8 & 1
     forecast.period_s = sum(reader.integers(flags >> 9 & 1))
+    forecast.whole = whole
     return forecast
 
 

@@ -13,6 +13,10 @@ from frostline.mote.seal_bound import LOG_RISK, log_choose, row_layout, spare_fo
 
 PART_BYTES_MAX = 216  # of one batch on one mote, so that it fits a record
 _SLICES_CHOSEN_MAX = 18  # the drone's work grows as their square (journal/thin-shares.md)
+_DECODERS_PERCENT = 40  # of a quorum. So many motes decode a page, if they are picked at random
+# The same two limits for a *lean* plan, which spares fewer votes and so is only for calm weather.
+_LEAN_SLICES_MAX = 27
+_LEAN_DECODERS_PERCENT = 55
 _LOG_FIELD = log(256)
 _LOG_WEIGHTS = log(255)  # since none is zero
 _THICKNESSES = SLICES_MAX * SUMS_MAX
@@ -95,21 +99,28 @@ def spare_holders(holders: int, coding: Coding) -> int:
 
 
 def choose(
-    motes: int, blind_allowed: int, shape: BatchShape, quorum: int, most_bytes: int, has_spares: bool = True
+    motes: int,
+    blind_allowed: int,
+    shape: BatchShape,
+    quorum: int,
+    most_bytes: int,
+    has_spares: bool = True,
+    is_lean: bool = False,
 ) -> Plan | None:
     """The plan that keeps blind sets so small with the least flash, and then with the least rank to send.
 
     A full batch may cost a mote `most_bytes` at most. Unless that forbids it, shares are also thick enough
-    for two fifths of a quorum to decode, if they are picked at random.
+    for two fifths of a quorum to decode, if they are picked at random. If the plan `is_lean`, 55% must.
     Unless the basin `has_spares`, the plan is one that takes no `spare_holders`.
     """
-    thicknesses = [one for one in _thicknesses(shape) if one[0] <= most_bytes]
+    thicknesses = [one for one in _thicknesses(shape, is_lean) if one[0] <= most_bytes]
+    percent = _LEAN_DECODERS_PERCENT if is_lean else _DECODERS_PERCENT
     best: Plan | None = None
     for cost, slices, sums in thicknesses:
         if best and cost > best.batch_bytes:
             break
-        is_thick_enough = 5 * shape.generation_size * slices <= 2 * quorum * sums
-        if is_thick_enough or cost >= min(thicknesses[-1][0], shape.symbol_bytes):
+        is_thick_enough = 100 * shape.generation_size * slices <= percent * quorum * sums
+        if is_thick_enough or (not is_lean and cost >= min(thicknesses[-1][0], shape.symbol_bytes)):
             plan = _widest(motes, blind_allowed, shape, slices, sums, has_spares)
             if plan and (best is None or plan.motes_per_row > best.motes_per_row):
                 best = plan
@@ -171,11 +182,12 @@ def _number(motes_per_row: int, slices: int, sums: int, degree: int) -> int:
     return motes_per_row * _THICKNESSES + (slices // degree - 1) * SUMS_MAX + sums - 1
 
 
-def _thicknesses(shape: BatchShape) -> list[tuple[int, int, int]]:
+def _thicknesses(shape: BatchShape, is_lean: bool = False) -> list[tuple[int, int, int]]:
     """The bytes of a full batch, the slices and the sums, in order. More slices of one width are no use."""
     found = []
     last_width = 0
-    for slices in range(shape.degree, _SLICES_CHOSEN_MAX + 1, shape.degree):
+    most = _LEAN_SLICES_MAX if is_lean else _SLICES_CHOSEN_MAX
+    for slices in range(shape.degree, most + 1, shape.degree):
         width = -(-shape.symbol_bytes // slices)
         if width != last_width:
             found += [(sums * width, slices, sums) for sums in range(1, SUMS_MAX + 1)]

@@ -37,7 +37,7 @@ from frostline.formats.waves import (
 )
 from frostline.mote.events import DropReason, LeaveReason, LinkDropped, RoundLeft
 from frostline.mote.pages.child import REPORT_EVERY_S, SILENCE_S, WANTS_MAX, Child
-from frostline.mote.pages.context import Context
+from frostline.mote.pages.context import Context, whole_pieces
 from frostline.mote.pages.courier import Courier, Transfer
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.lifted import kept_max, restored
@@ -64,6 +64,7 @@ _HELPED_TRIES: Final = 170  # in hundredths, of each frame that goes to a helper
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _APART_PERCENT: Final = 145  # of a page. Children that lack no more in all are served apart
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
+_HEEDED_SHARE: Final = 4  # of a quorum. A page is no larger than the relays of so many motes can afford
 
 
 class Branch:
@@ -675,7 +676,11 @@ class Branch:
 
     def affords(self) -> int:
         """The readings of full length that this mote can pass on, as can each large relay below it."""
-        large = [child.affords for child in self._children if 4 * child.motes() > self._mote.config.quorum]
+        large = [
+            child.affords
+            for child in self._children
+            if _HEEDED_SHARE * child.motes() > self._mote.config.quorum
+        ]
         return min(large + [self._own_affords()])
 
     def _lifts(self) -> int:
@@ -691,7 +696,7 @@ class Branch:
         return min(affords, max(by_motes, by_readings))
 
     def _own_affords(self) -> int:
-        whole = 1 + self._mote.config.quorum // 3  # about so many pieces are as long as the page
+        whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
         is_fading = self._courier.ways.slowness > 1  # so fewer trains are shared, and some go twice
         frames, shared = 1, 0  # for each hundred that the page fills
         large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]

@@ -36,7 +36,7 @@ from frostline.formats.waves import (
 from frostline.mote import thin_bound
 from frostline.mote.events import Obstacle
 from frostline.mote.pages.branch import Branch
-from frostline.mote.pages.context import Context
+from frostline.mote.pages.context import Context, whole_pieces
 from frostline.mote.pages.groups import take_census
 from frostline.mote.pages.listing import Listing, blind_allowed, bound_of, can_hold
 from frostline.mote.pages.pace import Load
@@ -49,6 +49,7 @@ from frostline.mote.store.spreading import has_grown
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
 
 _SPARE_PERCENT: Final = 42  # of the votes that a quorum leaves, so many may fail to come
+_LEAN_SPARE_PERCENT: Final = 24  # of a quorum, at least, if shares are to be thinner than usual
 _WARY_SPARE_PERCENT: Final = 52
 _THICK_SPARE_PERCENT: Final = 66
 _WARY_ROWS_MAX: Final = 4  # for each mote. Relays and the drone compute so many times as much
@@ -114,7 +115,7 @@ class Closing:
         """It spares as many votes as cost no more flash and, if all is calm, no more rows for each mote."""
         shape, quorum = self._mote.shape, self._mote.config.quorum
         plan = thin_bound.choose_with_slack(places, absent, shape, quorum, most_bytes, has_spares)
-        is_calm = not (self._is_at_risk or self._is_sparse())
+        is_calm = self._is_calm()
         spare = (quorum - absent) * (_SPARE_PERCENT if is_calm else _WARY_SPARE_PERCENT) // 100
         size = plan.batch_bytes if plan else 0
         if self._has_reboots:  # a page that failed would cost more
@@ -127,6 +128,22 @@ class Closing:
                 return roomy
             spare = spare * 5 // 6
         return plan
+
+    def _leaner(self, plan: Plan, absent: int, has_spares: bool) -> Plan:
+        """In calm weather, the thinnest shares that still spare enough votes, and then as many as can be."""
+        shape, quorum = self._mote.shape, self._mote.config.quorum
+        least = max(quorum * _LEAN_SPARE_PERCENT // 100, 2 * usual_slack(quorum))
+        spare, size = least, plan.batch_bytes - 1
+        while self._is_calm() and spare < quorum:
+            blind = quorum - 1 - absent - spare
+            lean = thin_bound.choose(plan.motes, blind, shape, quorum, size, has_spares, True)
+            if not lean or lean.coding.rows_each > 1:
+                break
+            plan, size, spare = lean, lean.batch_bytes, spare + 1 + least // 5
+        return plan
+
+    def _is_calm(self) -> bool:
+        return not (self._is_at_risk or self._is_sparse())
 
     def _plan_to_seal(self, most_bytes: int, doubting: int) -> tuple[Plan, tuple[int, bytes]] | None:
         """With its layout. It looks only among the codes for which those present are holders enough."""
@@ -142,11 +159,14 @@ class Closing:
             if places < tally.present():  # by the sums, which count some whose ids were lost on the way
                 break
             plan = self._plan_for(places, absent, most_bytes, has_spares)
-            if plan and tally.could_seal(
-                plan.blind_max(), thin_bound.spare_holders(config.holders, plan.coding), doubting
-            ):
-                return plan, layout
+            if plan and self._could_seal(plan, doubting):
+                lean = self._leaner(plan, absent, has_spares)
+                return lean if self._could_seal(lean, doubting) else plan, layout
         return None
+
+    def _could_seal(self, plan: Plan, doubting: int) -> bool:
+        spares = thin_bound.spare_holders(self._mote.config.holders, plan.coding)
+        return self._tally.could_seal(plan.blind_max(), spares, doubting)
 
     def _plan_to_store(self) -> Plan:
         """Any quorum of its holders decodes it. Fewer may share few rows, so each then mixes them all.
@@ -191,7 +211,7 @@ class Closing:
         announced_s = announced_s or self._mote.period_s
         period_s = self._mote.period_s - max(self._sooner_s(len(cargo)), self._sooner_for(listing))
         terms = Terms(self._forecast(room, len(cargo), period_s))
-        terms.forecast.is_strained = int(self._lacks_frames())
+        terms.forecast.is_strained, terms.forecast.whole = int(self._lacks_frames()), self._whole()
         if (paced_s := self._paced_s(cargo, announced_s)) < self._mote.period_s:
             terms.forecast.period_s = paced_s
         terms.sooner_s, terms.tag = announced_s - min(period_s, paced_s), branch.wave.name[-TAG_BYTES:]
@@ -282,9 +302,16 @@ class Closing:
         """Where links have always been poor, the link layer allows for it, and few calls go unheard."""
         return self._is_sparse() and has_poor_links(self._branch)
 
+    def _whole(self) -> int:
+        """About so many pieces of this page are as long as its batches."""
+        coding = self._sealing[0].coding if self._sealing else None
+        return whole_pieces(self._mote.config, 23 * coding.unknowns // (25 * coding.sums) if coding else 0)
+
     def _affords(self) -> int:
-        """Relays have reckoned with the weather of the last turn."""
+        """Relays have reckoned with the weather of the last turn, and with shares as thin as it had."""
         affords = self._branch.affords() * CARGO_BYTES // self._weight
+        expected = whole_pieces(self._mote.config, self._branch.wave.forecast.whole)
+        affords = affords * (expected + min(self._whole(), expected)) // (2 * expected)
         if self._is_foggy() and not self._branch.wave.forecast.is_foggy:
             return affords // 3
         has_worsened = self._is_fading() and not self._branch.wave.forecast.is_fading

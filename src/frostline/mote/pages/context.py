@@ -43,6 +43,11 @@ def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
     return min(free // usual_weight(record_bytes), batches * shape.readings_of(record_bytes))
 
 
+def whole_pieces(config: "MoteConfig", foretold: int) -> int:
+    """About so many pieces will be as long as a page. It is no fewer than with the usual shares."""
+    return max(foretold, 1 + config.quorum // 3)
+
+
 def usual_period_s(config: "MoteConfig", shape: "BatchShape") -> int:
     """From one turn to the next, unless that is hurried."""
     filled_s = USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
