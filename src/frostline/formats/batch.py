@@ -74,6 +74,12 @@ def trimmed_capacity(generation_size: int, symbol_bytes: int, record_bytes: int)
     return max(count, batch_capacity(generation_size, symbol_bytes))
 
 
+def trimmed_bytes(readings: int, record_bytes: int) -> int:
+    """The most content of a batch whose payloads have that mean length without their trailing zeros."""
+    each_bytes = 1 + _SHORTEST + record_bytes
+    return _HEAD_BYTES + 1 + readings * each_bytes + syndrome_bytes(readings) + DIGEST_BYTES
+
+
 def fill_batches(bodies: Iterable[bytes], generation_size: int, symbol_bytes: int) -> list[int]:
     """How many readings go in each batch, in order. A body lacks its MAC, and may lack its trailing zeros."""
     room = generation_size * symbol_bytes - _HEAD_BYTES - 1 - DIGEST_BYTES

@@ -1,7 +1,9 @@
 """The shape of a survey's batches, and the room that their shares take on a mote's flash."""
 
+from frostline.formats.batch import trimmed_bytes
 from frostline.formats.config import MoteConfig
-from frostline.formats.limits import HOUR_S
+from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
+from frostline.formats.share import SUMS_MAX
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.round_table import round_of
@@ -25,6 +27,10 @@ def room_of(config: MoteConfig, protocol: str = "") -> Room:
     """How the flash is shared out under that protocol, or the default."""
     k, shape = config.stripe_readings_per_hour, shape_of(config)
     pages = -(-10 * HOUR_S // (round_of(protocol).period_s(config, shape) * config.stripes))
-    full_bytes = usual_bytes(config)
-    filled_bytes = -(-full_bytes * shape.readings // shape.readings_of(config.record_bytes))
+    full_bytes = filled_bytes = usual_bytes(config)
+    if config.record_bytes < PAYLOAD_BYTES:  # a batch then has more readings, or else shorter symbols
+        readings = shape.readings_of(config.record_bytes)
+        symbol_bytes = -(-trimmed_bytes(readings, config.record_bytes) // shape.generation_size)
+        rounded_bytes = min(full_bytes * symbol_bytes // shape.symbol_bytes + SUMS_MAX, full_bytes)
+        filled_bytes = -(-rounded_bytes * shape.readings // readings)
     return Room(config.flash_bytes, config.window_s, k, shape.readings, full_bytes, pages, filled_bytes)
