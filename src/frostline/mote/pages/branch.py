@@ -63,6 +63,7 @@ _READINGS_IN_100_FRAMES: Final = 112  # with their calls
 _HELPED_TRIES: Final = 170  # in hundredths, of each frame that goes to a helper
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _APART_PERCENT: Final = 145  # of a page. Children that lack no more in all are served apart
+_OWED_CROSSINGS: Final = 3  # after joining a wave, by when its page has come if it is to come soon
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
 _HEEDED_SHARE: Final = 4  # of a quorum. A page is no larger than the relays of so many motes can afford
 
@@ -97,6 +98,7 @@ class Branch:
         self.page: Page | None = None
         self.heard = b""  # the leader's list of motes, on its way to a gateway
         self._asked = 0  # of its parent, for a gateway
+        self.owed_before: Callable[[Branch], int] = lambda _: 0  # frames, to the waves before that one
         self.is_stopped = False
         self.is_cut_off = False  # a report has been given up
         self._mote = mote
@@ -129,7 +131,7 @@ class Branch:
         self._served_until_s = 0  # while the parent has said that more follows
         self._transfer: Transfer | None = None
 
-    def start(self, owed_frames: int = 0) -> None:
+    def start(self) -> None:
         mote, own, sums = self._mote, self._mote.config.mote, self._own_sums
         sums[MOTES] = 1
         self._own_claim = self._stakes.late.claim(self.wave)
@@ -150,7 +152,7 @@ class Branch:
             self._reports = 1  # its acknowledgement has said as much as the first
         layer.ack_note = note
         self._courier.ways.take_forecast(self.wave.forecast)
-        self.flood.start(self.wave, self._last_peers, owed_frames)
+        self.flood.start(self.wave, self._last_peers, self.owed_before(self))
         self.flood.note_joined(self.parent)
         self.step()
 
@@ -224,9 +226,16 @@ class Branch:
         return self._courier.slack_s()
 
     def owed_frames(self) -> int:
-        """About what it will take to serve the branch."""
-        has_served = self.terms is not None and not (self.is_busy or self.awaits_offer())
-        return 0 if has_served else min(self.motes(), self._mote.page_weight // CARGO_BYTES)
+        """About what it will take to serve the branch, if its page is still to be expected."""
+        mote, terms = self._mote, self.terms
+        if (
+            self.is_over()
+            or self.is_cut_off
+            or mote.now_s() > self.joined_s + _OWED_CROSSINGS * mote.crossing_s
+        ):
+            return 0
+        readings = terms.batches * mote.shape.readings if terms else mote.page_weight // CARGO_BYTES
+        return readings * self._cost_percent() // _READINGS_IN_100_FRAMES
 
     def has_source(self) -> bool:
         """Whether it wants the outcome. All want a list's, or later leaders would list those pages again."""
@@ -670,9 +679,9 @@ class Branch:
         self.step()
 
     def _spare_frames(self) -> int:
-        return max(
-            self._mote.radio.budget.bulk_left() - _KEPT_FRAMES * (2 + self._courier.ways.is_fading) // 2, 0
-        )
+        """Those that this wave may use. Where turns overlap, earlier pages have the first claim."""
+        kept = _KEPT_FRAMES * (2 + self._courier.ways.is_fading) // 2
+        return max(self._mote.radio.budget.bulk_left() - kept - self.owed_before(self), 0)
 
     def affords(self) -> int:
         """The readings of full length that this mote can pass on, as can each large relay below it."""
@@ -696,9 +705,14 @@ class Branch:
         return min(affords, max(by_motes, by_readings))
 
     def _own_affords(self) -> int:
+        most = 2 * self._mote.page_weight // CARGO_BYTES
+        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // self._cost_percent())
+
+    def _cost_percent(self) -> int:
+        """The frames that it takes to serve the children, for each hundred that the page fills."""
         whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
         is_fading = self._courier.ways.slowness > 1  # so fewer trains are shared, and some go twice
-        frames, shared = 1, 0  # for each hundred that the page fills
+        frames, shared = 1, 0
         large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]
         is_apart = sum([one.lacks_percent() for one in large]) <= _APART_PERCENT
         crowd = self._crowd(whole)
@@ -718,6 +732,4 @@ class Branch:
                 frames, shared = frames + tries - shared, 50 if is_fading else _HEARD_PERCENT
             else:
                 frames += part * tries // 100
-        frames += frames // 5 * is_fading
-        most = 2 * self._mote.page_weight // CARGO_BYTES
-        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // frames)
+        return frames + frames // 5 * is_fading

@@ -260,7 +260,7 @@ class PageRounds(Round):
             if wave.turn != self._timetable.turn:
                 self._mote.standstill.wind(self._timetable.due_in_s())
             branch = self._join(wave, sender)
-            branch.start(sum([one.owed_frames() for one in self._branches]))
+            branch.start()
             self._parts.note_version(sender, wave.roster_version)
 
     def _is_doubted(self, caller: int, last: Branch | None) -> bool:
@@ -418,8 +418,12 @@ class PageRounds(Round):
         branch = Branch(
             self._mote, self._courier, self._stakes, self._timetable, wave, parent, peers, self._on_step
         )
+        branch.owed_before = self._owed_before
         self._branches.append(branch)
         return branch
+
+    def _owed_before(self, branch: Branch) -> int:
+        return sum([one.owed_frames() for one in self._branches if one.wave.turn < branch.wave.turn])
 
     def _drop(self, branches: list[Branch]) -> None:
         for branch in branches:
