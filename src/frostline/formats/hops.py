@@ -32,6 +32,7 @@ KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, 
 HELPERS_MAX: Final = 7
 FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
 UNANSWERED: Final = 255  # the link layer's acknowledgement will do
+IF_MISSING: Final = 64  # beside a count of fragments: answer only if some have not come
 DIGEST_BYTES: Final = 4
 FIRST_CAR: Final = 128  # after the frames of csl.py
 CAR_BYTES: Final = FRAME_BYTES - 2

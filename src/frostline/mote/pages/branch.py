@@ -633,7 +633,9 @@ class Branch:
             self._has_rest, self._has_part = self._has_news(), False
             report.has_more = int(self.is_busy or self._has_rest)
         self._is_awaited, self._reported_s = bool(report.has_more), self._mote.now_s()
-        self._transfer = Transfer(self._courier, self.parent, Report, report.pack(), self._on_reported)
+        self._transfer = Transfer(
+            self._courier, self.parent, Report, report.pack(), self._on_reported, is_last=not report.has_more
+        )
         self._transfer.note_waiting(self.motes())
 
     def _fill(self, report: Report) -> None:

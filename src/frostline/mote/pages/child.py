@@ -206,7 +206,9 @@ class Child:
             self._await()
             self._stalls_s = self._mote.now_s() + _STALLED_S
         data, offer.data = offer.data, b""
-        self._transfer = Transfer(self._courier, self.id, Offer, offer.pack(), self._on_end, bulk=data)
+        self._transfer = Transfer(
+            self._courier, self.id, Offer, offer.pack(), self._on_end, bulk=data, is_last=not offer.has_more
+        )
         self._transfer.note_waiting(self.motes())
 
     def serve(

@@ -21,6 +21,7 @@ from frostline.formats.hops import (
     FRAGMENTS_MAX,
     HEAD_BYTES_MAX,
     HELPERS_MAX,
+    IF_MISSING,
     MISSING_BYTES,
     SHARERS_MAX,
     SHORT_BYTES_MAX,
@@ -58,6 +59,9 @@ _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at
 # The round may compute for seconds. So it is told of a frame only once the radio has its next order,
 _ORDER_S: Final = 0.012
 _ANSWER_S: Final = 0.045  # or has sent the answer and has the order after that
+_HUSHED_FRAGMENTS: Final = 4  # a receiver notices even the loss of all of so few, so its silence is an answer
+_HUSHED_S: Final = 20  # for which their sender waits to be told of any that are missing
+_HUSHED_TRIES: Final = 155  # in hundredths. Where calls take more, silence says too little
 _LONG_FRAGMENTS: Final = 5  # which cost more to send another way than to ask after
 _LONG_TRIES: Final = 4  # of a link that takes those and does not answer. The link layer makes six of each
 _BARE_TRIES: Final = 6  # of a link that does not, for each that an answer has lately taken
@@ -180,6 +184,11 @@ class Courier:
             self.usual_tries + (100 * tries - self.usual_tries) // memory, _USUAL_TRIES_MAX
         )
 
+    def is_calm(self) -> bool:
+        """Whether a neighbour that has acknowledged a call will get an answer through."""
+        is_steady = self.ways.slowness == 1 and not self.ways.is_sparse and self.usual_tries < _HUSHED_TRIES
+        return self.radio.layer.acknowledges and is_steady
+
     def hasty_tries(self) -> int:
         return _HASTY_TRIES * (1 + self.ways.is_foggy)
 
@@ -266,6 +275,8 @@ class Courier:
 
     def _take_message(self, sender: int, hop: Hop) -> None:
         radio, origin, target, count, rest = self.radio, hop.way[0], hop.way[-1], hop.body[0], hop.body[1:]
+        is_hushed = IF_MISSING < count <= IF_MISSING + FRAGMENTS_MAX
+        count -= IF_MISSING * is_hushed
         is_long, is_plain = 0 < count <= FRAGMENTS_MAX, count == UNANSWERED and len(hop.way) == 2
         digest = rest[:DIGEST_BYTES] if is_long or is_plain else hops.digest_of(radio.layer.mesh_key, rest)
         message, missing = rest, 0
@@ -276,7 +287,7 @@ class Courier:
             return
         elif is_long:
             message, missing = self._assemble(sender, count, rest, target == radio.mote)
-        if count != UNANSWERED:
+        if count != UNANSWERED and (missing or not is_hushed):
             answer = digest + (missing.to_bytes(MISSING_BYTES, "little") if missing else b"")
             parcel = self.parcel_of(Hop(Missing, [radio.mote, sender], 0, answer))
             parcel.wants_reply, parcel.tries = missing > 0, self.hasty_tries() * self.ways.is_fading
@@ -371,6 +382,7 @@ class Transfer:
 
     One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
     What arrives is `message` and then `bulk`. `period_s` and `tries` are a `Parcel`'s.
+    If it `is_last`, nothing waits for its end, so its last few fragments need no answer unless some are lost.
     A helper gives the frame that the message `came_by`.
     """
 
@@ -386,6 +398,7 @@ class Transfer:
         period_s: float = 0.0,
         tries: int = 0,
         came_by: Hop | None = None,
+        is_last: bool = False,
     ) -> None:
         layer = courier.radio.layer
         self.to = to
@@ -398,6 +411,7 @@ class Transfer:
         self._on_end = on_end
         self.is_brief = is_brief
         self._effort = period_s, tries
+        self._is_last, self._is_hushed = is_last, False
         self._has_link_acks = layer.acknowledges
         self._before = came_by.way[: came_by.at + 1] if came_by else []  # the origin, and the last helper
         self._origin = [
@@ -470,6 +484,7 @@ class Transfer:
 
     def take_answer(self, sender: int, missing: int) -> None:
         missing &= (1 << self.count) - 1
+        self._is_hushed = False
         if not self._has_link_acks:
             self._courier.note_tries(self._unanswered, 4)
             self._unanswered, self._tries = 1, 0
@@ -502,7 +517,10 @@ class Transfer:
                 courier.timers.after(_PAUSE_MAX_S, self._look)
                 return
         way = self._origin + [courier.radio.mote, self.hop] + [self.to] * (self.hop != self.to)
-        body = bytes((self.count if self._is_answered else UNANSWERED,)) + self._opening
+        is_few = self._is_last and self.hop == self.to and 0 < len(cars) <= _HUSHED_FRAGMENTS
+        self._is_hushed = is_few and courier.is_calm()
+        count = self.count + IF_MISSING * self._is_hushed if self._is_answered else UNANSWERED
+        body = bytes((count,)) + self._opening
         self._parcel = parcel = courier.parcel_of(Hop(self.kind, way, len(self._origin), body, self.helpers))
         if self._has_link_acks:
             parcel.cars, parcel.wants_reply, parcel.on_end = cars, self._is_answered, self._on_called
@@ -534,7 +552,9 @@ class Transfer:
             self.ack_note = parcel.ack_note
             if parcel.misses < _HASTY_TRIES:
                 self._courier.note_tries(1 + parcel.misses, 4)
-            if self._is_answered:
+            if self._is_hushed:
+                wait_s = float(_HUSHED_S)
+            elif self._is_answered:
                 wait_s = self._courier.rounds() * _REPLY_S / 2 if parcel.tries else float(_REPLY_S)
         self._courier.timers.after(wait_s, self._look)
 
@@ -547,7 +567,8 @@ class Transfer:
             most = max(most, _LONG_TRIES) if has_left and self.count >= _LONG_FRAGMENTS else most
         else:
             most = _BARE_TRIES * self._courier.usual_tries // 100
-        is_done = self.hop >= 0 and not self._is_answered and (has_left or not self._has_link_acks)
+        needs_answer = self._is_answered and not self._is_hushed
+        is_done = self.hop >= 0 and not needs_answer and (has_left or not self._has_link_acks)
         if self._has_arrived or is_done:
             self._courier.note_way(self.to, self.hop)
             self._end(True)
