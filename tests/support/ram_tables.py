@@ -13,7 +13,7 @@ from frostline.formats.csl import MESSAGES_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import NONCE_BYTES
-from frostline.formats.waves import SUMS, TWINS_MAX, Offer
+from frostline.formats.waves import SUMS, TWINS_MAX
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link import budget
@@ -73,8 +73,10 @@ _COUNTED_ELSEWHERE = {
     *("Peers.table", "Outbox.queues", "Queue.parcels", "Parcel.cars", "Agenda.steps"),
     # Constants
     *("Mote._handlers", "Store._streams"),
-    # What follows from a page's terms and batches
-    *("Page._symbol_bytes", "Page._part_bytes", "Page._receipts", "Transfer._tail", "Parcel.cars"),
+    # The bytes of messages, which `held_by_waves` weighs. Their fragments are made one at a time.
+    *("Transfer.data", "_Cars._data"),
+    # What follows from a page's terms
+    *("Page._symbol_bytes", "Page._part_bytes"),
     # What the host takes after each call
     *("Mote.outbox", "Mote.notices"),
 }
@@ -204,8 +206,8 @@ def held_by_waves(mote: Mote) -> int:
         held += [*page.batches, *page._early.values(), *page._pieces.values()] if page else []
     held += [car for _, _, cars in carrier._arriving for car in cars.values()]
     held += [message for _, _, message in carrier._undelivered]
-    held += [one._tail for one in carrier.transfers if one.count and (one.helpers or one.kind is not Offer)]
-    return max(mote.rounds.held_bytes(), sum(map(len, held)))
+    held += [one.data for one in carrier.transfers if one.count]
+    return max(mote.rounds.held_bytes(), sum({id(one): len(one) for one in held}.values()))
 
 
 def assert_within_caps(mote: Mote) -> None:
@@ -379,3 +381,17 @@ def _containers(mote: Mote) -> list[tuple[list[str], Any]]:
 def _is_container(value: object) -> bool:
     is_long = isinstance(value, bytes) and len(value) > FRAME_BYTES
     return is_long or isinstance(value, dict | list | set | deque | bytearray)
+
+
+def long_buffers(mote: Mote) -> int:
+    """The bytes of every string of a reading's length or more that can be reached from the mote's round."""
+    found, things = {}, [mote.rounds]
+    while things:
+        if id(thing := things.pop()) in found:
+            continue
+        found[id(thing)] = thing
+        if isinstance(thing, dict | list | set | deque | tuple):
+            things += thing.values() if isinstance(thing, dict) else thing
+        elif type(thing).__module__.startswith(("frostline.mote.pages", "frostline.mote.link")):
+            things += getattr(thing, "__dict__", {}).values()
+    return sum(len(one) for one in found.values() if isinstance(one, bytes | bytearray) and len(one) >= 64)

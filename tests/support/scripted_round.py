@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from frostline.coding.primitives import crc32
 from frostline.formats import hops, waves
 from frostline.formats.batch import BatchName, pack_batch
 from frostline.formats.cargo import reading_in
@@ -11,7 +12,7 @@ from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.reading import sign_reading
 from frostline.formats.waves import CERTAIN, Forecast, Offer, Outcome, Report, Terms, Wave
 from frostline.mote import thin_bound
-from frostline.mote.pages.courier import _cars_of
+from frostline.mote.pages.cars import cars_of
 from frostline.mote.pages.marks import Marks
 from tests.support.mote_host import PAYLOAD, MoteHost
 from tests.support.small_mesh import MOTES, SURVEY
@@ -48,7 +49,7 @@ def frames_of(key: bytes, way: list[int], kind: type, raw: bytes) -> list[bytes]
     at = len(way) - 2
     if len(raw) <= hops.SHORT_BYTES_MAX:
         return [hops.Hop(kind, way, at, b"\0" + raw).pack(key)]
-    cars = _cars_of(raw, hops.FRAGMENT_BYTES, -1)
+    cars = cars_of(raw, 0, hops.FRAGMENT_BYTES, crc32(raw) & 0xFF, -1)
     opening = hops.Hop(kind, way, at, bytes([len(cars)]) + hops.digest_of(key, raw) + cars[0][1:2])
     return [hop.pack(key) for hop in (*(hops.Hop(hops.Fragment, way, at, car) for car in cars), opening)]
 

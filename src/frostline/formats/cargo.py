@@ -44,6 +44,8 @@ def usual_weight(record_bytes: int) -> int:
 
 
 def weight_of(cargo: list[bytes]) -> int:
+    if min(map(len, cargo), default=_WEIGHT_MIN) >= _WEIGHT_MIN:  # as is usual, and far fewer bytecodes
+        return sum(map(len, cargo))
     return sum([max(len(one), _WEIGHT_MIN) for one in cargo])
 
 

@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from frostline.coding.primitives import crc32
 from frostline.drone.runs import MoteLog
 from frostline.formats import hops
 from frostline.formats.cargo import CARGO_BYTES, first_within
@@ -15,7 +16,8 @@ from frostline.formats.survey import FRAMES_PER_HOUR
 from frostline.formats.waves import SUMS, Links, Offer, Outcome, Report, Wave
 from frostline.mote.events import RoundDecided
 from frostline.mote.pages import branch, child
-from frostline.mote.pages.courier import AWAKE_S, _cars_of
+from frostline.mote.pages.cars import cars_of
+from frostline.mote.pages.courier import AWAKE_S
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import number_of
 from frostline.sim.faults import Destroy
@@ -105,7 +107,7 @@ def test_a_helper_keeps_the_last_of_its_frames_for_itself(host, spent, helps):
     host.hear(CHILD, Hello(0, 0, ()))
     for _ in range(spent):
         host.mote.radio.budget.charge()
-    cars = _cars_of(raw, hops.FRAGMENT_BYTES, -1)
+    cars = cars_of(raw, 0, hops.FRAGMENT_BYTES, crc32(raw) & 0xFF, -1)
     opening = hops.Hop(Offer, way, 0, bytes([len(cars)]) + hops.digest_of(key, raw) + cars[0][1:2])
     for hop in *(hops.Hop(hops.Fragment, way, 0, car) for car in cars), opening:
         host.call("receive_frame", PARENT, hop.pack(key))

@@ -75,7 +75,7 @@ class LinkLayer:
         """Whether it would take a train for several neighbours just now."""
         return False
 
-    def share(self, cars: list[bytes], motes: list[int]) -> None:
+    def share(self, cars: Sequence[bytes], motes: list[int]) -> None:
         """Send them once for all those neighbours. They arrive with the next parcel for each."""
 
     def note_bytes(self, count: int) -> None:

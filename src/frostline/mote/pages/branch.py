@@ -284,7 +284,8 @@ class Branch:
         """What it keeps only for those who come late."""
         if self.page and not self.awaits_offer() and (self.is_over() or self.wave.depth):
             has_served = all(
-                not one.takes_batches or one.batches == self.page.terms.batches for one in self._children
+                not one.takes_batches or one.batches_had() == self.page.terms.batches
+                for one in self._children
             )
             if has_served:
                 self.page.release()
@@ -499,7 +500,9 @@ class Branch:
         mote, page, own, now_s = self._mote, self.page, self._mote.config.mote, self._mote.now_s()
         if page and self._wants_piece and page.has_piece(own):
             self._wants_piece = False
-            self._stakes.take_piece(page, page.take_piece(own), self._as_joined if self._echo else None)
+            self._stakes.take_piece(
+                page, page.take_piece(own, self._is_source), self._as_joined if self._echo else None
+            )
             if vote := self._vote():
                 self.marks.add(own, vote)
         if 0 < self._served_until_s <= now_s:  # an offer is lost
@@ -535,10 +538,18 @@ class Branch:
         if page and page.terms.has_list and (page.batches or now_s >= self._served_until_s):
             for child in self._children:
                 child.serve_list(page.terms, self._echo, self._stakes.late.list_of(page.name), due_in_s)
-        ahead = self._share_batches(page, now_s) if page and page.batches else []
+        ahead, shared = self._share_batches(page, now_s) if page and page.batches else ([], b"")
         for child in self._children if self.terms or outcome else []:
-            if child not in ahead and (child.takes_batches or now_s >= self._served_until_s):
-                child.serve(self.terms, self._echo, page, outcome, due_in_s, self.heard)
+            if child not in ahead and (child.takes_batches or self._may_make_pieces(child, now_s)):
+                child.serve(self.terms, self._echo, page, outcome, due_in_s, self.heard, shared)
+
+    def _may_make_pieces(self, child: Child, now_s: int) -> bool:
+        """Once all the data has come. Without RAM for a piece, it waits for a sibling's offer to end."""
+        if now_s < self._served_until_s:
+            return False
+        if not (self.page and child.wants and any(one.holds_ram() for one in self._children)):
+            return True
+        return self._courier.free_bytes() >= self.page.piece_bytes
 
     def _shared_percent(self) -> int:
         if not self._courier.shares():
@@ -563,8 +574,8 @@ class Branch:
     def _missed_percent(self, child: Child) -> int:
         return 100 - int(100 * self._mote.radio.neighbours[child.id].prr_min) + _ASKING_PERCENT
 
-    def _share_batches(self, page: Page, now_s: int) -> list[Child]:
-        """Large children are kept in step, so that one train serves all. Return those that must wait.
+    def _share_batches(self, page: Page, now_s: int) -> tuple[list[Child], bytes]:
+        """Keep large children in step, so that one train serves all. Return those that wait, and its data.
 
         A fork that is still being served, or a child that is passing a batch on, would miss a fifth of them.
         So they wait for the whole page, but only near the owner, since each such wait is half a minute.
@@ -588,14 +599,14 @@ class Branch:
             child.shares = is_fork
         is_sharing = self._mote.radio.layer.shares_bursts and (is_fork or self._has_more_offers > 1)
         if is_sharing and self._served_until_s and self._courier.ways.slowness == 1:
-            return large
+            return large, b""
         if not is_shared:
-            return []
+            return [], b""
         had = min([one.batches_had() for one in large])
         due = [one for one in large if one.batches_had() == one.batches == had]
-        if len(due) > 1 and (batches := due[0].next_batches(page)):
-            self._courier.share(b"".join(batches), [one.id for one in due])
-        return [one for one in large if one not in due]
+        if batches := due[0].next_batches(page) if len(due) > 1 else b"":
+            self._courier.share(batches, [one.id for one in due])
+        return [one for one in large if one not in due], batches
 
     # Reporting
 

@@ -182,8 +182,10 @@ class Child:
             self._echoes.extend(bytes(number - 1 - len(self._echoes)))
             self._echoes.append(min(self.reports, _ECHOES_MAX))
 
-    def next_batches(self, page: Page) -> list[bytes]:
-        return page.batches[self.batches : self.batches + _DATA_BYTES_MAX // len(page.batches[0])]
+    def next_batches(self, page: Page) -> bytes:
+        """As many as there is room for. A single one is the page's own bytes, and not a copy."""
+        batches = page.batches[self.batches : self.batches + max(self._room() // len(page.batches[0]), 1)]
+        return batches[0] if len(batches) == 1 else b"".join(batches)
 
     def serve_list(self, terms: Terms, echo: int, listed: bytes, due_in_s: int) -> None:
         """Send the round's list, if it lacks that. It goes before any of the page."""
@@ -200,14 +202,21 @@ class Child:
         offer.due_in_s = due_in_s
         return offer
 
-    def _send(self, offer: Offer, awaits_report: bool) -> None:
+    def _send(self, offer: Offer, awaits_report: bool, is_batch: bool = False) -> None:
         self._offers += 1
         if awaits_report:
             self._await()
             self._stalls_s = self._mote.now_s() + _STALLED_S
         data, offer.data = offer.data, b""
         self._transfer = Transfer(
-            self._courier, self.id, Offer, offer.pack(), self._on_end, bulk=data, is_last=not offer.has_more
+            self._courier,
+            self.id,
+            Offer,
+            offer.pack(),
+            self._on_end,
+            bulk=data,
+            is_last=not offer.has_more,
+            is_of_the_page=is_batch,
         )
         self._transfer.note_waiting(self.motes())
 
@@ -219,20 +228,25 @@ class Child:
         outcome: Outcome | None,
         due_in_s: int,
         heard: bytes,
+        shared: bytes,
     ) -> None:
-        """Send what is next, if anything is. `echo` is what the parent's own offer had."""
+        """Send what is next, if anything is. `echo` is what the parent's own offer had.
+
+        `shared` is the batches of the train that the child is to share, if it is.
+        """
         if self._transfer or not self.is_ready:
             return
         if terms and (self._has_list or not terms.has_list):
             offer = self._next_offer(terms, echo, due_in_s)
             if page and page.batches and self.takes_batches:
-                self._fill_with_batches(offer, page)
+                self._fill_with_batches(offer, page, shared)
             elif page and self.wants:
                 self._fill_with_pieces(offer, page)
             if self.gateway and not offer.data and self._heard != heard and len(heard) <= _DATA_BYTES_MAX:
                 offer.is_heard, offer.data, self._heard = 1, heard, heard
             if offer.data or not self._offers:
-                self._send(offer, bool(offer.data) and not offer.is_heard)
+                is_batch = page is not None and any(offer.data is one for one in page.batches)
+                self._send(offer, bool(offer.data) and not offer.is_heard, is_batch)
                 return
         if outcome and not self._knows_outcome and (self.has_source or self._has_heir(terms)):
             self._knows_outcome = True
@@ -254,30 +268,34 @@ class Child:
         """The first, whose wave will tell the outcome to all."""
         return terms is not None and any(one % PLACES_MAX in terms.heirs[:1] for one in self.candidates)
 
-    def _fill_with_batches(self, offer: Offer, page: Page) -> None:
-        batches = self.next_batches(page)
-        offer.batch, offer.data = self.batches + 1, b"".join(batches)
-        if self.kept and batches and self.id not in self._courier.sharers:
+    def _fill_with_batches(self, offer: Offer, page: Page, shared: bytes) -> None:
+        is_sharer = bool(shared) and self.id in self._courier.sharers
+        data = shared if is_sharer else self.next_batches(page)
+        count = -(-len(data) // len(page.batches[0]))
+        offer.batch, offer.data = self.batches + 1, data
+        if self.kept and data and not is_sharer and len(data) <= self._room():
+            batches = page.batches[self.batches : self.batches + count]
             shorter = abridged(self._mote.config.mesh_key, batches, self.kept)
-            if len(shorter) < len(offer.data):
+            if len(shorter) < len(data):
                 offer.data, offer.is_abridged = shorter, 1
-        self.batches += len(batches)
+        self.batches += count
         self.wants = []
         offer.has_more = (1 + self.shares) * (self.batches < page.terms.batches)
 
     def _fill_with_pieces(self, offer: Offer, page: Page) -> None:
-        pieces: list[bytes] = []
-        room, left = _DATA_BYTES_MAX, []
-        for mote in self.wants:
-            if not page.has_piece(mote):
-                left.append(mote)
-            elif pieces and page.piece_bytes(mote) > room:
-                left.append(mote)
-                offer.has_more = 1
-            else:
-                pieces.append(page.take_piece(mote))
-                room -= len(pieces[-1])
-        offer.data, self.wants, self.kept = b"".join(pieces), left, [] if pieces else self.kept
+        ready = [mote for mote in self.wants if page.has_piece(mote)]
+        if pieces := page.pieces_within(ready, self._room()):
+            served = ready[: len(pieces)]
+            self.wants, self.kept = [mote for mote in self.wants if mote not in served], []
+            offer.data, offer.has_more = b"".join(pieces), int(len(pieces) < len(ready))
+
+    def _room(self) -> int:
+        """For the data of its next offer. It leaves a third of the free RAM, in case this child is silent."""
+        return min(2 * self._courier.free_bytes() // 3, _DATA_BYTES_MAX)
+
+    def holds_ram(self) -> bool:
+        """Whether a message to it has bytes of its own, which will be free when that has arrived."""
+        return self._transfer is not None and self._transfer.count > 0 and not self._transfer.is_of_the_page
 
     def _on_end(self, has_arrived: bool) -> None:
         self._transfer = None

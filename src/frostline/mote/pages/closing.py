@@ -227,6 +227,7 @@ class Closing:
         terms.ids, terms.gaps = layout
         terms.plan, terms.before = plan.number, before
         terms.max_age_hours = min(-(-max([0] + [age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
+        branch.cargo = []
         return terms, self._pack(terms, cargo)
 
     def _list_for(self, claim: bytes) -> Listing | None:
@@ -392,16 +393,20 @@ class Closing:
         return forecast
 
     def _pack(self, terms: Terms, cargo: list[bytes]) -> list[bytes]:
-        """All but the last are padded to one length, so that the terms need only two."""
+        """All but the last are padded to one length, so that the terms need only two.
+
+        It empties `cargo` as it goes, since the RAM has no room for a page twice.
+        """
         key, shape = self._mote.config.mesh_key, self._mote.shape
         batches: list[bytes] = []
-        at = 0
         for count in self._filled(cargo) or [0]:
             name = BatchName.unpack(self._branch.wave.name + bytes((len(batches), terms.max_age_hours)))
-            readings, at = [reading_in(one) for one in cargo[at : at + count]], at + count
+            readings = [reading_in(cargo.pop(0)) for _ in range(count)]
             batches.append(pack_batch(key, name, readings, shape.coefficient_bytes))
         longest = max([len(batch) for batch in batches])
         terms.batches = len(batches)
         terms.symbol_bytes = longest // shape.generation_size
         terms.last_symbol_bytes = len(batches[-1]) // shape.generation_size
-        return [batch + bytes(longest - len(batch)) for batch in batches[:-1]] + batches[-1:]
+        for number in range(len(batches) - 1):
+            batches[number] += bytes(longest - len(batches[number]))
+        return batches

@@ -7,7 +7,7 @@ If many motes wait and no helper will do, it searches for a longer way (search.p
 A message may arrive twice, out of order or never, and the round allows for each.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Final
 
 from frostline.coding.primitives import Random, crc32
@@ -33,6 +33,7 @@ from frostline.formats.hops import (
 from frostline.formats.limits import FRAME_BYTES
 from frostline.formats.waves import Report, Seek
 from frostline.mote.link.mac import Parcel
+from frostline.mote.pages.cars import cars_of
 from frostline.mote.pages.search import Search
 from frostline.mote.pages.ways import Ways
 
@@ -84,15 +85,6 @@ _HASTY_PAUSE_MAX_S: Final = 18
 _PATIENT_PASSES: Final = 4  # in one of so many the link has them all, in case the neighbour has dozed off
 
 
-def _cars_of(tail: bytes, size: int, missing: int) -> list[bytes]:
-    tag = crc32(tail) & 0xFF
-    return [
-        bytes((FIRST_CAR + number, tag)) + tail[at : at + size]
-        for number, at in enumerate(range(0, len(tail), size))
-        if missing >> number & 1
-    ]
-
-
 class Courier:
     """`deliver` is given the origin, the kind and the bytes of each message that arrives."""
 
@@ -106,6 +98,7 @@ class Courier:
         self.search = Search(radio, timers, self.ways)
         self.wave_for: Callable[[int], bytes] = lambda _: b""  # that in which a mote is an awaited child
         self.is_served_by: Callable[[int], bool] = lambda _: False  # that mote, which has more to offer
+        self.free_bytes: Callable[[], int] = lambda: 0  # of RAM, for messages that the mote is to send
         self.sharers: list[int] = []  # of the last shared train, until their transfers have begun
         self._detours: dict[int, tuple[int, int]] = {}  # by target: until when that helper is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
@@ -127,10 +120,8 @@ class Courier:
         """Send it once for all of them, if the link layer can. A `Transfer` of it to each must follow."""
         layer = self.radio.layer
         motes = [mote for mote in motes if not self.helper_for(mote)]
-        cars = (
-            _cars_of(bulk, CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES, -1) if len(motes) > 1 else []
-        )
-        if not 0 < len(cars) <= self.radio.budget.bulk_left():
+        cars = cars_of(bulk, 0, CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES, crc32(bulk) & 0xFF, -1)
+        if len(motes) < 2 or not 0 < len(cars) <= self.radio.budget.bulk_left():
             return
         if layer.can_share():
             layer.share(cars, motes)
@@ -145,14 +136,16 @@ class Courier:
         return self.radio.layer.shares_bursts or self.radio.layer.overhears
 
     def held_bytes(self) -> int:
-        """The mote's own offers could be made again as they go."""
-        held = 0
+        """Of all that is arriving or being sent. Transfers of the same bytes share them."""
+        held, last = 0, b""
         for _, _, cars in self._arriving:
             held += len(cars) * FRAME_BYTES
         for _, _, message in self._undelivered:
             held += len(message)
         for transfer in self.transfers:
-            held += (transfer.count + 1) * FRAME_BYTES if transfer.helpers or transfer.kind is Report else 0
+            if transfer.count and not (transfer.is_of_the_page or transfer.data is last):
+                held, last = held + len(transfer.data), transfer.data
+            held += FRAME_BYTES if transfer.count or transfer.helpers or transfer.kind is Report else 0
         return held
 
     def release(self) -> bool:
@@ -383,6 +376,7 @@ class Transfer:
     One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
     What arrives is `message` and then `bulk`. `period_s` and `tries` are a `Parcel`'s.
     If it `is_last`, nothing waits for its end, so its last few fragments need no answer unless some are lost.
+    A bulk that `is_of_the_page` is one of its batches, which takes no more RAM.
     A helper gives the frame that the message `came_by`.
     """
 
@@ -399,6 +393,7 @@ class Transfer:
         tries: int = 0,
         came_by: Hop | None = None,
         is_last: bool = False,
+        is_of_the_page: bool = False,
     ) -> None:
         layer = courier.radio.layer
         self.to = to
@@ -417,21 +412,23 @@ class Transfer:
         self._origin = [
             one for one in self._before[:1] if one != courier.radio.mote
         ]  # unless it is this mote
-        head = len(message)
-        message += bulk
+        has_head = bool(bulk) and len(message) <= HEAD_BYTES_MAX  # so the bulk need not be copied
         if is_shared := to in courier.sharers:
             courier.sharers.remove(to)
-            is_shared = bool(bulk) and head <= HEAD_BYTES_MAX
+            is_shared = has_head
+        head, message = message if has_head else b"", message + bulk
+        self.data = bulk if has_head else message  # that its fragments are cut from
+        self.is_of_the_page = has_head and is_of_the_page
         is_long = is_shared or len(message) > SHORT_BYTES_MAX
         self._is_answered = is_long or not (layer.acknowledges or (is_brief and not on_end))
         self.digest = hops.digest_of(layer.mesh_key, message) if self._is_answered or not is_brief else b""
         if is_long:
             self._size = size = CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES
-            if not is_shared:
-                head = len(message) % size if len(message) % size <= HEAD_BYTES_MAX else 0  # it saves a frame
-            self._tail = tail = message[head:]
-            self.count = -(-len(tail) // size)
-            message = self.digest + bytes((crc32(tail) & 0xFF,)) + message[:head]
+            odd = len(self.data) % size  # bytes, which save a frame if they fit the call
+            self._start = start = odd * (not is_shared and len(head) + odd <= HEAD_BYTES_MAX)
+            self._tag = crc32(self.data) & 0xFF
+            self.count = -((start - len(self.data)) // size)
+            message = self.digest + bytes((self._tag,)) + head + self.data[:start]
         self._opening = message
         self._sharers = is_shared * (len(courier.transfers) + len(courier.sharers))  # at most
         self._hops = [to]  # the neighbours that have yet to be tried in this pass
@@ -508,11 +505,12 @@ class Transfer:
 
     def _try(self, with_fragments: bool) -> None:
         """Fragments go only if all of them can be paid for."""
-        courier, cars = self._courier, []
+        courier = self._courier
+        cars: Sequence[bytes] = ()
         self._end_try()
         self._has_sent_fragments = with_fragments
         if with_fragments and self.count:
-            cars = _cars_of(self._tail, self._size, self._missing)
+            cars = cars_of(self.data, self._start, self._size, self._tag, self._missing)
             if len(cars) > courier.radio.budget.bulk_left():
                 courier.timers.after(_PAUSE_MAX_S, self._look)
                 return

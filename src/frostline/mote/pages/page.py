@@ -73,12 +73,11 @@ class Page:
         self._part_bytes = [
             self.plan.coding.sums * self.plan.coding.width_of(one) for one in self._symbol_bytes
         ]
-        self._receipts_start = _HEAD_BYTES + sum(self._part_bytes)
+        self.piece_bytes = _HEAD_BYTES + sum(self._part_bytes)  # before its receipts
         # So many pieces are as long as the batches.
-        self.pieces_max = shape.generation_size * sum(self._symbol_bytes) // self._receipts_start
+        self.pieces_max = shape.generation_size * sum(self._symbol_bytes) // self.piece_bytes
         self._early: dict[int, bytes] = {}  # batches that have overtaken another
         self._pieces: dict[int, bytes] = {}
-        self._receipts: dict[int, bytes] = {}  # by source, from the batches
 
     @property
     def is_whole(self) -> bool:
@@ -99,19 +98,13 @@ class Page:
                 self.held_bytes += size
             first, data = first + 1, data[size:]
         while len(self.batches) in self._early:
-            self._add_batch(self._early.pop(len(self.batches)))
-
-    def _add_batch(self, batch: bytes) -> None:
-        for body in bodies_of(batch):
-            source = source_of(body)
-            self._receipts[source] = self._receipts.get(source, b"") + self.receipt_of(body)
-        self.batches.append(batch)
+            self.batches.append(self._early.pop(len(self.batches)))
 
     def add_pieces(self, data: bytes) -> None:
         at = 0
         while at + _HEAD_BYTES < len(data):
             count, longer = _count_in(data, at)
-            end = at + longer + self._receipts_start + RECEIPT_BYTES * count
+            end = at + longer + self.piece_bytes + RECEIPT_BYTES * count
             if end > len(data):
                 raise Malformed("a piece ends early")
             mote = data[at] << 8 | data[at + 1]
@@ -120,8 +113,7 @@ class Page:
             at = end
 
     def release(self) -> None:
-        self.batches, self._pieces, self._receipts, self.held_bytes = [], {}, {}, 0
-        self._early = {}
+        self.batches, self._early, self._pieces, self.held_bytes = [], {}, {}, 0
 
     def has_share(self, mote: int) -> bool:
         return mote < self.terms.ids and place_of(mote, self._config.stripes, self.terms.gaps) >= 0
@@ -129,19 +121,35 @@ class Page:
     def has_piece(self, mote: int) -> bool:
         return self.is_whole or mote in self._pieces
 
-    def piece_bytes(self, mote: int) -> int:
-        return len(self._pieces.get(mote, b"")) or self._receipts_start + len(self._receipts_for(mote))
+    def take_piece(self, mote: int, is_source: bool = True) -> bytes:
+        """Of a mote that it `has_piece` for. Only a source's piece takes a search for its readings."""
+        return self._pieces.get(mote) or self._make_piece(mote, self._receipts_of([mote] * is_source))
 
-    def take_piece(self, mote: int) -> bytes:
-        return self._pieces.get(mote) or self._make_piece(mote)
+    def pieces_within(self, motes: list[int], room: int) -> list[bytes]:
+        """The pieces of the first of those motes, as many as fit in so many bytes, but one at least."""
+        motes = motes[: max(room // self.piece_bytes, 1)]
+        receipts = self._receipts_of([one for one in motes if one not in self._pieces])
+        pieces: list[bytes] = []
+        for mote in motes:
+            piece = self._pieces.get(mote) or self._make_piece(mote, receipts)
+            room -= len(piece)
+            if pieces and room < 0:
+                break
+            pieces.append(piece)
+        return pieces
 
-    def _receipts_for(self, mote: int) -> bytes:
-        return self._receipts.get(mote, b"")[
-            : receipts_max(self._receipts_start - _HEAD_BYTES) * RECEIPT_BYTES
-        ]
+    def _receipts_of(self, motes: list[int]) -> dict[int, bytes]:
+        """By source. They are made afresh for each offer, since a page's would take an eighth more RAM."""
+        receipts = dict.fromkeys(motes, b"")
+        for batch in self.batches if motes else []:
+            for body in bodies_of(batch):
+                if (source := source_of(body)) in receipts:
+                    receipts[source] += self.receipt_of(body)
+        return receipts
 
-    def _make_piece(self, mote: int) -> bytes:
-        receipts = self._receipts_for(mote)
+    def _make_piece(self, mote: int, by_source: dict[int, bytes]) -> bytes:
+        most = receipts_max(self.piece_bytes - _HEAD_BYTES)
+        receipts = by_source.get(mote, b"")[: most * RECEIPT_BYTES]
         sums = self._sums_for(mote) if self.has_share(mote) else bytes(sum(self._part_bytes))
         return mote.to_bytes(2, "big") + pack_integers([len(receipts) // RECEIPT_BYTES]) + sums + receipts
 
@@ -168,7 +176,7 @@ class Page:
         return mac(self._config.mesh_key, b"receipt", self.name + reading[:BODY_BYTES], RECEIPT_BYTES)
 
     def receipts_in(self, piece: bytes) -> list[bytes]:
-        start = self._receipts_start + _count_in(piece, 0)[1]
+        start = self.piece_bytes + _count_in(piece, 0)[1]
         return [piece[at : at + RECEIPT_BYTES] for at in range(start, len(piece), RECEIPT_BYTES)]
 
     def shares_in(self, piece: bytes) -> list[bytes]:

@@ -84,7 +84,7 @@ class PageRounds(Round):
         self._hinted: tuple[int, ...] = ()
         mote.radio.layer.ack_note = 1  # in no wave
         self._courier.wave_for, self._courier.is_served_by = self._wave_for, self._is_served_by
-        mote.radio.layer.train_room = self._train_room
+        mote.radio.layer.train_room, self._courier.free_bytes = self._train_room, self._free_bytes
 
     @staticmethod
     def period_s(config: MoteConfig, shape: BatchShape) -> int:
@@ -211,8 +211,11 @@ class PageRounds(Round):
             return frames
         return min(frames, (HELD_BYTES_MAX - self.held_bytes()) // FRAME_BYTES)
 
+    def _free_bytes(self) -> int:
+        return HELD_BYTES_MAX - ARRIVING_BYTES_MIN - self.held_bytes()
+
     def _excess_bytes(self) -> int:
-        return max(self.held_bytes() + ARRIVING_BYTES_MIN - HELD_BYTES_MAX, 0)
+        return max(-self._free_bytes(), 0)
 
     def _make_room(self) -> None:
         """A closed page comes before cargo, since all have paid for it."""
@@ -227,7 +230,8 @@ class PageRounds(Round):
             self._drop([one for one in self._branches[:-1] if one.is_over() and self._excess_bytes()])
             while self._excess_bytes() and self._courier.release():
                 pass
-            while self._branches and self._excess_bytes():
+            # The other half of the reserve is for a piece that the mote has sent without room.
+            while self._branches and self._excess_bytes() > ARRIVING_BYTES_MIN // 2:
                 self._drop(self._branches[:1])
 
     def _take_wave(self, sender: int, wave: Wave, has_answered: bool = False) -> None:

@@ -5,6 +5,7 @@ then samples twice for one, which is an exchange of its own. A call that is not 
 a later sample, since loss comes in bursts.
 """
 
+from collections.abc import Sequence
 from math import inf
 from typing import Final
 
@@ -74,7 +75,7 @@ class Caller:
         self.shared: SendTrain | None = None
         self._keep_alive = keep_alive
 
-    def share(self, cars: list[bytes], motes: list[int]) -> None:
+    def share(self, cars: Sequence[bytes], motes: list[int]) -> None:
         station = self.station
         known = station.peers.table
         motes = [mote for mote in motes if mote in known]

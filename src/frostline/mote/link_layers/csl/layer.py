@@ -165,7 +165,7 @@ class Csl(LinkLayer):
     def can_share(self) -> bool:
         return not (self._caller.shared and self._caller.shared.motes)
 
-    def share(self, cars: list[bytes], motes: list[int]) -> None:
+    def share(self, cars: Sequence[bytes], motes: list[int]) -> None:
         self._caller.share(cars, motes)
         self._has_news = True
 

@@ -1,0 +1,42 @@
+"""The fragments of a long message, each made only when the link layer asks for it.
+
+A message that waits for its neighbour therefore takes no RAM beyond its own bytes, and a batch that is being
+passed on takes none beyond the page's.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Any, cast
+
+from frostline.formats.hops import FIRST_CAR
+
+
+class _Cars:
+    """Fragment n is the `size` bytes of `data` from `start` + n × `size`. It has those of these `numbers`."""
+
+    def __init__(self, data: bytes, start: int, size: int, tag: int, numbers: bytes) -> None:
+        self._data = data
+        self._start = start
+        self._size = size
+        self._tag = tag
+        self._numbers = numbers
+
+    def __len__(self) -> int:
+        return len(self._numbers)
+
+    def __iter__(self) -> Iterator[bytes]:
+        return map(self._car, self._numbers)
+
+    def __getitem__(self, place: Any) -> Any:
+        if isinstance(place, int):
+            return self._car(self._numbers[place])
+        return _Cars(self._data, self._start, self._size, self._tag, self._numbers[place])
+
+    def _car(self, number: int) -> bytes:
+        at = self._start + number * self._size
+        return bytes((FIRST_CAR + number, self._tag)) + self._data[at : at + self._size]
+
+
+def cars_of(data: bytes, start: int, size: int, tag: int, missing: int) -> Sequence[bytes]:
+    """The fragments whose bits are set in `missing`."""
+    numbers = bytes([one for one in range(-((start - len(data)) // size)) if missing >> one & 1])
+    return cast("Sequence[bytes]", _Cars(data, start, size, tag, numbers))
