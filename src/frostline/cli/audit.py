@@ -14,6 +14,7 @@ from frostline.cli.options import (
     jobs_option,
     json_option,
     print_json,
+    refuse_options,
     scheduler_option,
     seeds_option,
 )
@@ -28,6 +29,7 @@ if TYPE_CHECKING:
     from frostline.audit.torture.campaign import SeedResult
 
 _FAILURES_FOLDER = Path("runs/torture")
+_NOT_WITH_A_BACKLOG = "window_hours", "upkeep", "clocks", "wear", "ground", "settings", "lost_blocks"
 _FAILURES_SHOWN_MAX = 4  # of one seed; `frostline check` on its folder shows all
 
 
@@ -64,6 +66,9 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
 )
 @click.option("--upkeep", is_flag=True, help="With --aimed: add and replace motes, and change the key.")
 @click.option("--clocks", is_flag=True, help="With --aimed: add clocks that go wrong and come right again.")
+@click.option(
+    "--backlog", is_flag=True, help="With --aimed: stop all sealing, and aim at held readings and late seals."
+)
 @click.option(
     "--wear",
     is_flag=True,
@@ -108,6 +113,7 @@ def torture(
     window_hours: int | None,
     upkeep: bool,
     clocks: bool,
+    backlog: bool,
     wear: bool,
     gateways: bool,
     shrink: bool,
@@ -131,6 +137,7 @@ def torture(
     For example: frostline torture --seeds 1..8
     """
     from frostline.audit.torture import campaign, draw, play
+    from frostline.audit.torture.aimed import backlog as backlog_draw
     from frostline.audit.torture.aimed import draw as aimed_draw
     from frostline.audit.torture.branches import never_taken
     from frostline.audit.torture.gateways import with_gateways
@@ -141,7 +148,10 @@ def torture(
     if processes:
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
     shadowed = ground == "shadowed"
-    if aimed:
+    if aimed and backlog:
+        refuse_options(_NOT_WITH_A_BACKLOG, "with --backlog")
+        drawing, options = partial(backlog_draw.draw, protocol=protocol), " --aimed --backlog"
+    elif aimed:
         drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours, shadowed=shadowed)
         options = " --aimed" + (f" --window-hours {window_hours}" if window_hours else "")
         if upkeep:
@@ -150,8 +160,9 @@ def torture(
         if clocks:
             drawing = partial(drawing, with_clocks=True)
             options += " --clocks"
-    elif upkeep or clocks:
-        raise UserError(f"--{'upkeep' if upkeep else 'clocks'} belongs to the aimed torture; add --aimed")
+    elif upkeep or clocks or backlog:
+        given = "upkeep" if upkeep else "clocks" if clocks else "backlog"
+        raise UserError(f"--{given} belongs to the aimed torture; add --aimed")
     else:
         drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed, protocol=protocol)
         options = f" --motes {motes}"
@@ -160,7 +171,8 @@ def torture(
         drawing = partial(drawing, link_layer=link_layer, board=Board() if radio == "board" else None)
         options += f" --link-layer {link_layer}" + (" --radio board" if radio == "board" else "")
     is_monitored = aimed and not processes
-    drawing = partial(drawing, draws_settings=settings, loses_blocks=lost_blocks, wears=wear)
+    if not backlog:
+        drawing = partial(drawing, draws_settings=settings, loses_blocks=lost_blocks, wears=wear)
     method = campaign.Method(
         playing,
         partial(with_gateways, drawing) if gateways else drawing,
@@ -168,7 +180,7 @@ def torture(
         branches,
         needs_a_decode=not is_monitored,
     )
-    options += f" --ground {ground} --protocol {protocol}"
+    options += f" --ground {ground}" * (not backlog) + f" --protocol {protocol}"
     options += " --settings" if settings else ""
     options += " --wear" if wear else ""
     options += " --gateways" if gateways else ""

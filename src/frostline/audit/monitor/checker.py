@@ -1,7 +1,7 @@
 """The monitor, which stops the simulator to look at the motes' flash, and changes nothing by it.
 
-It looks at every seal, as each fault begins and ends, round each flight, and every 72 seconds between. An
-erasure or a change of freshness is undone only by a refill or a round, which take longer than that.
+It looks whenever a reading is held or seals, as each fault begins and ends, round each flight, and every 72
+seconds between. An erasure or a change of freshness is undone only by a refill or a round, which take longer.
 """
 
 import math
@@ -17,6 +17,7 @@ from frostline.audit.monitor.blind_search import BlindSetSearch, WatchedReadings
 from frostline.audit.monitor.erasures import Erasures
 from frostline.audit.monitor.foresight import Foresight
 from frostline.audit.monitor.holdings import Holdings, StoredBatch
+from frostline.audit.monitor.late_seals import HELD_ERASED, LateSeals
 from frostline.audit.monitor.probe import is_full, last_vote, page_being_taken_back
 from frostline.audit.promises.p1_durability import Quarters
 from frostline.audit.record import (
@@ -58,6 +59,7 @@ class Monitor:
         self._blind_sets = BlindSetSearch(self._survey, self._record.positions_m, self._holdings)
         self._foresight = Foresight(simulator)
         self._erasures = Erasures(self._holdings)
+        self._late_seals = LateSeals(self._record, self._holdings)
         times = {at for fault in self._record.faults for at in (fault.at, fault.until)}
         self._losses = [fault for fault in self._record.faults if fault.kind in (*DATA_LOSSES, "destroy")]
         just_before = (fault.at - _JUST_BEFORE_HOURS for fault in self._losses)
@@ -78,6 +80,7 @@ class Monitor:
         monitor = cls(simulator)
         simulator.inspector = monitor
         simulator.ledger.on_seal = monitor._see_seal
+        simulator.ledger.on_held = monitor._see_held
         return monitor
 
     @property
@@ -111,6 +114,16 @@ class Monitor:
         self._history = History(self._record)
         self._quarters = Quarters(self._record, self._history.rosters.out_of_service(math.inf))
 
+    def _see_held(self, entry: LedgerEntry) -> None:
+        at_s, mote, payload = entry.offer
+        times = math.inf, math.inf, self._hour
+        row = LedgerRow(at_s / HOUR_S, mote, payload, "accepted", entry.reading, *times)
+        self._read_flash()
+        self._erasures.note_seal(row)
+        self._finding.count("held")
+        for kind, what in self._late_seals.see_held(row):
+            self._note(kind, [row], what)
+
     def _see_seal(self, entry: LedgerEntry) -> None:
         at_s, mote, payload = entry.offer
         row = LedgerRow(at_s / HOUR_S, mote, payload, "accepted", entry.reading, self._hour, math.inf)
@@ -128,6 +141,11 @@ class Monitor:
             self._note(_CONCENTRATED, [row], f"has {outside} outside {quarter}")
         if len(group.readings) == 1 or group.blind >= self._survey.stripe_quorum - 1:
             self._search(group, self._counted())
+        if group.batches and all(one.is_open for one in group.batches):
+            self._finding.count("late_seals")
+            if len(group.readings) == 1:
+                for kind, what in self._late_seals.see_seal(group.batches, bits_of(self._counted())):
+                    self._note(kind, [row], what)
 
     def look(self) -> None:
         self._read_flash()
@@ -167,7 +185,7 @@ class Monitor:
         for fault in takewhile(lambda one: one.at < self._hour + _JUST_AFTER_HOURS, reversed(self._faults)):
             self._note_fault(fault)  # it may be of this very instant, and yet to come
         mesh = self._simulator.mesh
-        seen = self._seen
+        seen, self._holdings.hour = self._seen, self._hour
         for mote, flash in enumerate(mesh.flashes):
             if seen[mote] != flash.operations:
                 if given_up := self._holdings.update(mote, flash.snapshot()):
@@ -183,6 +201,8 @@ class Monitor:
             ]
             for row, flaw in self._erasures.flaws(mote, written, is_full(self._simulator, mote)):
                 self._note(_ERASED, [row], flaw)
+            early = list(self._late_seals.see_erasure(written, self._hour))
+            self._note(HELD_ERASED, early, f"was given up by mote {mote}")
             self._finding.figures["copies_erased_in_any_order"] = self._erasures.copies
         self._erasures.note_loss(mote, given_up)
 
@@ -226,5 +246,6 @@ class Monitor:
 
     def _note(self, kind: str, rows: list[LedgerRow], what: str) -> None:
         for row in rows:
-            case = f"at hour {self._hour:.4f}, {row.reading}, sealed at hour {row.sealed_at:.3f}, {what}"
+            fate = "sealed" if row.sealed_at < math.inf else "held"
+            case = f"at hour {self._hour:.4f}, {row.reading}, {fate} at hour {row.stored_by:.3f}, {what}"
             self._breaches.setdefault(kind, {}).setdefault(row, case)

@@ -1,7 +1,7 @@
 """What the monitor demands of held readings and late seals, from the shares and records on every flash."""
 
 import random
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from frostline.audit.adversary import blind_set
 from frostline.audit.monitor.holdings import SEAL_HEARD_HOURS, Holdings, StoredBatch
@@ -23,7 +23,6 @@ class LateSeals:
         self._holdings = holdings
         self._blind: dict[StoredBatch, int] = {}  # the largest blind set among the holders, when first held
         self._held: dict[StoredBatch, LedgerRow] = {}  # each with one of its readings
-        self._voters: dict[StoredBatch, int] = {}  # of a late seal, as of the last look
 
     def see_held(self, row: LedgerRow) -> Iterator[tuple[str, str]]:
         """Any one of the reading's batches will do. A holder that a fault has just taken still counts."""
@@ -37,24 +36,16 @@ class LateSeals:
         if len(batches) == 1:
             self._held.setdefault(batches[0], row)
 
-    def see_seal(self, row: LedgerRow, counted: int) -> Iterator[tuple[str, str]]:
-        """`counted` has the motes that count towards a quorum. The drone must find a record among any."""
-        batches = list(self._holdings.symbols[row.reading])
-        if batches and all(one.is_open for one in batches) and self._survey.stripes == 1:
-            without = min((counted & ~self._late_voters(one, counted)).bit_count() for one in batches)
-            if without >= self._survey.quorum:
-                yield UNRECORDED, f"has {without} motes with no late vote record"
+    def see_seal(self, batches: Sequence[StoredBatch], counted: int) -> Iterator[tuple[str, str]]:
+        """A reading in these open batches has sealed. Any quorum of `counted` must have a record of that."""
+        without = min((counted & ~self._holdings.late_voters(one)).bit_count() for one in batches)
+        if without >= self._survey.quorum and self._survey.stripes == 1:
+            yield UNRECORDED, f"has {without} motes with no late vote record"
 
     def see_erasure(self, given_up: list[StoredBatch], hour: float) -> Iterator[LedgerRow]:
         """A reading of each held batch that is still in the window."""
         rows = (self._held[one] for one in given_up if one in self._held)
         return (row for row in rows if row.at >= hour - self._survey.window_hours)
-
-    def _late_voters(self, stored: StoredBatch, counted: int) -> int:
-        """A list seals thousands of readings at once, so voters are sought again only if too few."""
-        if (counted & ~self._voters.get(stored, 0)).bit_count() >= self._survey.quorum:
-            self._voters[stored] = self._voters.get(stored, 0) | self._holdings.late_voters(stored)
-        return self._voters.get(stored, 0)
 
     def _blind_to(self, stored: StoredBatch) -> int:
         if stored not in self._blind:

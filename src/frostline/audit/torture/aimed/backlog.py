@@ -1,0 +1,149 @@
+"""Aimed faults for held readings and late seals (journal/late-seal.md).
+
+So many motes fall silent that nothing can seal. Readings are then held until a roll call or a healing, after
+which lists seal them. Faults hit the wait, a round that holds its page, a round with a list, and the shares
+that late votes have covered. In some seeds one source is so busy that it must erase held readings.
+"""
+
+import random
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from frostline.audit.subsets import distances_m
+from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
+from frostline.audit.torture.aimed.steps import hour_of_a_step
+from frostline.audit.torture.draw import DrawnScenario, write_terrain
+from frostline.audit.torture.fault_schedule import Table
+from frostline.audit.torture.radio import radio_table
+from frostline.audit.torture.terrain import Terrain, draw_terrain
+from frostline.audit.torture.traffic import draw_traffic
+from frostline.csv_files import write_rows
+from frostline.formats.board import Board
+from frostline.formats.survey import DIRECT
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.sim.random_streams import stream
+
+
+class _Basin(NamedTuple):
+    motes: int
+    k: int
+    quorum: int
+    holders: int
+    wait_hours: tuple[float, float]  # the shortest and the longest
+    busy_share: float  # of the readings, which one source takes
+
+
+_BASINS = (
+    _Basin(25, 30, 9, 5, (3, 8), 0.3),
+    _Basin(40, 24, 13, 8, (3, 8), 0),
+    _Basin(90, 24, 28, 20, (3, 6), 0.3),
+)
+_FULL_SOURCE = _Basin(20, 120, 7, 4, (30, 36), 0.9)
+_FULL_SOURCE_EVERY = 5  # seeds
+_SILENT_SHARE = 0.4
+_MOMENT_HOURS = 0.005
+_AFTER_HOURS = 8  # from the healing to the end, in which a backlog falls due
+
+
+def draw(
+    seed: int,
+    folder: Path,
+    protocol: str = DEFAULT_PROTOCOL,
+    link_layer: str = DIRECT,
+    board: Board | None = None,
+) -> DrawnScenario:
+    """Writes the scenario's layout, links and readings in `folder`."""
+    rng = stream(seed, "backlog")
+    basin = _FULL_SOURCE if seed % _FULL_SOURCE_EVERY == 0 else rng.choice(_BASINS)
+    terrain, silent = _draw_ground(basin, rng)
+    write_terrain(folder, terrain, {})
+    living = sorted(set(range(basin.motes)).difference(silent))
+    busy, began = rng.choice(living), round(rng.uniform(1.5, 3), 5)
+    healed = round(began + rng.uniform(*basin.wait_hours), 5)
+    hours = round(healed + _AFTER_HOURS, 2)
+    offers = draw_traffic(rng.choice(("even", "instant")), terrain.positions_m, basin.k, hours, rng)
+    offers = [
+        (at, busy if rng.random() < basin.busy_share else mote, payload) for at, mote, payload in offers
+    ]
+    write_rows(folder / "readings.csv", "at,mote,payload", offers)
+    kind = rng.choice(("destroy", "destroy", "destroy", "partition", "freeze"))
+    silence = {"at": began, "kind": kind, "motes": silent} | ({} if kind == "destroy" else {"until": healed})
+    table = {
+        "name": f"backlog-{basin.motes}-{kind}",
+        "seed": seed,
+        "hours": hours,
+        "readings_per_hour": basin.k,
+        "quorum": basin.quorum,
+        "holders": basin.holders,
+        "basin": {"layout": "motes.csv"},
+        "radio": radio_table(link_layer, board),
+        "traffic": {"readings": "readings.csv"},
+        "fault": [silence],
+        "flight": [{"at": healed}] * (kind != "partition") + [{"at": hours - 0.001}],
+    }
+    faults = _Faults(table, living, busy, folder, rng)
+    for _ in range(rng.randint(0, 3)):
+        faults.hit(rng.uniform(began, healed))
+    for _ in range(rng.randint(0, 2)):
+        faults.fly(rng.uniform(began, healed))
+    # Each step is found by playing the scenario so far, so later faults are added after earlier ones.
+    faults.hit(hour_of_a_step(faults.table, folder, protocol, healed - 1, rng))
+    at_a_list = hour_of_a_step(faults.table, folder, protocol, healed + rng.choice((0, 0, 0.3)), rng)
+    rng.choice((faults.hit, faults.hit, faults.fly, faults.call_roll))(at_a_list)
+    for _ in range(rng.randint(0, 2)):
+        rng.choice((faults.hit, faults.fly))(rng.uniform(at_a_list, hours - 0.1))
+    return DrawnScenario(faults.table, [], 0)
+
+
+def _draw_ground(basin: _Basin, rng: random.Random) -> tuple[Terrain, list[int]]:
+    """With the motes that fall silent, which are a patch. The others stay joined."""
+    while True:
+        terrain = draw_terrain("square", False, basin.motes, rng)
+        away_m = distances_m(terrain.positions_m, terrain.positions_m[rng.randrange(basin.motes)])
+        silent = sorted(np.argsort(away_m)[: int(_SILENT_SHARE * basin.motes)].tolist())
+        if not terrain.stranded(set()) and not terrain.stranded(set(silent)):
+            return terrain, silent
+
+
+class _Faults:
+    """Adds to a scenario's `table`, but nothing that would take it outside what safety assumes."""
+
+    def __init__(self, table: Table, living: list[int], busy: int, folder: Path, rng: random.Random) -> None:
+        self.table = table
+        self._living, self._busy, self._folder, self._rng = living, busy, folder, rng
+
+    def hit(self, at: float) -> None:
+        """The busy source, a few motes, or many. A rollback may go back to the same round, or a long way."""
+        rng = self._rng
+        many = self._some(rng.uniform(0.2, 0.6))
+        kind = rng.choice(
+            ("crash", "crash", "freeze", "partition", "wipe", "rollback", "rollback", "corrupt")
+        )
+        fault = {"at": round(at, 6), "kind": kind, "motes": rng.choice(([self._busy], self._some(0.1), many))}
+        if kind == "corrupt":
+            fault |= rng.choice(({"bits": 60}, {"bits": 2_000}, {"blocks": 1}))
+        else:
+            fault["until"] = round(at + rng.choice((_MOMENT_HOURS, _MOMENT_HOURS, 0.5)), 6)
+        if kind == "rollback":
+            fault["to"] = round(max(at - rng.choice((0.0003, 0.02, 1.2, 5)), 0), 6)
+        self._add("fault", fault)
+
+    def fly(self, at: float) -> None:
+        self._add("flight", {"at": round(at, 6), "motes": self._some(self._rng.choice((0.3, 0.7, 1)))})
+
+    def call_roll(self, at: float) -> None:
+        """A mote sleeps through it, so that the roster changes."""
+        at = round(at, 6)
+        until = round(at + _MOMENT_HOURS, 6)
+        self._add("fault", {"at": at, "kind": "freeze", "until": until, "motes": self._some(0)})
+        self._add("flight", {"at": at})
+
+    def _some(self, share: float) -> list[int]:
+        return sorted(self._rng.sample(self._living, max(round(share * len(self._living)), 1)))
+
+    def _add(self, key: str, one: Table) -> None:
+        table = self.table | {key: sorted([*self.table[key], one], key=lambda each: each["at"])}
+        if keeps_the_assumptions(table, self._folder):
+            self.table = table
