@@ -1,5 +1,7 @@
 """The drone's verdicts and standings when pages seal weeks after they were stored (journal/late-seal.md)."""
 
+from collections import Counter
+
 import pytest
 
 from frostline.drone.decode import decode
@@ -124,9 +126,9 @@ def test_erasing_a_backlog_that_nobody_fetched_costs_only_the_hours_before_the_n
     field.visit(range(MOTES))
     visited_hour = field.now_s // HOUR_S
     for _ in range(2):
-        field.fly(OTHERS)
         for _ in range(4):
             field.store(range(MOTES))
+        field.fly(OTHERS)
     field.call_roll()
     field.vote_late(SURVIVORS, [page])
     field.erase_oldest(HOLDERS)
@@ -161,64 +163,94 @@ def test_a_missing_page_that_sealed_late_stands_for_its_own_hour_and_spoils_no_r
     assert as_of_s(field, page) == field.now_s and not field.rosters.deadline.sealed_late
 
 
-def play(field, steps):
-    """Yields after each flight that lands, with the flight."""
-    rng, images = field.rng, [[field.image(mote) for mote in range(MOTES)]]
-    for _ in range(steps):
-        roster, draw = sorted(field.roster), rng.random()
-        most = rng.sample(roster, len(roster) - rng.randint(0, MAY_LACK))
-        few = most[: rng.choice([1, 2, 2, 3, 7])]
-        waiting = [page for page in field.pages if page.is_open and not page.sealed_s]
-        if draw < 0.2:
-            field.store(HOLDERS if len(roster) == MOTES else most[:4])
-        elif draw < 0.35:
-            field.store(most)
-        elif draw < 0.5 and len(roster) == MOTES:
-            field.fly(OTHERS)
-            field.call_roll()
-        elif draw < 0.5 and waiting:
-            keep = lambda: images.append([field.image(mote) for mote in range(MOTES)])  # noqa: E731
-            motes = rng.choice([roster, roster, most])
-            field.vote_late(motes, waiting[rng.randrange(2) :], rng.choice([None, most[:3]]), keep)
-        elif draw < 0.56:
-            field.begin_segment()
-            field.visit(rng.choice([[], few, roster]))
-        elif draw < 0.61:
-            field.erase_oldest(rng.choice([few, roster]))
-        elif draw < 0.7 and (opened := [page for page in field.pages if page.is_open]):
+class History:
+    """The steps of a late seal in their order, with faults and flights of any kind between them."""
+
+    def __init__(self, field):
+        self.field, self.rng, self.met = field, field.rng, Counter()
+        self.keep_images()
+
+    def play(self):
+        rng = self.rng
+        steps = [self.seal, *[self.store, self.next_segment] * rng.randint(1, 2)]
+        steps += [*[self.seal] * 3, self.fly_over_others] * rng.randint(1, 2)
+        steps += [self.field.call_roll, *[self.vote_late, self.lose, self.fly] * 2, self.seal, self.fly]
+        for step in steps:
+            step()
+            while rng.random() < 0.3:
+                rng.choice([self.seal, self.seal, self.restart, self.restart, self.lose, self.fly])()
+        self.met["late seals"] = sum(page.is_open and bool(page.sealed_s) for page in self.field.pages)
+        return self.met
+
+    def most(self):
+        roster = sorted(self.field.roster)
+        return self.rng.sample(roster, len(roster) - self.rng.choice([0, 0, 1, MAY_LACK]))
+
+    def keep_images(self):
+        self.images = [self.field.image(mote) for mote in range(MOTES)]
+
+    def seal(self):
+        self.field.store(self.most())
+
+    def store(self):
+        self.field.store(self.rng.choice([HOLDERS, HOLDERS, HOLDERS, range(6)]))
+
+    def next_segment(self):
+        """A visit may follow, which fetches nothing."""
+        self.field.begin_segment()
+        self.field.now_s += HOUR_S
+        self.field.visit(self.rng.choice([[], range(MOTES)]))
+
+    def vote_late(self):
+        waiting = [page for page in self.field.pages if page.is_open and not page.sealed_s]
+        hear = self.rng.choice([None, self.most()[:3]])
+        motes = self.rng.choice([SURVIVORS, self.most()])
+        self.field.vote_late(motes, waiting[self.rng.choice([0, 0, 1]) :], hear, self.keep_images)
+        if self.rng.random() < 0.3:
+            for mote in 0, 1:
+                self.field.boot(mote, self.images[mote])
+        self.seal()
+
+    def lose(self):
+        """Holders lose a share to damage, or erase their oldest segment."""
+        field, rng = self.field, self.rng
+        has_voted = any(page.is_open and page.sealed_s for page in field.pages)
+        motes = rng.choice([[0, 1], [0, 1], HOLDERS] if has_voted else [[0], [5]])
+        if rng.random() < 0.4:
+            field.erase_oldest(motes)
+        elif opened := [page for page in field.pages if page.is_open and (page.sealed_s or not has_voted)]:
             page = rng.choice(opened)
-            for mote in few:
+            for mote in motes:
                 field.lose(mote, page)
-        elif draw < 0.76:
-            fault = rng.choice([field.boot, field.tear, field.wipe, lambda m: field.boot(m, images[-1][m])])
-            for mote in few[:2]:
-                fault(mote)
-        elif len(roster) < MOTES:
-            lost = [mote for mote in roster if field.lacks_a_vote(mote)]
-            route = rng.choice(
-                [roster, most, most[:QUORUM], list(dict.fromkeys([5, 6, *lost, *most]))[:QUORUM]]
-            )
-            lands = rng.random() < 0.85
-            flight = field.fly(route, rng.random() < 0.5, lands)
-            if lands:
-                yield flight
+
+    def restart(self):
+        field, mote = self.field, self.rng.choice(SURVIVORS)
+        self.rng.choice([field.boot, field.tear, field.wipe, lambda _: field.boot(mote, self.images[mote])])(
+            mote
+        )
+
+    def fly_over_others(self):
+        self.fly(self.rng.choice([OTHERS, OTHERS, range(MOTES)]))
+
+    def fly(self, route=()):
+        field, rng = self.field, self.rng
+        route = route or rng.choice([[6, 5, 4, 3, 2, 1, 0], WITH_LOSERS[::-1], self.most()[:QUORUM]])
+        lands = rng.random() < 0.85
+        flight = field.fly(route, rng.random() < 0.7, lands)
+        assert not field.falsely_complete()
+        if lands and len(standing(flight)) >= QUORUM:
+            self.met["verdicts owed"] += 1
+            assert set(field.verdicts()[hours_in_window(field.survey, field.now_s).start :]) == {"complete"}
+        answers = field.answers(flight.visits)
+        assert not any(is_current and field.lacks_a_vote(mote) for mote, (_, is_current) in answers.items())
+        self.met["lost votes"] += any(map(field.lacks_a_vote, answers))
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seeds", [range(first, first + 10) for first in range(0, 40, 10)], ids=str)
+@pytest.mark.parametrize("seeds", [range(first, first + 12) for first in range(0, 48, 12)], ids=str)
 def test_no_history_makes_a_verdict_or_a_standing_false_or_loses_a_verdict_that_is_owed(tmp_path, seeds):
-    late_seals = owed = lacking = 0
+    met = Counter()
     for seed in seeds:
-        field = LateField(tmp_path, seed, window_hours=6 if seed % 2 else 48)
-        for flight in play(field, 45):
-            assert not field.falsely_complete(), seed
-            if len(standing(flight)) >= QUORUM:
-                owed += 1
-                window = hours_in_window(field.survey, field.now_s)
-                assert set(field.verdicts()[window.start :]) == {"complete"}, seed
-            answers = field.answers(flight.visits)
-            sound = [mote for mote, (_, is_current) in answers.items() if is_current]
-            assert not any(map(field.lacks_a_vote, sound)), seed
-            lacking += any(map(field.lacks_a_vote, answers))
-        late_seals += sum(page.is_open and bool(page.sealed_s) for page in field.pages)
-    assert min(late_seals, owed, lacking) >= len(seeds) // 2
+        print("seed", seed)
+        met += History(LateField(tmp_path, seed, window_hours=8 if seed % 4 == 0 else 48)).play()
+    assert min(met[one] for one in ("late seals", "verdicts owed", "lost votes")) >= len(seeds) // 2
