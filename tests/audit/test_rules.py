@@ -434,7 +434,7 @@ def test_each_source_has_its_yield_and_a_refusal_counts_as_lost() -> None:
         (2, 0, "refused"),
         (3, 1, "accepted"),
         (4, 2, "accepted"),
-        (6, 2, "unknown"),
+        (6, 2, "refused"),
     ]
     ledger = [
         LedgerRow(at, mote, b"", outcome, str(at) * (outcome == "accepted"), NEVER, NEVER)

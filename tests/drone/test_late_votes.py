@@ -204,8 +204,8 @@ class History:
     def vote_late(self):
         waiting = [page for page in self.field.pages if page.is_open and not page.sealed_s]
         hear = self.rng.choice([None, self.most()[:3]])
-        motes = self.rng.choice([SURVIVORS, self.most()])
-        self.field.vote_late(motes, waiting[self.rng.choice([0, 0, 1]) :], hear, self.keep_images)
+        motes = self.rng.choice([SURVIVORS, SURVIVORS, SURVIVORS, self.most()])
+        self.field.vote_late(motes, waiting[self.rng.choice([0, 0, 0, 1]) :], hear, self.keep_images)
         if self.rng.random() < 0.3:
             for mote in 0, 1:
                 self.field.boot(mote, self.images[mote])
@@ -215,7 +215,7 @@ class History:
         """Holders lose a share to damage, or erase their oldest segment."""
         field, rng = self.field, self.rng
         has_voted = any(page.is_open and page.sealed_s for page in field.pages)
-        motes = rng.choice([[0, 1], [0, 1], HOLDERS] if has_voted else [[0], [5]])
+        motes = rng.choice([[0, 1], [0, 1], HOLDERS] if has_voted else [[0], [5], [5], [6]])
         if rng.random() < 0.4:
             field.erase_oldest(motes)
         elif opened := [page for page in field.pages if page.is_open and (page.sealed_s or not has_voted)]:
@@ -253,4 +253,4 @@ def test_no_history_makes_a_verdict_or_a_standing_false_or_loses_a_verdict_that_
     for seed in seeds:
         print("seed", seed)
         met += History(LateField(tmp_path, seed, window_hours=8 if seed % 4 == 0 else 48)).play()
-    assert min(met[one] for one in ("late seals", "verdicts owed", "lost votes")) >= len(seeds) // 2
+    assert min(met[one] for one in ("late seals", "verdicts owed", "lost votes")) >= len(seeds) // 2, met

@@ -53,8 +53,10 @@ class RunFollower:
     def record(self, hours: float) -> Record:
         """It ends at this hour, or at its last event if that is later."""
         ledger = [
-            LedgerRow(at_s / HOUR_S, mote, payload, outcome, reading, _hours(sealed_s), _hours(expired_s))
-            for (at_s, mote, payload), outcome, reading, sealed_s, expired_s, *_ in self.state.ledger
+            LedgerRow(
+                at_s / HOUR_S, mote, payload, outcome, reading, *map(_hours, (sealed_s, expired_s, held_s))
+            )
+            for (at_s, mote, payload), outcome, reading, sealed_s, expired_s, _, held_s in self.state.ledger
         ]
         return Record(
             self.run,

@@ -32,7 +32,7 @@ def yields_by_source(history: History, home: Container[str], by: float) -> dict[
     """Of the readings offered by that hour, given the ids of those that came home."""
     offered, refused, came = Counter[int](), Counter[int](), Counter[int]()
     for row in history.record.ledger:
-        if row.at <= by and (row.outcome != "unknown" or not history.faults_of(row.mote, DEATHS, row.at)):
+        if row.at <= by and (row.outcome == "accepted" or not history.faults_of(row.mote, DEATHS, row.at)):
             offered[row.mote] += 1
             refused[row.mote] += row.outcome == "refused"
             came[row.mote] += row.reading in home

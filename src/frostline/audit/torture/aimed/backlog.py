@@ -40,7 +40,7 @@ _BASINS = (
     _Basin(40, 24, 13, 8, (3, 8), 0),
     _Basin(90, 24, 28, 20, (3, 6), 0.3),
 )
-_FULL_SOURCE = _Basin(20, 120, 7, 4, (30, 36), 0.9)
+_FULL_SOURCE = _Basin(20, 96, 7, 4, (32, 38), 0.9)
 _FULL_SOURCE_EVERY = 5  # seeds
 _SILENT_SHARE = 0.4
 _MOMENT_HOURS = 0.005
