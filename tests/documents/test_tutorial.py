@@ -24,6 +24,7 @@ from tests.support.shell import run_script
 
 ROOT = Path(__file__).parents[2]
 PATIENCE_S = 1_800
+GATEWAYS = "## 9. See it without a flight"  # which begins afresh, and has a test of its own
 FETCH = "import sys, urllib.request; urllib.request.urlretrieve(*sys.argv[1:])"
 
 
@@ -53,7 +54,7 @@ def profiles_in(path: Path) -> list[list[object]]:
 
 @pytest.mark.longest
 def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
-    text = (ROOT / "docs/tutorial.md").read_text()
+    text = (ROOT / "docs/tutorial.md").read_text().partition(GATEWAYS)[0]
     shutil.copytree(ROOT / "scenarios", tmp_path / "scenarios")
     code = re.findall(r"^```python\n(.*?)^```$", (ROOT / "docs/data.md").read_text(), re.M | re.S)
     guide = f"'{sys.executable}' - <<'END'\n{''.join(code)}borehole.to_csv('plotted.csv')\nEND\n"
@@ -79,3 +80,23 @@ def test_the_try_works_as_it_is_written(tmp_path: Path) -> None:
     assert f"It has {len(logged)} readings in the archive" in panels
     lines = {trace.get("name"): trace for trace in shown["figures"]["temperatures"]["data"]}
     assert lines["0 m"]["y"] == [surface_c for _, surface_c, *_ in logged]
+
+
+@pytest.mark.long
+def test_the_gateways_part_works_as_it_is_written(tmp_path: Path) -> None:
+    text = (ROOT / "docs/tutorial.md").read_text().partition(GATEWAYS)[2]
+    shutil.copytree(ROOT / "scenarios", tmp_path / "scenarios")
+    script = "".join(re.findall(r"^```sh\n(.*?)^```$", text, re.M | re.S))
+    try:
+        said = run_script(script.replace("8760", str(free_port())), tmp_path, PATIENCE_S)
+    finally:
+        with suppress(UserError):
+            kill(LiveMesh(tmp_path / "runs/ridge"))
+
+    shown = "".join(re.findall(r"^```text\n(.*?)^```$", text, re.M | re.S)).splitlines()
+    assert len(shown) == 3
+    for line in shown:
+        assert re.search(".*".join(map(re.escape, line.split("..."))), said), said
+    logged = profiles_in(ROOT / "scenarios/borehole.csv")
+    assert profiles_in(tmp_path / "runs/ridge-exports/boreholes/mote-5.csv") == logged
+    assert "frostline fly" not in script

@@ -26,6 +26,7 @@ Kind = Literal[
 ]
 # A mote with a poor link comes and goes, which should wake nobody.
 _NOTICES = "silent_motes", "motes_heard"
+ENDINGS = "region_heard", "sealing_again", "gateway_heard"  # which go wherever their alarms went
 _NAMED_MAX = 12
 
 
@@ -53,7 +54,7 @@ def describe(event: Event, geography: Geography, calendar: Calendar) -> str:
         "silent_region": f"{motes} fallen silent{last_heard}: {names}",
         "cut_off": f"{motes} gone out of reach{last_heard}, and may be dead or cut off: {names}",
         "region_heard": f"{motes} been heard again: {names}",
-        "sealing_stopped": "Sealing has stopped" + (f"; the last seal was at {since}" if since else ""),
+        "sealing_stopped": "Sealing has stopped" + (f" since the round of {since}" if since else ""),
         "sealing_again": "The mesh is sealing again",
         "gateway_unheard": f"Gateway {names} has not been heard since {since}",
         "gateway_heard": f"Gateway {names} is heard again",

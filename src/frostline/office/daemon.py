@@ -24,6 +24,7 @@ from frostline.formats.probe import probe_at
 from frostline.formats.survey import Survey
 from frostline.formats.survey_file import read_survey
 from frostline.geo.places import Places
+from frostline.office.alarms import ENDINGS
 from frostline.office.core import Office
 from frostline.office.credentials import FOLDER, Gatekeeper
 from frostline.office.publisher import Publisher
@@ -64,7 +65,7 @@ class _Log(Sink):
     def send(self, messages: Sequence[Message]) -> None:
         for one in messages:
             if isinstance(one, Notice):
-                _log.warning("%s: %s", "ALARM" if one.alarm else "notice", one.text)
+                _log.warning("%s%s", "ALARM: " * (one.alarm and one.kind not in ENDINGS), one.text)
 
 
 class _Declarations:

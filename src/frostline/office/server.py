@@ -117,7 +117,7 @@ class _UploadHandler(RequestHandler):
         except NotSaved:
             self._refuse(HTTPStatus.INSUFFICIENT_STORAGE, "the office's disk is full, or has failed")
         else:
-            _log.info("gateway %d: %d new readings", gateway, new)
+            _log.log(logging.INFO if new else logging.DEBUG, "gateway %d: %d new readings", gateway, new)
             self.set_status(HTTPStatus.NO_CONTENT)
 
     def _refuse(self, status: HTTPStatus, why: str) -> None:
