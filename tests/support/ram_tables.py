@@ -220,7 +220,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     waves = rounds._WAVES_MAX + 1  # an owner may not yet have let go of its last
     peers = PEERS_MAX if config.link_layer == DEFAULT_SLEEPING else NEIGHBOURS_MAX
     transfers = 2 * peers
-    kinds = 22  # of registers (mote/store/registers.py)
+    kinds = 23  # of registers (mote/store/registers.py)
     listed = {
         "Chip.free": SmallTable(SEGMENTS, 6),
         "Chip.worn": SmallTable(SEGMENTS, 1),
@@ -235,9 +235,9 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Readings._doubted": SmallTable(SEGMENTS, 1),
         # The hint, the spread, the refusals, the fates and the proofs may fill a record.
         # The seals have up to 144 bytes, and the state, marks, keys and visits up to 110.
-        # Six have a flag, a count or a position, of 7 bytes at most. No other has 40.
+        # Six have a flag, a count or a position, of 7 bytes at most. A clock's lead has 15. No other has 40.
         "Registers._values": SmallTable(
-            kinds, -(-8 * (5 * RECORD_BYTES_MAX + 144 + 4 * 110 + 6 * 7 + (kinds - 16) * 40) // kinds)
+            kinds, -(-8 * (5 * RECORD_BYTES_MAX + 144 + 4 * 110 + 6 * 7 + 15 + (kinds - 17) * 40) // kinds)
         ),
         "Registers._blocks": SmallTable(kinds, 27),
         "Registers._stale": SmallTable(kinds, 1),

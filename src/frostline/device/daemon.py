@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from frostline.device.battery import check_battery, read_battery
 from frostline.device.binding import Binding
 from frostline.device.clock import Pace, Standstill, uptime_s
+from frostline.device.clock_lead import ClockLead
 from frostline.device.clock_setting import ClockSetting
 from frostline.device.coprocessor.line import Line, line_opener
 from frostline.device.coprocessor.port import CoprocessorPort
@@ -193,6 +194,7 @@ class Daemon:
         self._saved_s = self._mote.state.now_s
         booted_s = uptime_s()
         self._mote.attach_uptime(lambda: int((uptime_s() - booted_s) * settings.clock.speed))
+        self._lead = ClockLead(self._mote.state, lambda: uptime_s() * settings.clock.speed)
         self._mote.radio.answer_ms = int(min(_ANSWER_REAL_MS * settings.clock.speed, _ANSWER_MS_MAX))
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
         self._outages = OutageWatch(folder.system_clock, settings.clock, self._mote.clock)
@@ -268,6 +270,8 @@ class Daemon:
     def note_timer(self) -> None:
         """A quiet mote seldom saves its state, and a restart makes all that it holds younger by the rest."""
         state = self._mote.state
+        if self._keeps_pace:
+            self._lead.note(self._clock.now_s())
         if state.now_s >= self._saved_s + _SAVE_EVERY_S:
             self._saved_s = state.now_s
             succeeds(state.save_state, tries=1)

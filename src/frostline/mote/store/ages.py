@@ -48,6 +48,7 @@ class Ages:
 
     def __init__(self, room: Room, pages: Stream, note: int, saved: bytes) -> None:
         self.now_s = 0
+        self.lead_s = 0  # by which a host with a second clock has lately seen the mote's clock gain
         self._room = room
         self._pages = pages
         self._visited_s = 0  # the earliest true time of the last visit
@@ -107,6 +108,7 @@ class Ages:
 
     def of_a_page(self, by_clock_s: int, earned: int, next_visit: _Visit | None = None) -> int:
         """So much had been `earned` when it came."""
+        by_clock_s -= self.lead_s
         shown_s = self._counted_s(earned, self._pages.note)
         if next_visit and shown_s < by_clock_s:
             shown_s = max(shown_s, self._by_visits_s(earned, next_visit))

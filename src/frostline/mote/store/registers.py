@@ -39,6 +39,7 @@ SEALS = 15  # of readings whose own flags cannot be set
 MISSED = 16  # only in format 9: what had settled when a boot missed a segment of readings
 FETCHED = 17  # the proof of which pending readings are in the drone's archive
 RECEIPTS = 18  # where a source's receipts for held readings begin, while it has any
+CLOCK_LEAD = 19  # of a daemon's clock on its uptime
 VISIT_NAME = 20  # of the drone's last visit
 GROUPS = 24  # of motes, to which this one belongs (formats/census.py)
 KEYS_IN_DOUBT = 31  # set while a segment that cannot be read may have newer keys
