@@ -13,7 +13,6 @@ from frostline.mote.ports import ReadingEvent
 from frostline.mote.store.registers import FATES
 from tests.support.device.board import CONFIG, Board
 from tests.support.device.fates import erased_for_room
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import fail
 from tests.support.stored import pending_on
 
@@ -157,7 +156,7 @@ def test_the_fate_of_an_erased_reading_outlasts_a_disk_that_takes_no_writes(boar
     assert not board.mote.state.store.registers.get(FATES)
 
 
-@pytest.mark.parametrize("boots", [RUNS_MAX - 1, pytest.param(RUNS_MAX, marks=known_bug("M15"))])
+@pytest.mark.parametrize("boots", [RUNS_MAX - 1, RUNS_MAX, 3 * RUNS_MAX])
 def test_and_restarts_while_it_takes_none(board, monkeypatch, boots):
     monkeypatch.setattr(fates.Fates, "_append", fail)
     readings = []
@@ -168,12 +167,9 @@ def test_and_restarts_while_it_takes_none(board, monkeypatch, boots):
         board.restart()
     erased_for_room(board)
     board.restart()
-    assert set(map(board.fate, readings)) <= {"sealed", "unknown"}
-    with promised():
-        assert set(map(board.fate, readings)) == {"sealed"}
+    assert set(map(board.fate, readings)) == {"sealed"}
 
 
-@known_bug("M15")
 def test_and_one_restart_among_seals_that_are_out_of_order(board, monkeypatch):
     monkeypatch.setattr(fates.Fates, "_append", fail)
     readings = [board.offer() for _ in range(4 * RUNS_MAX)]
@@ -182,9 +178,19 @@ def test_and_one_restart_among_seals_that_are_out_of_order(board, monkeypatch):
     del board.mote.state.store.chip.free[3:]
     board.fill()
     board.restart()
-    assert set(map(board.fate, readings[::2])) <= {"sealed", "unknown"}
-    with promised():
-        assert set(map(board.fate, readings[::2])) == {"sealed"}
+    assert set(map(board.fate, readings[::2])) == {"sealed"}
+
+
+def test_and_the_erasure_of_the_pages_among_which_they_lay(board, monkeypatch):
+    monkeypatch.setattr(fates.Fates, "_append", fail)
+    readings = [f"0-000000-{1 << 50 | number << 35:x}" for number in range(3 * RUNS_MAX)]
+    board.daemon.notify([ReadingEvent(one, "sealed") for one in readings])
+    pages = board.mote.state.store.pages
+    pages.open_block(0)
+    pages.drop(pages.segments[0])
+    board.daemon.notify([])
+    board.restart()
+    assert set(map(board.fate, readings)) == {"sealed"}
 
 
 def test_a_start_saves_every_seal_that_a_kill_left_untold_before_it_takes_a_call(board, monkeypatch):

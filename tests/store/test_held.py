@@ -10,7 +10,7 @@ from frostline.formats import numbers
 from frostline.formats.frames import RoundName
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.page_log import KIND_BITS, RECEIPT
-from frostline.formats.reading import salt_of
+from frostline.formats.reading import reading_id, salt_of, sign_reading
 from frostline.formats.survey import Survey
 from frostline.mote.pages.context import PERIOD_MAX_S
 from frostline.mote.ports import Refused
@@ -26,7 +26,7 @@ from tests.support.stored import blocks_of
 
 
 def number_of(reading):
-    return numbers.number_in(salt_of(reading))
+    return numbers.serial_of(salt_of(reading))
 
 
 class Waiting(History):
@@ -178,6 +178,15 @@ def test_no_reading_is_erased_once_its_receipt_is_lost():
     history.flash.spoil(sectors_of(*blocks_of(history.store.pages)), "ones")
     history.offer(600, rng)
     assert len(history.accepted) < 760 and set(history.host.pending()) == history.accepted
+
+
+def test_a_receipt_tells_apart_two_readings_of_0_2_0_that_have_one_number():
+    history = Waiting()
+    raws = [sign_reading(history.host.config.own_key, 0, salt, 0, bytes(64)) for salt in (4, 5)]
+    first, _ = [OwnReading(0, history.store.add_reading(raw, 0)) for raw in raws]
+    history.source.note_held(b"1234567", [first], 1)
+    history.source.seal_pages([b"1234567"])
+    assert history.host.pending() == [reading_id(raws[1])]
 
 
 def test_a_boot_takes_no_numbers_that_a_receipt_or_a_pending_reading_has():

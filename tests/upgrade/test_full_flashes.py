@@ -8,7 +8,7 @@ from frostline.sim.flash import MemoryFlash, snapshot_of
 from tests.support.mote_host import MoteHost
 from tests.support.store.chips import BadFlash, id_of
 from tests.support.store.misreads import misread_blocks
-from tests.support.stored import address_of, blocks_of, held, overwrite, seal_all
+from tests.support.stored import address_of, blocks_of, held, overwrite, pending_on, seal_all
 from tests.support.upgrade.full_flashes import boot
 
 
@@ -29,6 +29,22 @@ def test_it_opens_whole_and_logs_again(release, name, tmp_path):
     left = set(host.pending())
     assert pending - fetched <= left < pending and held(host) == dict.fromkeys(left, False)
     assert host.mote.source.pending_count == len(left)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("release", "name"),
+    [("0.4.0", "half-moved"), ("0.4.0", "stuck"), ("0.5.0", "half-moved"), ("0.5.0", "expiring")],
+)
+def test_its_backlog_can_be_held_makes_room_and_seals_by_a_list(release, name, tmp_path):
+    host, _ = boot(name, tmp_path, release)
+    source, backlog = host.mote.source, set(host.pending())
+    source.note_held(b"1234567", pending_on(host.mote), 1)
+    later = {host.offer() for _ in range(200)}
+    assert backlog - set(host.pending()) and source.held_count == len(backlog)
+    source.seal_pages([b"1234567"])
+    host.wait(HOUR_S)
+    assert set(host.pending()) == later and not source.held_count
 
 
 @pytest.mark.parametrize("hit", [1, 20])

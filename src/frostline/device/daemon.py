@@ -22,6 +22,7 @@ from frostline.device.fates import KEPT, Fates
 from frostline.device.files import open_locked
 from frostline.device.first_image import begin_life, prepare_flash
 from frostline.device.flash import DeviceFlash, open_flash
+from frostline.device.flash_fates import FlashFates
 from frostline.device.folder import MoteFolder
 from frostline.device.host import HardwareClock, Host
 from frostline.device.key_watch import KeyWatch
@@ -51,7 +52,6 @@ from frostline.mote.mote import Mote
 from frostline.mote.ports import ReadingEvent, Refused
 from frostline.mote.retry import succeeds
 from frostline.mote.store.chip import SEGMENTS
-from frostline.mote.store.registers import FATES
 from frostline.mote.time.clock import LAST_S
 
 if TYPE_CHECKING:
@@ -186,10 +186,10 @@ class Daemon:
         self._keeps_pace = not sleeps or settings.clock.speed == 1
         self._host: Host[Mote] = Host(_factory_for(gateway), config, settings.protocol, flash, self._clock)
         self._mote = self._host.mote
-        saved = self._mote.state.store.registers
+        on_flash = FlashFates(self._mote.state)
         self._seals = SealWatch(self._mote)
         self._own = OwnIndex(self._mote.source, self._mote.state.store)
-        self._fates = Fates(folder.fates, saved.get(FATES), partial(saved.put, FATES))
+        self._fates = Fates(folder.fates, on_flash.found, on_flash.put)
         self._note_fates()
         self._saved_s = self._mote.state.now_s
         booted_s = uptime_s()

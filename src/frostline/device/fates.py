@@ -17,10 +17,11 @@ from pathlib import Path
 from typing import BinaryIO
 from zlib import crc32
 
-from frostline.device.fate_runs import RUN_BYTES, RUNS_MAX, Run, pack_runs, parse_runs, runs_of
+from frostline.device.fate_runs import RUN_BYTES, Run, pack_runs, parse_runs, runs_of
 from frostline.device.files import OWNER_ONLY, sync_folder
 from frostline.errors import UserError
-from frostline.formats.numbers import range_in
+from frostline.formats.numbers import NUMBERS, range_in, serial_of
+from frostline.formats.reading import salt_of
 from frostline.mote.ports import ReadingEvent
 
 KEPT = 10_000  # the newest are in RAM too, and the file has room for as many more
@@ -43,7 +44,7 @@ class Fates:
     def __init__(
         self, path: Path, on_flash: bytes = b"", put_on_flash: Callable[[bytes], object] = bool
     ) -> None:
-        self._on_flash = on_flash
+        self._has_runs_on_flash = bool(on_flash)
         self._put_on_flash = put_on_flash
         self._inherited = self._runs = parse_runs(on_flash)  # that the file lacks: of earlier boots, and all
         self.states: dict[str, str] = {}
@@ -52,7 +53,7 @@ class Fates:
         self._is_read = False
         self._unwritten: dict[str, str] = {}
         self._unwritten_at = inf  # where a write of those began, if it failed
-        self._sealed_numbers: list[range] = []  # of erased readings, whose ids only the file may have
+        self._sealed_serials: list[range] = []  # of erased readings, whose ids only the file may have
         self.add(())
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
@@ -79,32 +80,32 @@ class Fates:
             self.trouble, self._unwritten = "", {}
             if len(self.states) >= 2 * KEPT:
                 self.states = dict(list(self.states.items())[-KEPT:])
-        if (packed := pack_runs(self._runs[:RUNS_MAX])) != self._on_flash:
+        if self._runs or self._has_runs_on_flash:
             with suppress(OSError):
-                self._put_on_flash(packed)
-                self._on_flash = packed
+                self._has_runs_on_flash = True
+                self._put_on_flash(pack_runs(self._runs))
+                self._has_runs_on_flash = bool(self._runs)
 
     def _by_id(self, notices: list[ReadingEvent]) -> list[tuple[str, str]]:
-        """A notice of a range of numbers stands for each held reading that has one of them."""
+        """A notice of a range of serials stands for each held reading that has one of them."""
         fates: list[tuple[str, str]] = [
             (reading, state) for reading, state in notices if not range_in(reading)
         ]
-        self._sealed_numbers += filter(None, (range_in(reading) for reading, _ in notices))
-        if not (ranges := self._sealed_numbers):
+        self._sealed_serials += filter(None, (range_in(reading) for reading, _ in notices))
+        if not (ranges := self._sealed_serials):
             return fates
         known, runs = [*self.states, *(reading for reading, _ in fates)], list(self._runs)
         with suppress(OSError):  # and then the next call tries again
             for text in self._pieces():
                 known += [one.decode() for one in _UNSEALED_LINE.findall(text)]
                 runs += _runs_in(text)
-            self._sealed_numbers = []
+            self._sealed_serials = []
         for run in [run for run in runs if run.state in ("held", "fetched")]:
-            parts = [(max(run.first, one.start), min(run.last, one.stop - 1)) for one in ranges]
+            parts = [(max(run.first, one[0] % NUMBERS), min(run.last, one[-1] % NUMBERS)) for one in ranges]
             sealed = [Run("sealed", first, last, *run[3:]) for first, last in parts if first <= last]
             sealed = [one for one in sealed if one not in runs]
             self._inherited, self._runs = self._inherited + sealed, runs_of([], self._runs + sealed)
-        numbered = ((reading, run.first) for reading in known for run in runs_of([(reading, "")]))
-        return fates + [(reading, "sealed") for reading, at in numbered if any(at in one for one in ranges)]
+        return fates + [(reading, "sealed") for reading in known if _is_among(reading, ranges)]
 
     def _pieces(self) -> Iterator[bytes]:
         """Of the file, if there is one. Each line is whole in one of them."""
@@ -178,6 +179,13 @@ def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, 
 
 def _best(*states: str | None) -> str | None:
     return next((one for one in _STATES if one in states), None)
+
+
+def _is_among(reading: str, serials: list[range]) -> bool:
+    with suppress(ValueError):  # it is no id
+        serial = serial_of(salt_of(reading))
+        return any(serial in one for one in serials)
+    return False
 
 
 def _runs_in(text: bytes) -> Iterator[Run]:

@@ -27,8 +27,16 @@ def surely_before(number: int) -> int:
     return number % (BASE_STEP // 2)
 
 
+def serial_of(salt: int) -> int:
+    """What a receipt calls a reading: its number, plus `NUMBERS` if its salt is odd.
+
+    The number alone would not do, since 0.2.0 counted salts by ones, and so gave two readings each number.
+    """
+    return number_in(salt) + NUMBERS * (salt & 1)
+
+
 def range_name(start: int, end: int) -> str:
-    """What a notice calls the readings with the numbers from `start` to just before `end`. It is no id."""
+    """What a notice calls the readings with the serials from `start` to just before `end`. It is no id."""
     return f"#{start:x}-{end:x}"
 
 

@@ -86,7 +86,7 @@ class Ledger:
                     self.on_held(entry)
         elif sealed := numbers.range_in(event.reading):
             for reading in self._held_s.get(event.mote, {}):
-                if numbers.number_in(salt_of(reading)) in sealed:
+                if numbers.serial_of(salt_of(reading)) in sealed:
                     self.apply(Finalised(event.at_s, event.mote, reading, "sealed"))
         elif self._finals.setdefault((event.mote, event.reading), event) is event and event.state == "sealed":
             self.last_seal_s = event.at_s

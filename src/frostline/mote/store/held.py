@@ -14,7 +14,7 @@ from frostline.formats.limits import BLOCK_BYTES
 from frostline.formats.reading import reading_id
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.ranges import Ranges
-from frostline.mote.store.readings import number_in, reading_in
+from frostline.mote.store.readings import reading_in, serial_in
 from frostline.mote.store.receipts import PAIRS_MAX, Receipt, first_receipt, receipts_in
 from frostline.mote.store.registers import RECEIPTS
 from frostline.mote.store.store import NoRoom, Store
@@ -25,7 +25,7 @@ _BOOT_NUMBERS = 1 << 24  # more than a boot gives in a window
 
 
 class HeldReadings:
-    """`mark` seals the readings at some positions, and `tell` gives the sensor a range of sealed numbers."""
+    """`mark` seals the readings at some positions, and `tell` gives the sensor a range of sealed serials."""
 
     def __init__(
         self, store: Store, pages: Pages, mark: Callable[[list[int]], None], tell: Callable[[int, int], None]
@@ -40,13 +40,14 @@ class HeldReadings:
         self._open_from = -1  # the position of the first open receipt, if there is one
         self._last: Receipt | None = None  # that this boot has written
         self._is_stale = self._start >= 0  # the count and the positions, until the next `refresh`
-        self._has_unfinished_seals = self._start >= 0  # which the sensor or a reading's entry may lack
+        self._has_untold_seals = self._start >= 0  # to the sensor
+        self._has_unmarked_seals = False  # in the readings' own entries
 
     def _receipts(self) -> Iterator[Receipt]:
         return receipts_in(self._store.pages, self._start)
 
     def _sealed(self) -> Iterator[Ranges]:
-        """The numbers in the records of seals, as many at a time as RAM may keep."""
+        """The serials in the records of seals, as many at a time as RAM may keep."""
         table = Ranges()
         for receipt in self._receipts():
             table.put_all([] if receipt.name else receipt.pairs)
@@ -59,7 +60,7 @@ class HeldReadings:
     def are_free(self, first: int) -> bool:
         """Whether a boot may number its readings from there, so that no receipt can name two readings."""
         for one in self._readings.pending():
-            if (number_in(one.record) - first) % numbers.NUMBERS < _BOOT_NUMBERS:
+            if (serial_in(one.record) - first) % numbers.NUMBERS < _BOOT_NUMBERS:
                 return False
         for receipt in self._receipts():
             for start, end in receipt.pairs:
@@ -75,12 +76,12 @@ class HeldReadings:
         ids = []
         for one in self._entries_at(positions):
             if not one.is_flagged:
-                table.put(number_in(one.record), number_in(one.record) + 1)
+                table.put(serial_in(one.record), serial_in(one.record) + 1)
                 new += not readings.held.has(one.position)
                 ids.append(reading_id(reading_in(one.record)))
         if ids:
             self._write(name, fits, table, now_s)
-            self.count += new
+            self.count += min(new, table.size())  # a move that was cut short leaves two of some
             readings.note_held(table, min(positions) - BLOCK_BYTES)
         return ids
 
@@ -138,7 +139,7 @@ class HeldReadings:
         """The readings there have sealed in a page of their own, so those that were held need no list."""
         table = Ranges()
         for one in self._entries_at([at for at in positions if self._readings.held.has(at)]):
-            table.put(number_in(one.record), number_in(one.record) + 1)
+            table.put(serial_in(one.record), serial_in(one.record) + 1)
         if table.edges:
             self._add_seals(table, now_s)
             self.refresh()
@@ -149,10 +150,10 @@ class HeldReadings:
             self._write(b"", 0, table, now_s)
 
     def _mark_some(self, table: Ranges) -> int:
-        """Seal the first few readings on flash that have those numbers. Return how many."""
-        wanted = (one for one in self._readings.pending() if one.is_sure and table.has(number_in(one.record)))
+        """Seal the first few readings on flash that have those serials. Return how many."""
+        wanted = (one for one in self._readings.pending() if one.is_sure and table.has(serial_in(one.record)))
         positions = [one.position for one in islice(wanted, _AT_ONCE)]
-        self._has_unfinished_seals |= len(positions) == _AT_ONCE
+        self._has_unmarked_seals |= bool(positions)  # until a search finds none
         self._mark(positions)
         return len(positions)
 
@@ -195,11 +196,13 @@ class HeldReadings:
     def tidy(self) -> None:
         """Now and then, when the host has taken every notice."""
         store = self._store
-        if self._has_unfinished_seals:
-            self._has_unfinished_seals = False
+        if self._has_untold_seals or self._has_unmarked_seals:
+            self._has_unmarked_seals = False
             for table in self._sealed():
                 self._mark_some(table)
-                self._tell_of(table)
+                if self._has_untold_seals:
+                    self._tell_of(table)
+            self._has_untold_seals = False
         elif self._start >= 0 > self._open_from and not (self._is_stale or store.chip.is_damaged):
             store.registers.put(RECEIPTS, b"")
             self._start = -1
@@ -210,4 +213,4 @@ class HeldReadings:
     def look_again(self) -> None:
         """Now and then. Receipts and readings that seemed damaged count again if they can be read."""
         if self._start >= 0 and self._store.chip.is_damaged:
-            self._is_stale = self._has_unfinished_seals = True
+            self._is_stale = self._has_untold_seals = True

@@ -49,9 +49,8 @@ def age_s(record: bytes, now_s: int) -> int:
     return (now_s // 60 - int.from_bytes(record[:MINUTE_BYTES], "big")) % _MINUTES * 60
 
 
-def number_in(record: bytes) -> int:
-    """Its reading's number within the boot that accepted it."""
-    return numbers.number_in(int.from_bytes(record[MINUTE_BYTES:_SALT_END], "big"))
+def serial_in(record: bytes) -> int:
+    return numbers.serial_of(int.from_bytes(record[MINUTE_BYTES:_SALT_END], "big"))
 
 
 def lead_s(record: bytes, now_s: int) -> int:
@@ -280,8 +279,8 @@ class Readings:
 
     # Which are held
 
-    def note_held(self, held_numbers: Ranges, start: int) -> None:
-        """The readings with those numbers are held, and none of them is before the block at `start`.
+    def note_held(self, serials: Ranges, start: int) -> None:
+        """The readings with those serials are held, and none of them is before the block at `start`.
 
         A range also takes in the sealed readings before a held one, but never bytes that cannot be read.
         """
@@ -293,7 +292,7 @@ class Readings:
             if one.record and not one.is_flagged:
                 end, is_new = one.position + len(one.record) + OVERHEAD_BYTES, not self.held.has(one.position)
                 tally = self._tallies.get(one.position // stream.segment_bytes)
-                if tally and (held_numbers.has(number_in(one.record)) or not is_new):
+                if tally and (serials.has(serial_in(one.record)) or not is_new):
                     tally.held = min(tally.held + is_new, tally.pending)
                     self.held.put(since, end)
                     self.held.trim()

@@ -1,14 +1,14 @@
 """A source's receipt records: which of its readings are in which held page (journal/held-readings.md).
 
-They lie in the pages stream, so they last as long as the pages do. They name readings by their numbers
+They lie in the pages stream, so they last as long as the pages do. They name readings by their serials
 (formats/numbers.py), and so outlast the readings too. A record is a byte of marks, and then:
 
     name      of its page. It is left out if that is the page of the last share
     fits      a number that the round keeps with the page. It is left out if the last receipt has the same
-    numbers   pairs of a gap and a count. The first gap is from the last receipt's end, or else from 0
+    serials   pairs of a gap and a count. The first gap is from the last receipt's end, or else from 0
 
 "The last" is always of the same block, with no unreadable bytes between. A busy source needs 3 bytes a page.
-A record with the mark `_SEALS` has only numbers, and is the durable seal of those readings. The flag of any
+A record with the mark `_SEALS` has only serials, and is the durable seal of those readings. The flag of any
 other says that its readings have all sealed. No checksum covers a flag, so it only saves work.
 """
 
@@ -19,7 +19,7 @@ from frostline.formats.packing import pack_integers, unpack_integers
 from frostline.formats.page_log import KIND_BITS, NAMED_BYTES, RECEIPT, SHARE, name_in
 from frostline.formats.records import to_signed, to_unsigned
 from frostline.mote.store.ranges import Ranges
-from frostline.mote.store.readings import number_in
+from frostline.mote.store.readings import serial_in
 from frostline.mote.store.registers import RECEIPTS, Registers
 from frostline.mote.store.stream import Entry, Stream
 
@@ -31,7 +31,7 @@ PAIRS_MAX = 24  # in one record
 
 
 class Receipt:
-    """`pairs` has the start and the end of each range of numbers. With no `name`, those have sealed."""
+    """`pairs` has the start and the end of each range of serials. With no `name`, those have sealed."""
 
     def __init__(self, name: bytes, fits: int, pairs: list[tuple[int, int]]) -> None:
         self.name = name
@@ -91,8 +91,8 @@ def proof_for(entries: Iterator[Entry], pages: Stream, saved: Registers) -> Call
     """Read the receipts afresh. The result says of each of those readings whether it is held or sealed."""
     asked, unproven, start = Ranges(), Ranges(), first_receipt(saved)
     for one in entries if start >= 0 else ():
-        asked.put(number_in(one.record), number_in(one.record) + 1)
+        asked.put(serial_in(one.record), serial_in(one.record) + 1)
     unproven.edges = list(asked.edges)
     for receipt in receipts_in(pages, start):
         unproven.put_all(receipt.pairs, False)
-    return lambda one: asked.has(number_in(one.record)) and not unproven.has(number_in(one.record))
+    return lambda one: asked.has(serial_in(one.record)) and not unproven.has(serial_in(one.record))
