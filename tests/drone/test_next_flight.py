@@ -49,12 +49,12 @@ def test_the_promise_is_told_apart_from_the_room_on_flash() -> None:
     assert "may have lasted only until about hour 842" in too_late
 
 
-@pytest.mark.parametrize(("window_hours", "is_told"), [(48, False), (818, False), (819, True), (830, True)])
+@pytest.mark.parametrize(("window_hours", "is_told"), [(48, False), (776, False), (777, True), (788, True)])
 def test_a_survey_whose_flash_cannot_spare_twelve_hours_is_told(
     tmp_path: Path, window_hours: int, is_told: bool
 ) -> None:
-    size = "--motes", 3_000, "--readings-per-hour", 800, "--window-hours", window_hours
-    assert ("A window of 818 hours or less" in frostline("survey", "new", tmp_path, *size).stderr) == is_told
+    size = "--motes", 300, "--readings-per-hour", 80, "--window-hours", window_hours
+    assert ("A window of 776 hours or less" in frostline("survey", "new", tmp_path, *size).stderr) == is_told
 
 
 def test_a_real_survey_gets_a_date() -> None:

@@ -12,13 +12,13 @@ from frostline.formats.survey import Survey
 from frostline.mote.pages.context import PERIOD_MAX_S
 from frostline.mote.pages.hearsay import Hearsay
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.settings import longest_window_hours
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.store.pages import SHARE_BYTES_MAX
 from frostline.mote.store.room import Room
 from frostline.mote.store.store import NoRoom
 from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
 from tests.support.bench import SIX
-from tests.support.known import known_bug, promised
 from tests.support.mote.evidence import fill_with_pages, has_room_for_a_page
 from tests.support.seasons_on_a_desk import share_sealed, started
 from tests.support.store.desk import Desk
@@ -64,9 +64,9 @@ def test_with_one_clock_any_load_is_stored_for_months(window_hours, flies_every,
     assert pages_missed(window_hours, load, flies_every) == 0
 
 
-def real_pages_missed(window_hours, load, flies_every):
+def real_pages_missed(window_hours, load, flies_every, motes=3_000, k=K):
     """By a mote of the full survey, whose shares have the sizes that rounds give them in fair weather."""
-    config = Survey("full", 3_000, K, DEFAULT_PROTOCOL, bytes(32), window_hours).config_of(0)
+    config = Survey("full", motes, k, DEFAULT_PROTOCOL, bytes(32), window_hours).config_of(0)
     shape, desk, rng = shape_of(config), Desk(), Random(1)
     coding = choose_with_slack(config.deployed, 0, shape, config.quorum, PART_BYTES_MAX).coding
     desk.room, missed, flown_s, owed = room_of(config), 0, 1, 0
@@ -75,7 +75,7 @@ def real_pages_missed(window_hours, load, flies_every):
         if now_s > flown_s:
             store.hear_of_visit(flown_s, now_s, now_s)
             flown_s += flies_every * HOUR_S
-        readings, owed = divmod(owed + rng.uniform(0.9, 1.1) * load * K * PERIOD_MAX_S / HOUR_S, 1)
+        readings, owed = divmod(owed + rng.uniform(0.9, 1.1) * load * k * PERIOD_MAX_S / HOUR_S, 1)
         counts = [min(int(readings) - at, shape.readings) for at in range(0, int(readings), shape.readings)]
         widths = [
             coding.width_of(-(-shape.symbol_bytes * (one + 1) // (shape.readings + 1))) for one in counts
@@ -104,10 +104,12 @@ def test_with_no_flight_for_windows_a_light_load_waits_and_the_full_load_does_no
     assert real_pages_missed(720, 0.2, 10**6) > 0 == real_pages_missed(720, 1, 10**6)
 
 
-@known_bug("S20")
-def test_and_if_that_window_is_the_longest_that_the_flash_allows():
-    with promised():
-        assert real_pages_missed(830, 0.5, 830) == 0
+@pytest.mark.slow
+@pytest.mark.parametrize("load", [0.3, 0.45, 0.5, 0.55, 0.7, 1])
+@pytest.mark.parametrize(("motes", "k"), [(3_000, K), (1_000, 270), (300, 80), (100, 40), (60, 20)])
+def test_and_if_that_window_is_the_longest_that_a_survey_may_have(motes, k, load):
+    hours = longest_window_hours(Survey("", motes, k, DEFAULT_PROTOCOL, bytes(32)))
+    assert real_pages_missed(hours, load, hours, motes, k) == 0 and (hours >= 720 or k < K)
 
 
 @pytest.mark.slow

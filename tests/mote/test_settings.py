@@ -60,7 +60,7 @@ def is_accepted(survey: Survey) -> bool:
             3_000,
             800,
             {"quorum": 300, "window_hours": 720},
-            {"window_hours": 319, "readings_per_hour": 328, "flash_bytes": 786_432},
+            {"window_hours": 319, "readings_per_hour": 310, "flash_bytes": 786_432},
         ),
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
         (3_000, 3_599, {"quorum": 920}, {"readings_per_hour": CARRIED}),

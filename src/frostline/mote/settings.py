@@ -125,7 +125,7 @@ def is_enough(survey: Survey, roster: int, joined: int) -> bool:
 
 
 def longest_window_hours(survey: Survey) -> int:
-    return room_of(survey.config_of(0)).longest_window_hours()
+    return room_of(survey.config_of(0)).timely_window_hours()
 
 
 def _is_chosen(survey: Survey) -> bool:

@@ -57,6 +57,7 @@ class Room:
         # That batch has a reading. To allow for an empty one is slack, which the longest windows give up.
         self.least_hour_bytes = hour_bytes(filled_bytes - filled_bytes // batch_readings)
         self.hour_bytes = hour_bytes(filled_bytes)
+        self._timely_hour_bytes = sums_bytes + (heads + 1) * RECORD_HEAD_BYTES * ten_hours_pages // 10
         if self._hours_at(self.hour_bytes) < window_s // HOUR_S:
             self.hour_bytes = self.least_hour_bytes
         hours = self.kept_s // HOUR_S
@@ -81,6 +82,15 @@ class Room:
 
     def longest_window_hours(self) -> int:
         return self._hours_at(self.least_hour_bytes)
+
+    def timely_window_hours(self) -> int:
+        """The longest window in which pages find room at any load, if flights are that far apart.
+
+        At half the load a page is shown to be old only after two windows (ages.py). Those have the sums of
+        one full window, and the heads of two. The second heads also leave room for a busy source's receipts.
+        """
+        page_bytes = (DATA_SEGMENTS - READING_SEGMENTS_MIN) * self.segment_bytes
+        return min(page_bytes // self._timely_hour_bytes - _MARGIN_HOURS, self.longest_window_hours())
 
     def _hours_at(self, hour_bytes: int) -> int:
         """It leaves a twentieth of a window to spare, or no backlog could ever seal."""
