@@ -8,7 +8,7 @@ Format 9 let the uptime stand beside the mote's clock. Both count one crystal, s
 | to give up | takes |
 | --- | --- |
 | a copy of another mote's share | nothing |
-| the mote's own reading | [proof that it is sealed or fetched](proof-before-erasure.md) |
+| the mote's own reading | [proof that it is sealed or fetched](proof-before-erasure.md), or [held](held-readings.md) |
 | a page | the mote's clock, **and** the visits and the count of fresh readings |
 
 That removed the second clock, the store's own lagging time, the test for a fast crystal, the ages of readings, and expiry.
@@ -125,10 +125,37 @@ This is of all the store's mends of format 9 together, against 0.4.0.
 
 The new tables add about 500 bytes to the RAM at its caps.
 
+## A fast clock under a load over k
+Both witnesses of a page's age are then wrong. Rounds that follow the load make such hours ordinary, so one fault was enough. A seeded test on a daemon with 15 times k lost pages of the window on all six of its seeds.
+
+The uptime has come back, but only as a veto. A daemon adds up what its clock gains on the uptime, and every page is that much younger by the clock (`device/clock_lead.py`). The six seeds now lose nothing, and older pages still go.
+
+| option | why it lost |
+| --- | --- |
+| cap the count at k an hour of uptime | With credit for quiet hours, a burst spends that credit on recent pages. Without it, daily loggers earn one hour a day |
+| take the gain off the count | At ten times k the count is still ahead. It is the clock that must be put right |
+| a note of the gain in each segment's header | It is exact, but changes the header. Two sums, of which the earlier spans a window, are never too low. They cost a broken clock up to a window more of flash |
+| let the mote's monotonic time follow the uptime | Budgets and timers are promised by the mote's own clock |
+| the times in other leaders' page names, for bare boards | It helps only where clocks differ, and a crystal must be 2,700 ppm fast to use up the two hours of margin in 720. It was not built |
+
+## The longest window
+The table above lost 58 pages at 830 hours. Nothing shows those pages to be old, so no rule can free them, and the window was simply longer than the flash can serve. A new survey may now have only a window for which W(S + 2O) fits.
+
+| motes, k | longest window before | now |
+| --- | --: | --: |
+| 3,000, 800 | 830 | 786 |
+| 3,000, 6,000 | 110 | 104 |
+| 300, 80 | 788 | 788 |
+| 100, 40 | 732 | 732 |
+| 44, 12 | 703 | 650 |
+
+To refuse such windows had been turned down, for fear that small surveys would lose their month. That was a wrong guess. It took a whole batch's padding for a cost of each page, and real pages pay only their heads twice.
+Five sizes of survey miss no page at their longest window, at six loads, with flights a whole window apart (`tests/mote/test_hearsay.py`). Surveys that exist keep their windows.
+
 ## What is left
 This is as of format 10.
 
-- A mote with a fast clock that is also offered more than k an hour can erase early. Both of its witnesses then lie, and promise 2 excepts it. On a daemon whose uptime was right, 0.5.0 did not.
-- A window within 5% of the longest misses pages at half the load, if flights are a whole window apart. This stays open as S20.
-- With no flights, a light load fills the flash in the end, and pages then wait. Its history looks just like a full load under fast clocks.
+- A bare board with a fast clock that is also offered more than k an hour can erase early, and so can a daemon whose uptime is as fast. Promise 2 excepts that.
+- A survey of 0.5.0 with a window beyond the new limit can miss pages at half the load, if flights are a whole window apart.
+- With no flights, a light load fills the flash in the end, and pages then wait. Its history looks just like a full load under fast clocks. The uptime is no proof of age, since it may share the crystal, and promise 8 lets nothing be erased on a gateway's word.
 - A slow clock only puts erasure off. So does an outage across which the hardware clock stood still.
