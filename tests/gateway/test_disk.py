@@ -1,8 +1,10 @@
 """A gateway's disk: killed, full, damaged, and under a clock that goes back."""
 
 import random
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -85,6 +87,14 @@ def test_emptying_a_disk_takes_no_new_space(tmp_path):
     sizes = {path: path.stat().st_size for path in tmp_path.iterdir()}
     assert sorted(drain(disk)[1]) == list(range(400))
     assert {path: path.stat().st_size for path in tmp_path.iterdir()} == sizes
+
+
+def test_an_item_that_has_rotted_holds_no_other_up(tmp_path):
+    disk = Disk(tmp_path / "disk")
+    fill(disk, range(3))
+    with closing(sqlite3.connect(tmp_path / "disk")) as db, db:
+        db.execute("UPDATE items SET item = x'ff' WHERE at_s = 1")
+    assert drain(disk)[1] == [2, 0] and disk.waiting() == (0, None)
 
 
 @pytest.fixture

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from frostline.formats.batch import bodies_of
+from frostline.formats.malformed import Malformed
 from frostline.formats.reading import is_urgent
 from frostline.formats.uplink import Item, RoundNews, pack_item, parse_item
 from frostline.formats.version import FORMAT, refuse_newer
@@ -46,8 +47,11 @@ class Kept(NamedTuple):
     at_s: float
     packed: bytes
 
-    def item(self, now_s: float) -> Item:
-        return parse_item(self.packed)._replace(age_s=max(round(now_s - self.at_s), 0))
+    def item(self, now_s: float) -> Item | None:
+        """None if it has rotted on the disk, since the office would refuse any upload that had it."""
+        with suppress(Malformed):
+            return parse_item(self.packed)._replace(age_s=max(round(now_s - self.at_s), 0))
+        return None
 
     def goes_first(self, now_s: float) -> bool:
         return self.kind == _URGENT or (self.kind == _NEWS and self.at_s > now_s - FRESH_S)

@@ -10,7 +10,6 @@ follow, the newest first. Under a limit of bytes an hour there are three more ru
 Every attempt is on the disk before it is made, and counts in full even if it fails.
 """
 
-from contextlib import suppress
 from math import inf
 from typing import Protocol
 
@@ -88,9 +87,8 @@ class Uploader:
         if not chosen and self._most_bytes and allowance.run_s < self._heartbeat_s:
             return 0
         number = max(self._number + 1, int(now_s))  # so that a disk restored from a copy repeats no number
-        upload = pack_upload(
-            Upload(self._heartbeat(number, chosen, now_s), tuple(one.item(now_s) for one in chosen))
-        )
+        items = tuple(filter(None, [one.item(now_s) for one in chosen]))
+        upload = pack_upload(Upload(self._heartbeat(number, chosen, now_s), items))
         cost = overhead + len(upload) + len(upload) // _TLS_SHARE
         if self._limit and allowance.spent() + cost > self._limit:
             return 0
@@ -107,8 +105,10 @@ class Uploader:
             return cost
         self.trouble, self._pause_s, self._heartbeat_s = "", _RETRY_S_MIN, allowance.run_s + HEARTBEAT_S
         self._most_bytes = min(max(2 * self._most_bytes, _UPLOAD_BYTES_MIN), _UPLOAD_BYTES_MAX)
-        with suppress(OSError):  # they go again, which does no harm, unless the next attempt's record fails
+        try:
             self._disk.forget(chosen, now_s)
+        except OSError as error:  # they go again after a pause, which does no harm
+            self._fail(f"its disk fails, so it sends some readings again: {error}", cost)
         return cost
 
     def _fail(self, why: str, cost: int) -> None:
