@@ -31,7 +31,7 @@ The mote tells a visit two more things, in 6 bytes:
 - **That a reading comes with the flight after it.** If its source was wiped, it may come flights later from other motes, with a stamp that fits a later period. So a period whose last visit did not get everything stays a candidate for stamps up to its end plus the lead found, and a window at most.
   That at first marked sound readings for five hours after the setting. The salts around a jump now exclude every boot that a visit has seen.
 - **That a flight which keeps its date had a right clock.** A wrong drone that sets one mote is never found out. In seed 108 one was found out and then cleared again, since half of the crystals were bad, and a reading fell outside its bounds.
-  A flight that only its operator vouched for now bounds no time, once any mote's next visit has had to undo its setting. The flight's own date is still wrong in that seed: `clock_history.py` takes two motes that are out alike for evidence against the drone.
+  A flight that only its operator vouched for now bounds no time, once any mote's next visit has had to undo its setting.
 - **That any run which a visit measures may be moved.** In aimed seed 6 a simulated clock stood still, which its mote cannot see, and right readings from before were moved by the whole stop. They were marked, but their stamps had been better. Only a daemon's runs, and those that their source doubted, are now moved.
 - **That a flight ends with its last report.** Later visits may bring shares, and readings from them were taken for stamped after they were fetched, and so proved nothing (the rest of A91).
 - **That the testbeds would follow by themselves.** A finished run is flown again from answer files, which have no clock, and the replay may stop before it meets the mote. So each flight's folder now keeps the errors that the run's own visits found.
@@ -48,7 +48,16 @@ On `benchmarks/long_survey.py --days 60` (1,152,000 readings), in seconds of pro
 
 An earlier three pairs gave 15.7, 17.9 and 19.6 before, and 20.4, 21.9 and 20.7 after. A profile puts 0.4 s of a sound export in the dating.
 
+## Three suspects
+| suspect | what a test showed | what was done |
+| --- | --- | --- |
+| A reading that comes late is unmarked, if its clock was further ahead than the visit found | It was so in all six cases tried, with times up to 300 hours wrong | For a window after a clock is found wrong, and at the first flight after that, a reading may be of the wrong period whatever its stamp. The salts of those visits clear every boot that one of them saw |
+| A wrong flight keeps its date (seed 108) | A flight that was 4.3 hours slow got its date back, once bad crystals made the clock that had exposed it seem 8 minutes out | That 8 minutes was added to the error found, which then no longer matched what the slow clock had overruled. Either figure now counts. The drawn histories demand that every wrong flight is undated, and check verdicts too |
+| `earliest` is hour 0, and not the last visit | The bound is true. It reaches back over a visit only if the mote had restarted before that visit, or had not been met for over a window | Nothing. A restart may have been a rollback, so that visit may have left the reading on other motes, and a stamp of hour 0 excludes no period. The manual now says so |
+
+Of 57 further seeds, 56 passed. In seed 134 a true bound has no `latest`, with or without these changes, since the last flight's clock was put in doubt.
+
 ## What is left
-- A reading that comes late, and whose clock was further ahead than the visit then found, passes for one of a later period. It takes a lost flash, a flight that could not decode the reading, and two different errors.
+- A reading passes for one of a later period if its clock was further ahead than the visit found, and it stays on other motes through every flight of the next window and one more.
 - Salts are taken to be of one boot if they are within 2¹⁷. Two boots are that near with a chance of 2⁻¹⁸.
 - On a board with no second clock, a step forward looks like a stall. If it only puts the clock right, nothing is marked, and the time before the boot is `unchecked`.
