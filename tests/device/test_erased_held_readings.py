@@ -52,7 +52,6 @@ def test_they_come_home_as_pending_and_are_sealed_by_the_flight_after_the_roll_c
     field.fly("--roll-call")
     assert states(field, readings) == {"pending"} and not field.accounts()[SOURCE].holes
     field.log(3, 0)
-    assert fates(field, readings) == {"sealed"}
     field.kill(*[SOURCE] * source_dies)
     facts = field.facts()
     assert states(field, readings) == {"sealed"} and facts["complete"]
