@@ -46,7 +46,7 @@ def backlog(office, hours, per_hour):
 
 
 def unpublished(office):
-    return max(one.waiting for one in OfficeFile(office_file_of(office.archive)).publishing)
+    return max(one.waiting for one in OfficeFile(office_file_of(office.archive), ()).publishing)
 
 
 def timed(what, *command):

@@ -16,13 +16,15 @@ from frostline.drone.archive.sources import accounts_of
 from frostline.drone.archive.with_office import open_with_office
 from frostline.drone.whereabouts import folder_to_fly_with
 from frostline.errors import UserError
-from frostline.formats.reading import IN_DOUBT, raw_of
+from frostline.formats.reading import IN_DOUBT, raw_of, reading_id
 from frostline.formats.survey import HOUR_S
-from frostline.formats.survey_file import pack_survey
+from frostline.formats.survey_file import pack_survey, read_survey
 from frostline.office.core import Memory, Outcome
 from frostline.office.store import Store, begin_archive
-from tests.support.commands import frostline
+from tests.support.commands import frostline, told_in_json
 from tests.support.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, told
+from tests.support.upgrade.seasons import every_release, unpack
+from tests.support.uploads import signed
 
 
 @pytest.fixture
@@ -36,7 +38,7 @@ def arrive(path, hour, readings):
         begin_archive(path, SURVEY)
     raws = [raw_of(one.reading, one.payload) for one in readings]
     with closing(Store(path, SURVEY)) as store:
-        return store.save(Outcome(raws, [], []), Memory(at_s=hour * HOUR_S), [0], 0)
+        return store.save(Outcome(raws, [], []), Memory(at_s=hour * HOUR_S), 0)
 
 
 def mark(path):
@@ -104,6 +106,13 @@ def test_a_reading_that_came_by_a_gateway_is_not_named_as_missing(path):
     with open_with_office(path) as archive:
         account = accounts_of(archive)[2]
         assert not account.holes and not account.is_whole(13 * HOUR_S, 19 * HOUR_S)
+
+
+def test_a_clock_that_is_set_back_after_a_flight_makes_no_reading_missing(path):
+    season(path, 1)
+    arrive(path, 20, [*of_hours([12, 13, 14], [2]), reading(2, 11.5, salt=512 + 2 * 15)])
+    with open_with_office(path) as archive:
+        assert not accounts_of(archive)[2].holes
 
 
 def test_a_stamp_that_is_later_than_its_arrival_is_in_doubt(path):
@@ -216,3 +225,21 @@ def test_a_first_flight_does_not_leave_the_offices_readings_behind(path, tmp_pat
     assert folder_to_fly_with(tmp_path, SURVEY, None) == path.parent
     with pytest.raises(UserError, match="the office keeps its readings"):
         folder_to_fly_with(tmp_path, SURVEY, tmp_path / "card")
+
+
+@pytest.mark.slow
+@every_release
+def test_an_office_runs_beside_an_archive_of_an_earlier_release_and_leaves_it_as_it_is(tmp_path, release):
+    season = unpack(f"{release}-coded", tmp_path)
+    home, survey = season / "survey", read_survey(season / "survey/survey.toml")
+    path = shutil.move(season / "drone", home / "drone") / "archive.sqlite"
+    raw, before = path.read_bytes(), seen(path)
+    new = signed(survey, 1, at_s := max(one.at_s for one in before.values()) + HOUR_S, b"new")
+    again = [raw_of(one.reading, one.payload) for one in before.values()]
+    begin_archive(path, survey)
+    with closing(Store(path, survey)) as store, open_archive(path) as archive:
+        store.save(Outcome([*again, new], [], []), Memory(at_s=at_s))
+        store.mark_flown(archive)
+    after = seen(path)
+    assert after.pop(reading_id(new)).state == "pending" and after == before and path.read_bytes() == raw
+    assert len(exported(path)) == told_in_json("status", home)["readings"] == len(before) + 1

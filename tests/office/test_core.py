@@ -6,7 +6,10 @@ import msgspec
 import pytest
 
 from frostline.formats import uplink
+from frostline.formats.dates import Calendar
 from frostline.formats.survey import Survey
+from frostline.geo.geography import UNKNOWN
+from frostline.office.alarms import describe
 from frostline.office.core import FALSE_BATCHES_PER_HOUR, Memory, Office, Refused, Replayed, Throttled
 from tests.support.uploads import batch, news, signed, upload
 
@@ -148,6 +151,24 @@ def test_a_gateway_has_few_guesses_at_a_mac():
     office.take(0, upload(0, forged), 600)
 
 
+def test_a_gateway_can_sign_no_more_readings_than_a_mesh_could_carry():
+    office, own = Office(SURVEY), batch(SURVEY, [signed(SURVEY, 0, 100) for _ in range(250)])
+    for _ in range(3):
+        office.take(1, upload(1, *[own] * 20), 200)  # they are another mote's
+    office.take(0, upload(0, *[own] * 50), 200)
+    with pytest.raises(Throttled):
+        office.take(0, upload(0), 200)
+    office.take(0, upload(0), 500)
+
+
+def test_news_that_a_fast_clock_has_dated_is_dropped_when_the_clock_is_set_right():
+    story = Story().rounds(1, {0: ALL})
+    story.now_s += 10**7
+    story.rounds(1, {0: ALL})
+    story.now_s -= 10**7
+    assert story.rounds(4, {0: set(range(40))}).motes("silent") == set(range(40, 60))
+
+
 def test_a_refused_upload_changes_nothing():
     office, first = Office(SURVEY), upload(0, news(0, ALL), batch(SURVEY, [signed(SURVEY, 1, 0)]))
     office.take(0, first, 100)
@@ -174,7 +195,9 @@ def test_any_upload_that_parses_can_be_taken_and_remembered():
         )
         taken = uplink.TakenBatch(number(), *name, 0, 0, rng.randbytes(rng.randrange(200)))
         raw = upload(step % 3, told, taken, disk=number(), waiting_bytes=number())
-        assert not office.take(step % 3, raw, 600 * step).readings
+        outcome = office.take(step % 3, raw, 600 * step)
+        assert not outcome.readings
+        assert all(describe(one, UNKNOWN, Calendar.from_unix(2e9)) for one in outcome.events)
         office.memory = msgspec.msgpack.decode(msgspec.msgpack.encode(office.memory), type=Memory)
     kept = office.memory.gateways.values()
     assert [(len(one.numbers), len(one.witness.rounds)) for one in kept] == [(16, 16)] * 3  # their caps

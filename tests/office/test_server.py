@@ -3,6 +3,7 @@
 import http.client
 import random
 import resource
+import shutil
 import signal
 import socket
 import sqlite3
@@ -38,7 +39,7 @@ def office(tmp_path):
 def held_by(office):
     with closing(sqlite3.connect(office_file_of(office.archive))) as file:
         rows = [file.execute(f"SELECT * FROM {table}").fetchall() for table in ("readings", "events")]
-        return rows, memory_in(file)[0].gateways
+        return rows, memory_in(file).gateways
 
 
 def test_a_reading_that_was_acknowledged_outlasts_a_kill_and_is_there_once(office):
@@ -167,6 +168,14 @@ def test_a_full_disk_is_said_aloud_and_loses_nothing_that_was_acknowledged(offic
         resource.prlimit(office.process.pid, resource.RLIMIT_FSIZE, unlimited)
         gateway.send(readings=readings)
     assert sorted(office.archived()) == sorted([*taken, *map(reading_id, readings)])
+
+
+def test_nothing_is_acknowledged_into_a_file_that_has_been_replaced(office):
+    gateway, file = office.start().gateway(3), office_file_of(office.archive)
+    shutil.copyfile(file, copy := file.with_name("copy")).replace(file)
+    with pytest.raises(NotStored, match="507"):
+        gateway.send(readings=[office.profile(1, 600, 1, 2, 3)])
+    assert "moved or replaced" in office.log.read_text() and not copy.exists()
 
 
 def test_a_second_office_is_refused(office):

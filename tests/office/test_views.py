@@ -41,6 +41,7 @@ def office(tmp_path):
 def play(office, rounds, ticks_until=10.0, **how):
     """The office's own code, on a made-up clock. `rounds` has the motes that are heard at each hour."""
     begin_archive(office.archive, office.survey)
+    office.gateway(0)
     with closing(Store(office.archive, office.survey)) as store:
         service = Service(Office(office.survey, store.memory()), store, lambda: now_s, lambda: [0])
         for hour, heard in rounds.items():
@@ -117,6 +118,13 @@ def test_nothing_is_called_well_once_the_gateway_or_the_office_is_down(office, t
     assert "No sign of trouble" not in said and facts["known_as_of"] == 6
     page = Watched(office.folder)
     assert page.metric("sealing_stopped") is None and page.metric("mote_silent", "mote") == {}
+
+
+def test_an_office_that_is_given_up_raises_no_alarm_once_its_gateways_are_withdrawn(office):
+    play(office, {5.5: ALL, 6: ALL}, 6)
+    frostline("office", "withdraw", office.folder, 0)
+    code, said, _ = status_of(office)
+    assert code == 0 and "48 readings" in said and "No sign of trouble" not in said
 
 
 def test_rounds_that_say_nothing_of_seals_are_not_called_well(office):

@@ -1,6 +1,6 @@
 """What the office knows between flights: of each mote, of the gateways, and of its own publishing."""
 
-from collections.abc import Container
+from collections.abc import Collection, Container
 from contextlib import closing
 from math import inf
 from pathlib import Path
@@ -51,10 +51,11 @@ class Loss(NamedTuple):
 class OfficeFile:
     """The office's file at one instant, without its readings."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, admitted: Collection[int]) -> None:
+        self.admitted = admitted
         try:
             with closing(open_to_read(path)) as file:
-                self.memory, self.admitted = memory_in(file)
+                self.memory = memory_in(file)
                 newest = "SELECT number, record FROM events ORDER BY number DESC LIMIT ?"
                 events = file.execute(newest, (_EVENTS_SHOWN,)).fetchall()
                 (self.readings,) = file.execute("SELECT coalesce(max(number), 0) FROM readings").fetchone()
@@ -95,6 +96,8 @@ class OfficeView:
         unused: Container[int],
     ) -> None:
         office, now_s = core.Office(survey, core.copy_of(file.memory)), max(hour * HOUR_S, file.memory.at_s)
+        for gateway in office.memory.gateways.keys() - file.admitted:
+            office.forget(gateway)
         office.tick(now_s)
         memory = office.memory
         self.events, self.publishing = file.events, file.publishing

@@ -24,6 +24,7 @@ from frostline.formats.dates import Calendar
 from frostline.formats.probe import own_time_s
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.survey_file import read_survey
+from frostline.office.credentials import Gatekeeper
 from frostline.record.log import EVENTS
 from frostline.record.mote_events import MOTE_EVENTS, read_mote_events
 from frostline.sites.site_file import find_site, read_site
@@ -158,8 +159,10 @@ class Watcher:
 
     def _update_office(self) -> None:
         path = office_file_of(archive_at(self._sources.archive))
-        if (stamp := _stamp(path, path.with_name(f"{path.name}-wal"))) != self._stamps.get("office"):
-            self._office, self._view = OfficeFile(path) if stamp[0] else None, None
+        files, survey = _stamp(path, path.with_name(f"{path.name}-wal")), self._sources.survey
+        admitted = sorted(Gatekeeper(survey.parent).admitted()) if survey and files[0] else []
+        if (stamp := (files, admitted)) != self._stamps.get("office"):
+            self._office, self._view = OfficeFile(path, admitted) if files[0] else None, None
             self._stamps["office"] = stamp
         if time.monotonic() >= self._read_again_s:
             self._stamps["arrivals"] = self._office and self._office.readings

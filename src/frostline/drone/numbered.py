@@ -18,7 +18,7 @@ from frostline.formats import numbers
 from frostline.formats.reading import salt_of
 from frostline.upgrade.numbering import has_numbers
 
-_HOLE_MAX = 1 << 16  # a longer one is taken for a restart
+HOLE_MAX = 1 << 16  # a longer one is taken for a restart
 RIGHT_TO_S = 60  # a sound clock's stamps
 
 Span = tuple[float, float]
@@ -185,7 +185,7 @@ def _is_one_boot(
     lacking = one.number - before.number - 1
     if one.is_bridged or lacking <= 0 or lacking < numbers.surely_before(one.number):
         return True
-    if lacking >= _HOLE_MAX:
+    if lacking >= HOLE_MAX:
         return False
     may_be_a_first = not numbers.surely_before(one.number)
     if before.at_s is None or one.at_s is None:

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from frostline.errors import Malformed
 from frostline.formats.batch import DIGEST_BYTES
 from frostline.formats.batch_check import unpack_batch
+from frostline.formats.reading import source_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.uplink import HEARTBEAT_S, Heartbeat, TakenBatch, Upload, parse_upload
 from frostline.office import presence
@@ -26,6 +27,8 @@ from frostline.office.presence import REGION_MOTES, Mask, State, Witness
 UNHEARD_AFTER_S = 2 * HEARTBEAT_S + 300  # so that one call which fails raises no alarm
 # Each false batch is a guess at a MAC, and is slow to check. A captured mote's radio carries about so many.
 FALSE_BATCHES_PER_HOUR = 200
+OWN_READINGS_PER_HOUR = 12_000  # that it can sign itself, and so forge. No mesh carries more
+_NEWS_MAX = 1_000  # the newest of an upload. Older news says nothing of the present
 _SET_BACK_S = 300  # a smaller step of the office's clock only delays an alarm
 _DISKS_KEPT = 16  # of a gateway
 
@@ -43,7 +46,7 @@ class Replayed(Refused):
 
 
 class Throttled(Refused):
-    """The gateway has sent too many false batches lately."""
+    """The gateway has lately sent more than a captured mote could."""
 
 
 class Gateway(Struct):
@@ -98,7 +101,7 @@ class Office:
     def __init__(self, survey: Survey, memory: Memory | None = None) -> None:
         self.survey = survey
         self.memory = memory or Memory()
-        self._forgiven_s: dict[int, float] = {}  # by gateway: when its false batches will all be forgotten
+        self._forgiven_s: dict[int, float] = {}  # by gateway: when it will have paid for what it sent
 
     def take(self, gateway: int, raw: bytes, now_s: float) -> Outcome:
         """Take an upload that came with this gateway's credential, or raise `Refused`."""
@@ -106,8 +109,7 @@ class Office:
 
     def check(self, gateway: int, raw: bytes, now_s: float) -> Checked:
         """The slow half of `take`, which leaves the memory as it is."""
-        if self._forgiven_s.get(gateway, -inf) > now_s + HOUR_S:
-            raise Throttled("this gateway has sent too many false batches in the last hour")
+        self._charge(gateway, 0, now_s)
         try:
             upload = parse_upload(raw)
         except Malformed as error:
@@ -121,10 +123,9 @@ class Office:
             readings += filter(None, found)
             if None in found:
                 false_batches += 1
-                owed_s = max(self._forgiven_s.get(gateway, now_s), now_s)
-                self._forgiven_s[gateway] = owed_s + HOUR_S / FALSE_BATCHES_PER_HOUR
-                if self._forgiven_s[gateway] > now_s + HOUR_S:
-                    raise Throttled("this gateway has sent too many false batches in the last hour")
+                self._charge(gateway, HOUR_S / FALSE_BATCHES_PER_HOUR, now_s)
+        own = sum(source_of(raw) == gateway for raw in readings)
+        self._charge(gateway, own * HOUR_S / OWN_READINGS_PER_HOUR, now_s)
         return Checked(upload, list(dict.fromkeys(readings)), false_batches)
 
     def accept(self, checked: Checked, now_s: float) -> Outcome:
@@ -142,7 +143,7 @@ class Office:
         known.numbers = dict([*known.numbers.items(), (heartbeat.disk, heartbeat.number)][-_DISKS_KEPT:])
         known.called_s, known.heartbeat = now_s, heartbeat
         known.false_batches += checked.false_batches
-        for news in checked.upload.news:
+        for news in sorted(checked.upload.news)[:_NEWS_MAX]:
             known.witness.note(news, now_s, self.survey)
         later = self.tick(now_s)
         return Outcome(checked.readings, later.changes, events + later.events)
@@ -172,6 +173,12 @@ class Office:
     def forget(self, gateway: int) -> None:
         """Drop all that a gateway has said of the motes, since its credential is withdrawn."""
         self.memory.gateways.pop(gateway, None)
+
+    def _charge(self, gateway: int, cost_s: float, now_s: float) -> None:
+        """A gateway may run up an hour of these costs. The upload that passes that is still taken."""
+        if (paid_s := max(self._forgiven_s.get(gateway, now_s), now_s)) > now_s + HOUR_S:
+            raise Throttled("this gateway has lately sent too many false batches, or readings of its own")
+        self._forgiven_s[gateway] = paid_s + cost_s
 
     def _follow_clock(self, now_s: float) -> None:
         """News that a fast clock has dated would stay fresh, so it is dropped when the clock is set back."""

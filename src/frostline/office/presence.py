@@ -73,7 +73,9 @@ class Witness(Struct):
     def note(self, news: uplink.RoundNews, now_s: float, survey: Survey) -> None:
         found = next((one for one in self.rounds if one.name == (news.tick, news.nonce)), None)
         if found is None:
-            found = Round((news.tick, news.nonce), now_s - news.age_s, news.stripe % survey.stripes)
+            found = Round(
+                (news.tick, news.nonce), max(now_s - news.age_s, min(now_s, 0)), news.stripe % survey.stripes
+            )
             self.rounds = sorted([*self.rounds, found], key=lambda one: one.at_s)
             del self.rounds[: -_ROUNDS_KEPT * survey.stripes]
         found.can_seal = bool(news.can_seal)

@@ -72,14 +72,14 @@ class Service:
 
     def _save(self, outcome: Outcome, gateway: int = -1) -> int:
         try:
-            new = self._store.save(outcome, self.office.memory, self._admitted(), gateway)
+            new = self._store.save(outcome, self.office.memory, gateway)
         except BaseException as error:
             at_s, self.office.memory = self.office.memory.at_s, copy_of(self._saved)
             if not isinstance(error, sqlite3.Error):
                 raise
             why = f"cannot write {self._store.path}: {error}"
             if not self.disk_alarm:
-                _log.error("DISK FULL: %s. The gateways keep their readings until there is room", why)
+                _log.error("DISK FULL OR FAILED: %s. The gateways keep their readings meanwhile", why)
                 self.disk_alarm = Event("office_disk_full", at_s)
                 self._on_news()
             raise NotSaved(why) from error

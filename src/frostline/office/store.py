@@ -58,15 +58,15 @@ class Store:
                 f"cannot use {self.path} ({error}); make room on its disk, or if it is damaged move it away"
                 " and restore a backup"
             ) from error
-        self._run = self._connection.execute
+        self._run, self._inode = self._connection.execute, self.path.stat().st_ino
 
     def close(self) -> None:
         self._connection.close()
 
     def memory(self) -> Memory:
-        return memory_in(self._connection)[0]
+        return memory_in(self._connection)
 
-    def save(self, outcome: Outcome, memory: Memory, admitted: Iterable[int], gateway: int = -1) -> int:
+    def save(self, outcome: Outcome, memory: Memory, gateway: int = -1) -> int:
         """All of it or nothing. Return how many of the readings are new."""
         arrivals = (Arrival(*describe_reading(raw), memory.at_s, gateway) for raw in outcome.readings)
         with transaction(self._connection):
@@ -78,9 +78,9 @@ class Store:
             records = zip(map(msgspec.msgpack.encode, [*events, *outcome.events]))
             self._connection.executemany("INSERT INTO events (record) VALUES (?)", records)
             self._run("DELETE FROM memory")
-            self._run(
-                "INSERT INTO memory VALUES (?, ?)", [*map(msgspec.msgpack.encode, (memory, [*admitted]))]
-            )
+            self._run("INSERT INTO memory VALUES (?)", (msgspec.msgpack.encode(memory),))
+        if not self.path.exists() or self.path.stat().st_ino != self._inode:
+            raise sqlite3.OperationalError("it was moved or replaced, so start the office again")
         return len(new)
 
     def keep_layout(self, places: Places) -> None:
@@ -223,14 +223,12 @@ def check_office_file(path: Path, survey: Survey | None) -> CheckedFile:
     return CheckedFile(sound, [fault] * (not is_whole))
 
 
-def memory_in(connection: sqlite3.Connection) -> tuple[Memory, list[int]]:
-    """With the gateways that are admitted. A damaged memory is begun anew, and rounds refill it."""
+def memory_in(connection: sqlite3.Connection) -> Memory:
+    """A damaged memory is begun anew, since the next rounds refill it."""
     with suppress(msgspec.DecodeError, TypeError):
-        for record, admitted in connection.execute("SELECT * FROM memory").fetchall():
-            return msgspec.msgpack.decode(record, type=Memory), msgspec.msgpack.decode(
-                admitted, type=list[int]
-            )
-    return Memory(), []
+        for (record,) in connection.execute("SELECT record FROM memory").fetchall():
+            return msgspec.msgpack.decode(record, type=Memory)
+    return Memory()
 
 
 def destinations_in(connection: sqlite3.Connection) -> list[Destination]:

@@ -34,7 +34,7 @@ CREATE TABLE readings (
 CREATE UNIQUE INDEX reading_once ON readings (mote, at_s, reading);
 CREATE INDEX readings_by_mark ON readings (mote, mark, at_s);
 CREATE TABLE events (number INTEGER PRIMARY KEY, record BLOB);
-CREATE TABLE memory (record BLOB, admitted BLOB);
+CREATE TABLE memory (record BLOB);
 CREATE TABLE destinations (
     key TEXT PRIMARY KEY, name TEXT, reading INT, event INT, trouble TEXT, is_used INT
 );

@@ -36,8 +36,11 @@ from frostline.drone.archive.tables import UNREADABLE, Row, checksum
 from frostline.drone.archive.true_times import VISIT_S_MAX
 from frostline.drone.archive.updates import Archive
 from frostline.drone.decode import HourSummary
+from frostline.drone.numbered import HOLE_MAX
 from frostline.drone.verdicts import Verdict
 from frostline.errors import UserError
+from frostline.formats.numbers import NUMBERS, number_in
+from frostline.formats.reading import salt_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Geography
 from frostline.geo.places import Places
@@ -186,11 +189,7 @@ class WithOffice(Archive):
             yield mote
 
     def _summary_with(self, mote: int, flown: Summary, added: Readings) -> Summary:
-        flights, landings_s = len(self.flights()), self.landings_s()
-        landed_s = max((at_s for at_s in landings_s.values() if at_s < inf), default=-inf)
-        are_earlier = [
-            by < flights or at_s <= landed_s for at_s, by in zip(added.at_s, added.flight, strict=True)
-        ]
+        landings_s, are_earlier = self.landings_s(), _are_earlier(added, flown, len(self.flights()))
         earlier = added.at([place for place, is_earlier in enumerate(are_earlier) if is_earlier])
         later = added.at([place for place, is_earlier in enumerate(are_earlier) if not is_earlier])
         basis = Basis(self.window_s(), self.numbered_s(), landings_s, ())
@@ -246,6 +245,18 @@ class WithOffice(Archive):
         self.summaries()
         last = self._ask_office("SELECT number, checksum FROM readings WHERE number = ?", extent[1])
         return not self._unreadable and bool(last) and (self._head.id, *last[0]) == tuple(extent)
+
+
+def _are_earlier(added: Readings, flown: Summary, flights: int) -> list[bool]:
+    """Whether each reading is known to be from before the last flight, with no help from its stamp.
+
+    It is if it arrived before that flight, or if its number is just below that of such a reading.
+    """
+    numbers = [number_in(salt_of(one)) for one in added.reading] if flights else [0] * len(added.reading)
+    known = [one.number for one in flown.numbered]
+    known += (number for number, flight in zip(numbers, added.flight, strict=True) if flight < flights)
+    known = [*sorted(known), NUMBERS + HOLE_MAX]
+    return [known[bisect_left(known, number)] - number <= HOLE_MAX for number in numbers]
 
 
 def _joined(first: Readings, second: Readings) -> Readings:
