@@ -67,8 +67,9 @@ class Pace:
         return max(self.joined_s + gap_s, self._paid_s - _BURST_TURNS * self._shortest_s)
 
     def has_spare_flash(self) -> bool:
-        """Beyond the window's room, which no extra turn may take."""
-        return self._store.spare_bytes() > self._store.room.hour_bytes
+        """Extra turns leave the window's room, and half of the rest for thick shares and pending readings."""
+        room = self._store.room
+        return self._store.spare_bytes() > max(room.spare_bytes // 2, room.hour_bytes)
 
     def longest_s(self, last: "Forecast") -> int:
         """The period that a wave announces, after a turn with that forecast. Its terms may shorten it."""
