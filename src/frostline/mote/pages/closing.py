@@ -367,6 +367,7 @@ class Closing:
         sums, tally = self._sums, self._tally
         room = max(room, self._page_readings * 2 // 3)  # the next turn has other relays
         will_be_fresh = max(sums[FRESH] - taken, 0) + self._mote.config.readings_per_hour * period_s // HOUR_S
+        will_be_fresh *= not self._is_crowded  # since sources then refuse new readings
         will_be_old = max(sums[OLD] - max(taken - sums[FRESH], 0), 0)
         fresh = min(1 + CERTAIN * 13 * room // (10 * will_be_fresh + 10), CERTAIN)
         old = min(
