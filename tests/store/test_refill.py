@@ -13,11 +13,12 @@ from frostline.formats.answer import parse_answer
 from frostline.formats.frames import RoundName
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.formats.reading import TICK_S
+from frostline.formats.survey_file import read_survey
 from frostline.mote.store.store import NoRoom, Store
 from tests.support.bench import SIX
 from tests.support.mote_host import MoteHost
 from tests.support.seasons_on_a_desk import started
-from tests.support.small_mesh import breaches
+from tests.support.small_mesh import breaches, play_mesh
 from tests.support.store.thin_mote import accepted, files_of, played
 from tests.support.stored import SUM, blocks_of, lose, sealed_pages, store_page
 
@@ -206,3 +207,13 @@ def test_a_real_flight_brings_them_home_too(tmp_path, monkeypatch):
     desk.kill(*range(5))
     desk.fly("--trust-clock")
     assert desk.export()[0] == readings and desk.verdicts() == {"unconfirmed"}
+
+
+def test_a_mote_that_is_wiped_after_a_list_has_sealed_a_backlog_refills_that_too(tmp_path):
+    slide = {"at": 1.2, "kind": "destroy", "motes": list(range(18, 30))}
+    site = {"motes": 30, "k": 24, "quorum": 10, "holders": 4, "neighbours": 12}
+    faults, flights = [slide, WIPE | {"at": 5, "until": 5.1}], [{"at": 3.5}, {"at": 8.3}]
+    play_mesh(tmp_path, **site, hours=8.4, fault=faults, flight=flights)
+    answer = parse_answer(read_survey(tmp_path / "survey.toml"), (tmp_path / "flights/1/3.bin").read_bytes())
+    hours = [page_log.tick_in(page_log.name_in(one)) * TICK_S / HOUR_S for one in answer.copies]
+    assert sum(1.3 < hour < 3.4 for hour in hours) >= 3 and not breaches(tmp_path)

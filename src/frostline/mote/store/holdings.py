@@ -56,7 +56,8 @@ class Holdings:
             record = one.record
             if one.before:
                 held = None
-            if record and one.is_sure and record[0] & (KIND_BITS | CANNOT_SEAL) == kind:
+            bits = KIND_BITS if one.is_flagged else KIND_BITS | CANNOT_SEAL  # a list may have sealed it
+            if record and one.is_sure and record[0] & bits == kind:
                 if record[0] & OPENS_SHARE:
                     tick = max(tick * (kind == SHARE), page_log.tick_in(page_log.name_in(record)))
                     held = Held(page_log.name_in(record), stream, one.position, tick)
