@@ -79,10 +79,16 @@ def has_poor_links(branch: Branch) -> bool:
 
 
 class Closing:
-    """What the owner would make of its wave as it stands. `has_failed` is of the last page."""
+    """What the owner would make of its wave as it stands. `has_failed` is of the last page.
 
-    def __init__(self, mote: Context, branch: Branch, tally: Tally, has_failed: bool) -> None:
+    `announced_s` is the period that the wave announced, if that is not the usual one.
+    """
+
+    def __init__(
+        self, mote: Context, branch: Branch, tally: Tally, has_failed: bool, announced_s: int = 0
+    ) -> None:
         self._mote = mote
+        self._announced_s = announced_s or mote.period_s
         self._branch = branch
         self._tally = tally
         self._sums = branch.sums()
@@ -193,11 +199,8 @@ class Closing:
             return Obstacle.FLASH_FULL
         return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
 
-    def close(self, before: list[bytes], announced_s: int = 0) -> tuple[Terms, list[bytes]]:
-        """The terms and the batches. A round with a list always has a page, if only of one empty batch.
-
-        `announced_s` is the period that the wave announced, if that is not the usual one.
-        """
+    def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
+        """The terms and the batches. A round with a list always has a page, if only of one empty batch."""
         branch, config = self._branch, self._mote.config
         self.listing = listing = self._list_for(branch.claim())
         plan, layout = self._sealing or (self._plan_to_store(), self._usual)
@@ -208,13 +211,12 @@ class Closing:
         most_weight = self._mote.page_weight - (_LIST_BYTES_FACTOR * len(listing.packed) if listing else 0)
         cargo = first_within(affordable(cargo, self._affords() * self._weight), most_weight)
         cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
-        announced_s = announced_s or self._mote.period_s
         period_s = self._mote.period_s - max(self._sooner_s(len(cargo)), self._sooner_for(listing))
         terms = Terms(self._forecast(room, len(cargo), period_s))
         terms.forecast.is_strained, terms.forecast.whole = int(self._lacks_frames()), self._whole()
-        if (paced_s := self._paced_s(cargo, announced_s)) < self._mote.period_s:
+        if (paced_s := self._paced_s(cargo)) < self._mote.period_s:
             terms.forecast.period_s = paced_s
-        terms.sooner_s, terms.tag = announced_s - min(period_s, paced_s), branch.wave.name[-TAG_BYTES:]
+        terms.sooner_s, terms.tag = self._announced_s - min(period_s, paced_s), branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         terms.earning, terms.visited_s = self._sums[EARNING], branch.visited_s
         if not (self.can_seal and branch.wave.forecast.can_seal):
@@ -322,13 +324,13 @@ class Closing:
         wanted = max(2 * len(self._branch.cargo), self._page_readings // _STRAINED_SHARE)
         return self._is_crowded or self._is_foggy() or self._affords() < min(wanted, self._page_readings)
 
-    def _paced_s(self, cargo: list[bytes], announced_s: int) -> int:
+    def _paced_s(self, cargo: list[bytes]) -> int:
         """The period that the load calls for. Each turn takes frames, so a mesh that has none slows down."""
         if not cargo or self._is_crowded or self._is_foggy() or 2 * self._affords() < len(self._branch.cargo):
-            return announced_s
+            return self._announced_s
         ages = [age_minutes(one) for one in cargo if fresh_in([one])]
         load = Load(self._sums[EARNING], ages, urgent_in(cargo), self._lacks_frames())
-        return min(self._mote.pace.period_s(self._branch.wave.forecast, load), announced_s)
+        return min(self._mote.pace.period_s(self._branch.wave.forecast, load), self._announced_s)
 
     def _sooner_s(self, taken: int) -> int:
         if not self._should_hurry(taken):

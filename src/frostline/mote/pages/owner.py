@@ -164,7 +164,7 @@ class Owner:
             if mote.now_s() > branch.joined_s + 2 * mote.crossing_s and self._may_repeat(branch):
                 self.flood()
             return
-        closing = Closing(mote, branch, tally, self._stakes.failures > 0)
+        closing = Closing(mote, branch, tally, self._stakes.failures > 0, self._period_s)
         if is_all and short > 0 and self._forecast.can_seal and not (closing.can_seal or is_late):
             is_all = False  # since it cannot spare even so few
             if not is_still:
@@ -179,7 +179,7 @@ class Owner:
             self.flood()
             return
         self._obstacle = closing.obstacle()
-        terms, batches = closing.close(self._stakes.closed_in(self._stripe), self._period_s)
+        terms, batches = closing.close(self._stakes.closed_in(self._stripe))
         self._listing = closing.listing
         terms.twins = self._note_twins(tally)
         branch.close(terms, self._listing.packed if self._listing else b"")
