@@ -1,11 +1,17 @@
 """A daemon tells the fate of a held reading, also one that it has erased, and takes the mark of urgency."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from frostline.cli import logger_follow
 from frostline.device import fates
+from frostline.device.sensor import Sensor
 from frostline.formats.reading import is_marked_urgent
 from frostline.formats.survey import HOUR_S
+from tests.support.commands import frostline
 from tests.support.mote_host import SEGMENT_READINGS
+from tests.support.sites.camp import table
 from tests.support.small_mesh import fail
 from tests.support.stored import pending_on
 
@@ -68,3 +74,18 @@ def test_the_mark_of_urgency_is_signed_and_outlasts_a_restart(board):
     assert [one.is_urgent for one in board.mote.source.choose(True, 1.0)[0]] == [False, True]
     board.seal()
     assert board.fate(urgent) == "sealed"
+
+
+@pytest.mark.parametrize("urgent", [[], ["--urgent"]])
+@pytest.mark.parametrize("what", ["text", "file", "follow"])
+def test_the_command_marks_a_reading_or_each_row_only_if_it_is_told_to(board, monkeypatch, what, urgent):
+    def stop(_seconds):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(Sensor, "_ask", lambda _, request, _s: board.ask(**request))
+    monkeypatch.setattr(logger_follow, "time", SimpleNamespace(sleep=stop, monotonic=lambda: 0))
+    (path := board.folder.flash.with_name("logger.csv")).write_text(table("0", dict.fromkeys(range(3), -1.5)))
+    given = {"text": ["tilt"], "file": ["--csv", path], "follow": ["--csv", path, "--follow"]}[what]
+    frostline("sensor", "submit", path.parent, *given, *urgent)
+    marks = [one.is_urgent for one in board.mote.source.choose(True, 1.0)[0]]
+    assert marks == [bool(urgent)] * (1 if what == "text" else 3)

@@ -126,6 +126,15 @@ def test_so_it_does_if_the_damage_is_in_the_middle_of_a_share(tmp_path, monkeypa
     assert desk.export()[0] == readings
 
 
+def test_a_page_that_could_not_seal_is_offered_to_neighbours_once_a_list_has_sealed_it():
+    state = (mote := MoteHost().mote).state
+    for tick in 1, 2:
+        store_page(mote, RoundName(tick, 0), 5, can_seal=False)
+    state.pages.note_sealed([name := RoundName(2, 0).pack()])
+    (held,) = state.holdings.since(0, is_for_others=True)
+    assert held.name == name and len(list(state.holdings.items_of(held))) == held.records == 3
+
+
 def test_copies_cost_no_share_of_the_window_however_fast_the_clock():
     mote = MoteHost().mote
     state, own = mote.state, [RoundName(tick, 1) for tick in range(20)]
