@@ -1,6 +1,7 @@
 """How the tests are shared among the Makefile's targets, and how CI counts them."""
 
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -78,3 +79,10 @@ def test_a_known_bug_is_excused_only_while_it_breaks_its_promise(tmp_path: Path)
 def test_the_tally_takes_exactly_the_bugs_that_are_listed() -> None:
     outcomes = [("a", "shows A1"), ("b", "shows A2"), ("c", "passed")]
     assert complaints("abc", outcomes, ["A1", "A3"]) == ["shows A2: b", "no test shows the known issue A3"]
+
+
+def test_no_test_takes_a_helper_from_another_test() -> None:
+    """Shared helpers are in tests/support. Scripts that make fixtures run in an earlier release."""
+    files = [path for path in ROOT.glob("tests/**/*.py") if not path.name.startswith("make_")]
+    imports_a_test = re.compile(r"^\s*(from|import) tests\.\S*(\.| import )test_", re.MULTILINE)
+    assert [str(path) for path in files if imports_a_test.search(path.read_text())] == []

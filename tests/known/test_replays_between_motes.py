@@ -7,8 +7,8 @@ import pytest
 from frostline.formats.hops import FIRST_KIND, KINDS, is_hop
 from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Wave
-from tests.mote.pages.test_page_links import Seven
 from tests.support.known import known_bug, promised
+from tests.support.mote.page_links import Seven
 
 
 @pytest.mark.slow

@@ -11,7 +11,7 @@ from frostline.formats.waves import Offer
 from frostline.mote.events import TwinFound
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.flash import deployed
-from tests.mote.pages.test_page_links import Seven
+from tests.support.mote.page_links import Seven
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
     CHILD,

@@ -7,7 +7,7 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.waves import Report
 from frostline.mote.events import RoundDecided
 from frostline.record.mote_events import read_mote_events
-from tests.mote.pages.test_page_links import Seven
+from tests.support.mote.page_links import Seven
 from tests.support.scripted_round import joined
 from tests.support.small_mesh import play_mesh
 from tests.support.stages import branch_of

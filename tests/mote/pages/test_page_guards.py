@@ -21,8 +21,8 @@ from frostline.mote.pages.courier import AWAKE_S
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import number_of
 from frostline.sim.faults import Destroy
-from tests.mote.csl.test_aimed import Watch
 from tests.support.in_step import SamplingPeriods
+from tests.support.mote.aimed import Watch
 from tests.support.ram_tables import assert_small_tables_are_small
 from tests.support.scripted_round import (
     CHILD,

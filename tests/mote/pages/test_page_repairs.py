@@ -9,7 +9,7 @@ from frostline.mote.events import RoundStarted, TwinFound
 from frostline.mote.pages.context import HELD_BYTES_MAX, PERIOD_MAX_S
 from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.pages.stakes import affordable
-from tests.mote.pages.test_page_links import Seven
+from tests.support.mote.page_links import Seven
 
 
 def a_line_before_its_second_turn():

@@ -10,7 +10,7 @@ from frostline.formats.batch import bodies_of
 from frostline.formats.limits import PAYLOAD_BYTES
 from frostline.mote.pages.closing import Closing
 from frostline.mote.pages.page import Page
-from tests.mote.pages.test_page_links import SURVEY, Seven
+from tests.support.mote.page_links import SURVEY, Seven
 from tests.support.mote_host import MoteHost
 
 CLOSE = Closing.close

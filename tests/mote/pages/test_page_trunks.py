@@ -17,8 +17,8 @@ from frostline.mote.pages.courier import Transfer
 from frostline.mote.pages.lifted import abridged, key_of, restored
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.fuzz.hostile import mutate
-from tests.mote.pages.test_page_links import Seven
 from tests.support.known import known_bug, promised
+from tests.support.mote.page_links import Seven
 from tests.support.mote_host import MoteHost
 from tests.support.slow_air import waits_on_slow_air
 

@@ -10,7 +10,7 @@ from frostline.mote.events import RoundDecided
 from frostline.mote.pages.callers import Callers
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from tests.mote.pages import test_page_links
-from tests.mote.pages.test_page_links import Seven
+from tests.support.mote.page_links import Seven
 from tests.support.seasons_on_a_desk import started
 
 pytestmark = pytest.mark.long
