@@ -37,6 +37,8 @@ The mote cannot rebuild the id of a reading that it has erased. So it tells its 
 RAM has 24 ranges of positions and a count for each segment. They choose what to send and which segment to try. The proof is a fresh read of the segment and of the receipts.
 The first plan kept ranges of numbers, but each reboot begins a new range, so a source that reboots hourly would have overflowed any table. Ranges of positions run on across boots.
 
+With over 24 ranges, the shortest are forgotten, and their readings may go again. One that is then in two held pages may count twice in `sensor status`, until lists have sealed both.
+
 Pending readings that are not held are moved, as among sealed ones. A boot knows of a move that was cut short by the copy of the segment's first pending reading, so that one is moved even if it is held.
 
 ## What the tests found

@@ -137,6 +137,19 @@ def test_readings_that_are_not_held_are_moved_and_still_go_in_rounds():
     assert len(history.accepted) == 801 and history.source.held_count == 800
 
 
+def test_readings_that_are_not_held_still_go_when_ram_cannot_tell_all_the_held_ones():
+    history = Waiting()
+    history.offer(200, random.Random(6))
+    every = [OwnReading(0, one.position) for one in history.store.readings.pending()]
+    for name in b"1234567", b"2345678", b"3456789":  # those that RAM has forgotten are held again
+        history.source.note_held(name, every[::2], 1)
+    chosen = {one.address for one in history.source.choose(True, 1.0, True)[0]}
+    assert chosen >= {one.address for one in every[1::2]}
+    history.offer(500, random.Random(7))
+    history.source.seal_pages([name for name, _ in history.source.open_receipts()])
+    assert not history.source.held_count and len(history.host.pending()) == len(history.accepted) - 100
+
+
 def test_sealed_readings_go_before_held_ones_and_those_before_fetched_ones():
     history, rng, kinds = Waiting(), random.Random(3), {}
     for kind in "fetched", "held", "sealed":

@@ -10,6 +10,7 @@ class Ranges:
 
     def __init__(self) -> None:
         self.edges: list[int] = []
+        self.has_forgotten = False  # any range, in `trim`
 
     def has(self, item: int) -> bool:
         return bisect_left(self.edges, item + 1) % 2 == 1
@@ -37,3 +38,4 @@ class Ranges:
         while len(self.edges) > 2 * RANGES_MAX:
             _, start, end = min([(end - start, start, end) for start, end in self.pairs()])
             self.put(start, end, False)
+            self.has_forgotten = True

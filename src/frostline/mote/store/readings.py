@@ -303,6 +303,7 @@ class Readings:
         for one in [segment] if segment else self.stream.segments:
             self.held.put(self.stream.start_of(one), self.stream.end_of(one), False)
             self.tally_of(one).held = 0
+        self.held.has_forgotten &= segment is not None
         self.held.trim()
 
     # The drone's notice
@@ -363,10 +364,14 @@ class Readings:
         """From that position on, oldest first."""
         for segment in list(self.stream.segments):
             tally = self._tallies.get(segment.number)
-            if tally and (tally.pending > tally.held * skips_held or tally.has_hole):
+            if tally and (tally.pending > self._skipped(tally, skips_held) or tally.has_hole):
                 for one in self._unflagged_in(segment, start, skips_unread):
                     if not (skips_held and self.held.has(one.position)):
                         yield one
+
+    def _skipped(self, tally: Tally, skips_held: bool) -> int:
+        """At least. A reading whose range was forgotten may be held again, and then counts twice."""
+        return tally.held if skips_held and not self.held.has_forgotten else 0
 
     def _unflagged_in(self, segment: Segment, start: int, skips_unread: bool) -> Iterator[Entry]:
         first, end = max(self.unsettled_from(segment), start), self.stream.end_of(segment)
@@ -377,7 +382,7 @@ class Readings:
     def start_of_newest(self, count: int, skips_held: bool = False) -> int:
         """A position after which at least so many are pending, or 0."""
         for segment in reversed(self.stream.segments):
-            count -= self.pending_in(segment) - self.tally_of(segment).held * skips_held
+            count -= self.pending_in(segment) - self._skipped(self.tally_of(segment), skips_held)
             if count <= 0:
                 return self.stream.start_of(segment)
         return 0
