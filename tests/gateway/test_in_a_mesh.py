@@ -57,7 +57,17 @@ def test_readings_come_home_while_nothing_can_seal_and_the_dead_are_named(tmp_pa
     assert check_run(tmp_path)["8"].figures["named_in_an_hour"] == 1 and not breaches(tmp_path)
 
 
-@pytest.mark.slow
+@pytest.mark.long
+def test_a_gateway_that_restarts_at_every_phase_of_the_rounds_misses_no_page(tmp_path):
+    times = [1.5 + 0.53 * step for step in range(12)]
+    faults = [{"at": at, "kind": "crash", "until": at + 1 / 12, "motes": [GATEWAY]} for at in times]
+    play_mesh(tmp_path, hours=8.5, fault=faults, **MESH)
+    assert all_came_within_an_hour(
+        tmp_path, [row for row in accepted(tmp_path, 0, 7.5) if int(row["mote"]) != GATEWAY]
+    )
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("radio", ["ideal", "board"])
 def test_a_gateway_that_sleeps_through_a_round_gets_its_page_afterwards(tmp_path, radio):
     mesh = MESH | {"hours": 2.2, "radio": {"neighbours": 10, "loss": 0.1, "model": radio}}
