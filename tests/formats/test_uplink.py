@@ -12,7 +12,7 @@ from frostline.formats.uplink import Heartbeat, RoundNews, TakenBatch, Upload, p
 _UPLOAD = Upload(
     Heartbeat(17, 2**48 - 1, 5, 900, 3_600),
     (
-        RoundNews(40, 7, 2**31, uplink.SEALED, 1, 2, 0, uplink.bitmap_of([0, 9, 2_999])),
+        RoundNews(40, 7, 2**31, uplink.SEALED, 1, 2, 0, 1, uplink.bitmap_of([0, 9, 2_999])),
         TakenBatch(30, 7, 2**31, 1, 3, bytes(range(256))),
     ),
 )

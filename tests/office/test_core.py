@@ -71,6 +71,14 @@ def test_one_missed_round_names_nobody():
     assert not story.told() and story.motes("heard") == ALL
 
 
+def test_in_a_storm_it_takes_two_decided_rounds_to_name_a_region():
+    some = set(range(45))
+    story = Story().rounds(2, {0: ALL}).rounds(1, {0: some}, is_stormy=1)
+    story.rounds(1, {0: some}, is_stormy=1, state=uplink.UNDECIDED)
+    assert not story.rounds(1, {0: ALL}, is_stormy=1).told()
+    assert story.rounds(2, {0: some}, is_stormy=1).told() == [("silent_region", ALL - some)]
+
+
 def test_a_lone_mote_is_a_notice_and_no_alarm():
     story = Story().rounds(2, {0: ALL}).rounds(3, {0: ALL - {7}})
     assert [(one.motes, one.is_alarm) for one in story.events] == [((7,), False)]
@@ -191,7 +199,7 @@ def test_any_upload_that_parses_can_be_taken_and_remembered():
     for step in range(300):
         name = rng.getrandbits(3), rng.getrandbits(2)
         told = uplink.RoundNews(
-            number(), *name, rng.randrange(4), *(number() for _ in "abc"), rng.randbytes(20)
+            number(), *name, rng.randrange(4), *(number() for _ in "abcd"), rng.randbytes(20)
         )
         taken = uplink.TakenBatch(number(), *name, 0, 0, rng.randbytes(rng.randrange(200)))
         raw = upload(step % 3, told, taken, disk=number(), waiting_bytes=number())

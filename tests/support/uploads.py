@@ -22,11 +22,18 @@ def batch(survey: Survey, readings: Sequence[bytes], age_s: int = 0) -> uplink.T
 
 
 def news(
-    at_s: float, heard: Iterable[int], age_s: int = 0, state: int = uplink.SEALED, stripe: int = 0
+    at_s: float,
+    heard: Iterable[int],
+    age_s: int = 0,
+    state: int = uplink.SEALED,
+    stripe: int = 0,
+    is_stormy: int = 0,
 ) -> uplink.RoundNews:
     """Of the round that began at this time. All gateways give that round one name."""
     can_seal = state != uplink.NOT_SEALED
-    return uplink.RoundNews(age_s, tick_of(at_s), 7, state, can_seal, 1, stripe, uplink.bitmap_of(heard))
+    return uplink.RoundNews(
+        age_s, tick_of(at_s), 7, state, can_seal, 1, stripe, is_stormy, uplink.bitmap_of(heard)
+    )
 
 
 def upload(gateway: int, *items: uplink.Item, **heartbeat: int) -> bytes:

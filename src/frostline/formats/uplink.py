@@ -40,7 +40,7 @@ class Heartbeat(NamedTuple):
     is_disk_full: int = 0
 
 
-@named("age_s tick nonce state can_seal batches stripe heard", bytes)
+@named("age_s tick nonce state can_seal batches stripe is_stormy heard", bytes)
 class RoundNews(NamedTuple):
     """Which motes one round heard, and whether it sealed. Later news of a round adds to earlier news."""
 
@@ -51,6 +51,7 @@ class RoundNews(NamedTuple):
     can_seal: int  # enough motes were present for a seal
     batches: int  # in the round's page
     stripe: int  # a mote of another stripe is in `heard` only if it had readings in the round
+    is_stormy: int  # links were fading or losing most frames, so living motes may be missing from `heard`
     heard: bytes  # a bit for each id, lowest first. It is empty if the list did not reach the gateway
 
     def motes(self) -> list[int]:

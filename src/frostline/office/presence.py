@@ -51,6 +51,12 @@ class Round(Struct):
     state: int = uplink.UNDECIDED
     can_seal: bool = True
     heard: bytes = b""
+    is_stormy: bool = False
+
+    @property
+    def weight(self) -> float:
+        """How much a mote's absence from it counts. In a storm, many join only after the page is closed."""
+        return 1 if not self.is_stormy else 0 if self.state == uplink.UNDECIDED else 0.5
 
     @property
     def has_sealed(self) -> bool:
@@ -78,7 +84,7 @@ class Witness(Struct):
             )
             self.rounds = sorted([*self.rounds, found], key=lambda one: one.at_s)
             del self.rounds[: -_ROUNDS_KEPT * survey.stripes]
-        found.can_seal = bool(news.can_seal)
+        found.can_seal, found.is_stormy = bool(news.can_seal), bool(news.is_stormy)
         if found.state != uplink.SEALED:
             found.state = news.state or found.state
         present = _mask_of(found.heard, survey.motes) | _mask_of(news.heard, survey.motes)
@@ -116,7 +122,7 @@ def states(
     is_new = last_s == -inf
     since_s = np.where(is_new, min((one.since_s for one in current), default=inf), last_s)
     is_watched, is_surely_missed = np.zeros((2, motes), bool)
-    missed: dict[tuple[int, int], Mask] = {}  # by round, since several gateways may report one
+    missed: dict[tuple[int, int], NDArray[np.float64]] = {}  # by round, since several gateways may report one
     for witness in current:
         heard_s, company = witness.arrays(motes)
         is_its_own = heard_s >= last_s - _WITNESS_WITHIN_S
@@ -127,12 +133,12 @@ def states(
             misses = is_its_own & (last_s < one.at_s) & ~(present := _mask_of(one.heard, motes))
             if survey.stripes > 1:
                 misses &= _stripes_of(survey) == one.stripe
-            missed[one.name] = misses | missed.get(one.name, False)
+            missed[one.name] = np.maximum(misses * one.weight, missed.get(one.name, 0.0))
             if now_s - one.at_s <= lasts_s:
                 is_surely_missed |= misses & (2 * present.sum() > company)
-    rounds_missed = sum(missed.values(), np.zeros(motes, int))
-    is_overdue = (rounds_missed > 0) & (now_s - since_s >= SILENT_AFTER_S)
-    is_lost = is_overdue & (rounds_missed > 1)
+    rounds_missed = sum(missed.values(), np.zeros(motes))
+    is_overdue = (rounds_missed >= 1) & (now_s - since_s >= SILENT_AFTER_S)
+    is_lost = is_overdue & (rounds_missed >= 2)
     # Motes that fell together count as a region even if some of them had missed the round before.
     if (is_overdue & (now_s - since_s <= lasts_s + HOUR_S)).sum() >= REGION_MOTES:
         is_lost = is_overdue

@@ -139,8 +139,9 @@ class GatewayRounds(PageRounds):
         taken.told = state, taken.heard
         name, age_s = BatchName.unpack(taken.name + bytes(2)), max(self._mote.now_s() - taken.began_s, 0)
         stripe = stripe_of_page(taken.name, self._mote.config.stripes)
-        can_seal, heard = terms.forecast.can_seal, taken.heard
-        return [RoundNews(age_s, name.start_tick, name.nonce, state, can_seal, terms.batches, stripe, heard)]
+        forecast = terms.forecast
+        facts = forecast.can_seal, terms.batches, stripe, forecast.is_fading | forecast.is_foggy
+        return [RoundNews(age_s, name.start_tick, name.nonce, state, *facts, taken.heard)]
 
     # Making up for what it has missed
 
