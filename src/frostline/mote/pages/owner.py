@@ -13,7 +13,7 @@ from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.closing import Closing, has_poor_links, has_reboots
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
-from frostline.mote.pages.listing import Listing, is_held
+from frostline.mote.pages.listing import Listing, can_hold, is_held
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
 from frostline.mote.pages.tally import Tally
@@ -206,7 +206,10 @@ class Owner:
 
     def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
         if not page.terms.forecast.can_seal or tally.members < self._mote.config.quorum:
-            if not branch.is_busy:
+            if self._lacks_holders(tally, page) and self._may_repeat(branch):
+                if is_still:
+                    self.flood()
+            elif not branch.is_busy:
                 self._decide(branch, tally, False)
         elif tally.is_sealed(self._blind_max, self._spare_holders(page)):
             if not self._awaits_late_votes(branch, tally):
@@ -216,6 +219,15 @@ class Owner:
         elif is_still and self._timetable.due_in_s() < self._mote.crossing_s // 2:  # till then votes may come
             self._obstacle = Obstacle.TOO_FEW_VOTES
             self._decide(branch, tally, False)
+
+    def _lacks_holders(self, tally: Tally, page: Page) -> bool:
+        """Whether so many of those present lack a page that may be held that it might never seal late.
+
+        Half of what its code spares is left for the motes that are wiped or silent by then.
+        """
+        config, holders = self._mote.config, tally.holders()
+        lacking, spared = page.terms.census.present - holders, config.quorum - 1 - self._blind_max
+        return page.terms.bound > 0 and (2 * lacking > spared or not can_hold(config, holders))
 
     def _awaits_late_votes(self, branch: Branch, tally: Tally) -> bool:
         """Listed pages may need more votes than the round's own, which waits for them a short while."""
