@@ -13,14 +13,13 @@ from tests.support.small_mesh import play_mesh
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("hourly", "hours"), [(1_200, 20), pytest.param(3_000, 14, marks=known_bug("K25"))])
+@pytest.mark.parametrize(("hourly", "hours"), [(1_200, 20), (3_000, 14)])
 def test_pending_readings_leave_room_for_pages(tmp_path, hourly, hours):
     offers = traffic(tmp_path, [(number / hourly, number % 9) for number in range(hourly * hours - 1)])
     survey = {"motes": 9, "k": 100, "quorum": 6, "holders": 4, "window_hours": 12}
     run = play_mesh(tmp_path / "run", neighbours=5, loss=0, hours=hours, traffic=offers, **survey)
     sealed = Counter(one.sealed_at_s // HOUR_S for one in run.ledger if one.sealed_at_s)
-    with promised():
-        assert min(sealed[hour] for hour in range(hours)) >= survey["k"]
+    assert min(sealed[hour] for hour in range(hours)) >= survey["k"]
 
 
 @pytest.mark.long

@@ -36,7 +36,8 @@ from frostline.mote.time.stamps import Stamper
 CHOSEN_MAX = 960  # readings for one round. Half of them fill any page
 _UNSPENT_MAX = 128
 _DRAWS_MAX = 8  # of a boot's first number
-_HEAVY_TURNS = 8
+_HEAVY_TURNS = 8  # that are overloaded too, which no upload brings about
+_MARGIN_SEGMENTS = 4  # since room is taken, and pages are shown to be old, a segment at a time
 _YOUNG, _WAITING, _STORED = range(3)  # the kinds of pending reading, in the order of their claims to a round
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
 _URGENT_S_MAX = 3 * HOUR_S  # and so does one this young if it came after the boot
@@ -75,7 +76,6 @@ class Source:
         self._unanswered_s = self._clock.monotonic_s
         self._decided_s = -inf  # of the last round that had its readings
         self._heavy_turns, self._heavy_s = 0, 0.0  # with no whole window between two, and the last of them
-        self._is_long_overloaded = False  # as no upload leaves it
         self._recall_sent()
         succeeds(self._held.refresh, tries=1)
         store.erasure.before_drop = self.late.tell_of
@@ -156,16 +156,16 @@ class Source:
         return reading_id(raw)
 
     def crowds_pages(self) -> bool:
-        """Under overload both pages and pending readings run ahead, and would leave no room for any seal.
+        """Whether a long overload has used up the room that pages and pending readings share.
 
-        So as much again as the pages are ahead is kept for them.
+        The source then accepts a reading only for each that seals, and as a leader closes only a usual page.
+        So the usual load still fits, until the pages of the overload have left the window.
         """
-        store, room = self._store, self._store.room
+        store, segment_bytes = self._store, self._store.room.segment_bytes
         must_stay = self.pending_count - max(self.fetched_count, self._readings.held_count)
-        has_many = must_stay * READING_FOOTPRINT > READING_SEGMENTS_MIN * room.segment_bytes
-        if not (self._is_long_overloaded and has_many):
-            return False
-        return store.page_room_bytes(self._state.now_s) < room.spare_bytes - store.spare_bytes()
+        has_many = must_stay * READING_FOOTPRINT > READING_SEGMENTS_MIN * segment_bytes
+        is_long = self._heavy_turns == _HEAVY_TURNS
+        return is_long and has_many and store.spare_bytes(must_stay) < _MARGIN_SEGMENTS * segment_bytes
 
     def note_refusal(self, payload: bytes, reason: str, ago_s: float, will_retry: bool) -> None:
         """Of a reading that was offered up to so long ago. It is durable if the flash allows."""
@@ -352,7 +352,6 @@ class Source:
             self._heavy_turns = 0
         if is_overloaded and is_heavy:
             self._heavy_turns, self._heavy_s = min(self._heavy_turns + 1, _HEAVY_TURNS), now_s
-        self._is_long_overloaded = is_overloaded and self._heavy_turns == _HEAVY_TURNS
 
     def expect_company(self, motes: int) -> None:
         self._spreading.expect(motes)
