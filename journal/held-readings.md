@@ -48,6 +48,16 @@ Pending readings that are not held are moved, as among sealed ones. A boot knows
 ## What it costs
 A source with four readings in every page was played for 720 hours, at 300 motes with k = 80 and at 3,000 with k = 800 (`tests/store/test_held.py`). It refused none of 6,400 readings and missed no page. Its receipts took under 9.7 bytes a page, or 15.5 KB.
 
+A whole mesh was played once with each release, on the ideal radio: 100 motes at k = 40 with a window of 720 hours, of which 35 die at hour 4. Three sources log every 5, 8 and 10 minutes, and crash 12 times in all.
+Thick shares keep seals going until hour 48, and the roll call comes at hour 140.
+
+| | 0.5.0 | now |
+| --- | --: | --: |
+| readings that the three sources refused, of 3,825 | 1,321 | 3, each while it was down |
+| their readings of hours 5 to 138 that had sealed by hour 142 | 1,161 of 2,129 | all 3,387 |
+
+Of those, 2,193 were held, where the three flashes have room for about 1,000 pending readings. `frostline check` kept every promise.
+
 `Room.hour_bytes` was not raised for them. That would have taken 15 KB of spare room from every mote in fair weather, for a cost that only busy sources pay in a long wait.
 [The longest window](what-may-free-room.md#the-longest-window) now allows for each page's head twice, and 21 bytes more a page cover a receipt and a bound.
 

@@ -108,10 +108,10 @@ def test_an_earlier_partition_costs_a_later_reading_no_turn(desk: Desk) -> None:
 def test_a_round_whose_codewords_reached_nobody_has_spread_nothing(desk: Desk, monkeypatch) -> None:
     close = Branch.close
 
-    def close_and_be_cut_off(self: Branch, terms) -> None:
+    def close_and_be_cut_off(self: Branch, terms, *listing) -> None:
         if terms.batches and not desk.apart:
             desk.apart = {self.parent}
-        close(self, terms)
+        close(self, terms, *listing)
 
     while not (roots := [mote for mote, host in desk.hosts.items() if is_first_heir(host.mote)]):
         desk.wait(60)
