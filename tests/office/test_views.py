@@ -2,11 +2,13 @@
 
 import json
 import re
+import threading
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from frostline.assessment import watcher
 from frostline.drone.archive.office_file import office_file_of
 from frostline.formats import uplink
 from frostline.formats.survey import HOUR_S
@@ -125,6 +127,18 @@ def test_an_office_that_is_given_up_raises_no_alarm_once_its_gateways_are_withdr
     frostline("office", "withdraw", office.folder, 0)
     code, said, _ = status_of(office)
     assert code == 0 and "48 readings" in said and "No sign of trouble" not in said
+
+
+def test_a_slow_reading_of_the_offices_readings_holds_up_no_alarm(office, monkeypatch):
+    play(office, {8: ALL})
+    monkeypatch.setattr(watcher, "_QUICK_READ_S", 0)
+    page, may_read, real = Watched(office.folder), threading.Event(), watcher.ArchiveView
+    assert page.metric("archived_readings") == 24
+    monkeypatch.setattr(watcher, "ArchiveView", lambda *given: may_read.wait(60) and real(*given))
+    play(office, {8.5: LEFT, 9: LEFT, 9.5: LEFT})
+    assert page.metric("office_motes", "state")["silent"] == 10 and page.metric("archived_readings") == 24
+    may_read.set()
+    wait_until(lambda: page.metric("archived_readings") == 24 + 3 * 14, "the new readings are shown")
 
 
 def test_rounds_that_say_nothing_of_seals_are_not_called_well(office):

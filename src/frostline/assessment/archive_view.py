@@ -40,6 +40,7 @@ _UNDECIDED = (
     "A healthy mesh seals within 90 minutes. The next flight will tell.",
 )
 CAUSES = _SILENT[0], _NO_LINK[0], _TOO_FEW[0], _STALLED[0], LATE[0], _UNDECIDED[0]
+_FEW_READINGS = 100  # of one mote, which are as quickly read as searched
 _UNHEARD = "silent", "retired"
 _TROUBLES = {
     "rounds_left": "it has left a round early since it booted",
@@ -203,7 +204,9 @@ def _latest_and_pending(
     is_plain = (
         not (summary.moved or summary.in_doubt or is_clamped(at_s)) and measured_s <= at_s + VISIT_S_MAX
     )
-    if is_plain and -inf < archive.closed_until_s(mote) < since_s:
+    closed_until_s = archive.closed_until_s(mote)
+    has_many = closed_until_s > -inf or summary.readings > _FEW_READINGS  # the office's are in no block
+    if is_plain and has_many and closed_until_s < since_s:
         found = archive.pending_or_since(mote, since_s)
         payload = found.payload[-1]
         is_latest = not probe or (probe.has_packed([payload]) and own_time_s(payload) == summary.last_own_s)

@@ -37,9 +37,9 @@ if TYPE_CHECKING:  # they need the testbed, which is loaded only for a run's fol
     from frostline.audit.record import Record
 
 _CLOCK_DECIMALS = 2  # of an hour, so that a real survey's view lasts 36 s
-# An office may add readings every second. If reading them all takes longer than the first of these, it
-# is done again only after so many times as long. The office's other news is never held back.
-_QUICK_READ_S, _READS_APART = 1.0, 4
+# An office may add readings every second. If reading them all takes longer than the first of these, another
+# thread does it, after a pause of so many times as long. Requests have the office's other news meanwhile.
+_QUICK_READ_S, _READS_APART = 1.0, 3
 
 _Stamp = tuple[tuple[int, int] | None, ...]
 
@@ -83,7 +83,8 @@ class Watcher:
         self._archived: set[str] = set()
         self.has_met_damage = False
         self._office: OfficeFile | None = None
-        self._read_again_s = 0.0  # by `time.monotonic`: when the office's new readings may next be read
+        self._read_s = 0.0  # how long the archive and the site's series last took to read
+        self._is_catching_up = False
         self._view: View | None = None
         self._site: SiteView | str | None = None  # or why its file cannot be read
 
@@ -92,11 +93,11 @@ class Watcher:
         with self._lock:
             self._update_survey()
             self._update_office()
-            began_s = time.monotonic()
+            began_s, before = time.monotonic(), self._archive
             self._update_archive()
             self._update_site()
-            if (took_s := time.monotonic() - began_s) > _QUICK_READ_S:
-                self._read_again_s = time.monotonic() + _READS_APART * took_s
+            if self._archive is not before:
+                self._read_s = time.monotonic() - began_s
             hour, phase = self._clock()
             run = self._sources.run
             stamp = hour, phase, run and _stamp(run / EVENTS, run / MOTE_EVENTS)
@@ -164,8 +165,30 @@ class Watcher:
         if (stamp := (files, admitted)) != self._stamps.get("office"):
             self._office, self._view = OfficeFile(path, admitted) if files[0] else None, None
             self._stamps["office"] = stamp
-        if time.monotonic() >= self._read_again_s:
-            self._stamps["arrivals"] = self._office and self._office.readings
+        arrivals = self._office and self._office.readings
+        if self._read_s <= _QUICK_READ_S or not (arrivals and self._stamps.get("arrivals")):
+            self._stamps["arrivals"] = arrivals
+        elif arrivals != self._stamps["arrivals"] and not self._is_catching_up:
+            self._is_catching_up = True
+            threading.Thread(target=self._catch_up, daemon=True).start()
+
+    def _catch_up(self) -> None:
+        """Read everything afresh, and take that over. After a failure the next request reads for itself."""
+        fresh, before = Watcher(self._sources, self._metadata, self._thresholds), self._archive
+        fresh.has_met_damage = self.has_met_damage
+        try:
+            fresh.view()
+        except (UserError, OSError):
+            self._read_s = 0.0
+        else:
+            with self._lock:
+                if self._archive is before:  # or else a request has read a later flight
+                    self._archive, self._archived, self._site = fresh._archive, fresh._archived, fresh._site
+                    self._stamps |= {part: fresh._stamps[part] for part in ("arrivals", "archive", "site")}
+                    self._read_s, self._view = fresh._read_s, None
+            time.sleep(_READS_APART * fresh._read_s)
+        finally:
+            self._is_catching_up = False
 
     def _update_archive(self) -> None:
         path = archive_at(self._sources.archive)
