@@ -53,7 +53,7 @@ BUSY_WEIGHTS = 12, 6, 4, 3  # of the busy sources of `third` and `troubled`
 LATE_HOURS = 3  # the longer of promise 7's deadlines
 
 
-def table_of(month: str, motes: int, flight_at: int = WINDOW_HOURS) -> dict[str, Any]:
+def table_of(month: str, motes: int, flight_at: int = WINDOW_HOURS, seed: int = 30) -> dict[str, Any]:
     """A scenario without its traffic."""
     if month == "half-year":
         settings = {"readings_per_hour": 2, "window_hours": 168, "quorum": 6, "holders": 4}
@@ -94,7 +94,7 @@ def table_of(month: str, motes: int, flight_at: int = WINDOW_HOURS) -> dict[str,
     }
     return {
         "name": month,
-        "seed": 30,
+        "seed": seed,
         "hours": flight_at + AFTERMATH_HOURS,
         "readings_per_hour": motes * 4 // 15,
         "window_hours": WINDOW_HOURS,
@@ -196,6 +196,7 @@ class Month:
         self._flight_at = scenario.flights[1].at_s / HOUR_S
         self._ledger = ledger = pd.read_csv(self._run / "ledger.csv", dtype={"payload": str})
         ledger["dies_at"] = np.array(death_hours(scenario))[ledger["mote"]]
+        self._timeline = Timeline(planned_record(scenario, read_survey(self._run / "survey.toml")))
 
     def sealing(self) -> Iterator[str]:
         ledger = self._ledger
@@ -209,16 +210,22 @@ class Month:
         yield f"expired: {ledger['expired_at'].count():,}"
 
     def backlog(self) -> Iterator[str]:
-        """What waited for the roll call of the flight that ends the month, at sources that still know it."""
+        """What waited for the roll call of the flight that ends the month, at sources that still know it.
+
+        Sources that the deaths have cut off from the largest part are left out, and counted.
+        """
         ledger, flight_at = self._ledger, self._flight_at
         faults = pd.read_csv(self._run / "faults.csv")
         wiped_at = ledger["mote"].map(faults[faults["kind"] == "wipe"].groupby("mote")["at"].max())
         is_known = (ledger["dies_at"] == math.inf) & ~(ledger["at"] <= wiped_at)
-        kept = ledger[is_known & (ledger["outcome"] == "accepted")]
+        is_joined = self._timeline.joined[self._timeline.interval_at(flight_at + 1), ledger["mote"]]
+        is_kept = is_known & (ledger["outcome"] == "accepted")
+        yield f"readings of living sources that are cut off: {_share(~is_joined & is_kept)}"
+        kept = ledger[is_kept & is_joined]
         waiting = kept[kept["at"].le(flight_at) & ~kept["sealed_at"].le(flight_at)]
         waits = waiting["sealed_at"] - flight_at
         yield f"backlog sealed within 2 hours of the roll call: {_share(waits <= 2)}"
-        yield f"and by the end: {_share(waits > 0)}"
+        yield f"and by the end: {_share(waits > 0)}, the last after {waits.max():.1f} hours"
         fresh = kept[kept["at"].between(flight_at, flight_at + 6)]
         waits = fresh["sealed_at"] - fresh["at"]
         yield f"fresh readings of the next 6 hours, sealed within 90 minutes: {_share(waits <= 1.5)}"
@@ -263,7 +270,7 @@ class Month:
             _share(is_home[offered & ledger["mote"].eq(one)]) for one in busiest
         )
         orphaned = ~survived & ledger["outcome"].eq("accepted") & ledger["sealed_at"].isna()
-        timeline = Timeline(planned_record(self._scenario, read_survey(self._run / "survey.toml")))
+        timeline = self._timeline
         intervals = (ledger["at"] + LATE_HOURS).map(timeline.interval_at)
         owed = orphaned & timeline.joined[intervals, ledger["mote"]]
         yield f"home, of dead sources' that had waited 3 hours in the largest part: {_share(is_home[owed])}"
@@ -288,15 +295,23 @@ class Month:
 @click.argument("names", nargs=-1, type=click.Choice(MONTHS), metavar="[MONTH ...]")
 @click.option("--motes", type=click.IntRange(60), default=3_000, help="With k in proportion.")
 @click.option("--hours", type=click.IntRange(24), default=WINDOW_HOURS, help="Of a shorter month.")
+@click.option("--seed", default=30, help="Of the basin, its deaths and its traffic.")
 @click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="ideal")
 @click.option("--jobs", type=click.IntRange(1), default=1, help="Cores for the check.")
 @protocol_option
 def months(
-    folder: Path, names: tuple[str, ...], motes: int, hours: int, radio: str, jobs: int, protocol: str
+    folder: Path,
+    names: tuple[str, ...],
+    motes: int,
+    hours: int,
+    seed: int,
+    radio: str,
+    jobs: int,
+    protocol: str,
 ) -> None:
     for name in names or MONTHS:
-        home = folder / f"{name}-{motes}-{hours}-{radio}-{protocol}"
-        scenario = write_month(home, table_of(name, motes, hours))
+        home = folder / f"{name}-{motes}-{hours}-{seed}-{radio}-{protocol}"
+        scenario = write_month(home, table_of(name, motes, hours, seed))
         click.echo(
             f"{name}: {len(scenario.basin):,} motes, {scenario.hours:,g} hours, {radio} radio, {protocol}"
         )

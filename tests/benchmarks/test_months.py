@@ -40,7 +40,7 @@ def test_the_figures_count_what_a_dead_source_had_sealed_and_what_it_had_not(tmp
     home = sum(bool(row["sealed_at"]) or row["mote"] != "3" for row in ledger)
     month = Month(tmp_path, scenario)
     assert [f"give back {sealed} of {sealed} " in line for line in month.quorums()] == [True, True]
-    ours, plain, _ = month.yields()
+    ours, plain, *_ = month.yields()
     assert ours.startswith(f"yield: {home} of 70 ") and home > 66
     assert plain.startswith("plain loggers would give 66 of 70 ")
 
