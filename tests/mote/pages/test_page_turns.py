@@ -9,7 +9,7 @@ from frostline.formats.waves import Forecast, Wave
 from frostline.mote.events import RoundDecided
 from frostline.mote.pages.callers import Callers
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from tests.mote.pages import test_page_links
+from tests.support.mote import page_links
 from tests.support.mote.page_links import Seven
 from tests.support.seasons_on_a_desk import started
 
@@ -46,7 +46,7 @@ def test_motes_that_were_told_that_their_clocks_are_fast_hold_rounds_once_the_te
 def beside_a_deaf_group(monkeypatch, deaf: int, is_heard_by_all: bool) -> Seven:
     """The first so many of eleven hear no frame of the others' rounds, and are far ahead in the turns."""
     survey = Survey("eleven", 11, 30, DEFAULT_PROTOCOL, bytes(32), chosen_quorum=5, holders=3)
-    monkeypatch.setattr(test_page_links, "SURVEY", survey)
+    monkeypatch.setattr(page_links, "SURVEY", survey)
     mesh = Seven(range(11))
 
     def passes(sender, receiver, frame):
