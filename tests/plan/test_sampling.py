@@ -76,7 +76,7 @@ def test_twenty_motes_seal_ten_minute_readings_with_two_thirds_of_a_quorum_dead(
 
 @pytest.mark.long
 def test_a_flash_that_is_sized_by_short_records_holds_its_window_once_it_is_full(tmp_path: Path) -> None:
-    played = season(motes=6, minutes=10, record_bytes=13, visit_hours=60, windows=2.4)
+    played = season(motes=6, minutes=10, record_bytes=13, visit_hours=60, windows=3.8)
     assert (played.window_hours, played.flash_bytes) == (
         72,
         MB // 4,
