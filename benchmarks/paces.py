@@ -10,7 +10,7 @@ rate      K readings an hour, of which a tenth of the motes give five times as m
 quiet     the survey's own rate from every mote, for the energy
 event     two thirds of the motes go to a reading a minute. Four hours later 40% of the motes are buried
 urgent    the usual readings, and about once an hour an urgent one from a mote drawn at random
-marker    as `rate`, and one of the busy motes marks all its readings as urgent
+marker    as `rate`, but one of the busy motes gives a reading a minute, and marks each as urgent
 
 A kind may have these endings: `-urgent` marks the event's readings, `-leader` buries the 40% nearest to the
 last leader, and `-early` buries them in the event's first hour. `rate-twice` offers twice K.
@@ -137,7 +137,7 @@ class Result(NamedTuple):
 @click.option("--hours", default=13.5)
 @click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="board")
 @click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
-@click.option("--quorum", type=int, help="In place of half of a small site.")
+@click.option("--quorum", type=int, help="In place of half of a small site, or of 920 in 3,000.")
 @click.option("--keep", type=Path, help="Leave the runs in this folder.")
 @jobs_option
 def paces(
@@ -174,7 +174,11 @@ def season(case: Case) -> ResolvedScenario:
     for offer in sorted(_offers(case, min(hours, case.buried_at) * HOUR_S)):
         traffic.setdefault(int(offer.at_s // HOUR_S), []).append(offer)
     if case.motes >= _LARGE_MOTES:  # as the promises have it
-        return replace(light, readings_per_hour=case.k, traffic=traffic, record_bytes=case.record_bytes)
+        settings = {
+            "chosen_quorum": case.quorum or case.motes * 920 // 3_000,
+            "record_bytes": case.record_bytes,
+        }
+        return replace(light, readings_per_hour=case.k, traffic=traffic, **settings)
     settings = {"flash_bytes": _FLASH_BYTES, "record_bytes": case.record_bytes, "may_grow": True}
     holders = min(case.motes // 3, DEFAULT_HOLDERS)
     settings |= {"chosen_quorum": case.quorum or case.motes // 2, "holders": holders}
@@ -193,12 +197,13 @@ def _offers(case: Case, end_s: float) -> Iterator[Offer]:
     offered = case.k * (1 + ("twice" in words))
     every_s = HOUR_S * (case.motes + (_BUSY_TIMES - 1) * len(busy)) / offered
     for mote in motes:
-        at_s = 60.0 if case.motes < _LARGE_MOTES else rng.uniform(0, every_s)
+        is_marker = words[0] == "marker" and mote == busy[0]
+        at_s = 60.0 if case.motes < _LARGE_MOTES or is_marker else rng.uniform(0, every_s)
         while at_s < end_s:
             is_sliding = mote in sliding and at_s >= _EVENT_FROM_HOUR * HOUR_S
-            is_marked = (is_sliding and "urgent" in words) or (words[0] == "marker" and mote == busy[0])
+            is_marked = (is_sliding and "urgent" in words) or is_marker
             yield offer(at_s, mote, is_marked)
-            at_s += 60 if is_sliding else every_s / (_BUSY_TIMES if mote in busy else 1)
+            at_s += 60 if is_sliding or is_marked else every_s / (_BUSY_TIMES if mote in busy else 1)
     for hour in range(1, int(end_s // HOUR_S)) if words[0] == "urgent" else ():
         yield offer((hour + 0.6 * rng.random()) * HOUR_S, rng.choice(motes), True)
 
