@@ -143,12 +143,13 @@ def test_an_export_without_the_site_file_keeps_the_only_readable_copy(camp):
     assert {path: path.read_bytes() for path in camp.out.rglob("*.csv")} == before
 
 
-def test_a_doubled_rate_of_long_profiles_is_never_said_to_fit(tmp_path):
+def test_a_rate_that_fits_only_short_profiles_is_never_said_to_fit_long_ones(tmp_path):
     frostline("survey", "new", tmp_path, "--boreholes", 12, "--thermistors", 30, "--every", "10min")
     with pytest.raises(UserError, match="give --thermistors"):
         frostline("survey", "change", tmp_path, "--every", "5min")
-    with pytest.raises(UserError, match="288 readings an hour"):
-        frostline("survey", "change", tmp_path, "--every", "5min", "--thermistors", 30)
+    with pytest.raises(UserError, match="576 readings an hour"):
+        frostline("survey", "change", tmp_path, "--every", "2.5min", "--thermistors", 30)
+    frostline("survey", "change", tmp_path, "--every", "2.5min", "--thermistors", 5)
 
 
 def test_a_backup_does_not_replace_a_months_export_whose_rows_were_taken_after_that_month(camp):
