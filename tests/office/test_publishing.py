@@ -4,14 +4,20 @@ import random
 import signal
 import threading
 from contextlib import ExitStack
+from datetime import datetime
+from ipaddress import ip_address
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from frostline.formats.reading import URGENT, reading_id
 from frostline.sites.site_file import read_site
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
-from tests.support.office_rig import Broker, Hook, Influx, OfficeRig
+from tests.support.office_rig import Broker, Hook, Influx, OfficeRig, free_port
 from tests.support.uploads import news, signed
 
 pytestmark = pytest.mark.slow
@@ -112,6 +118,39 @@ def test_a_broker_that_denies_the_topic_is_named_and_loses_nothing(tmp_path):
         wait_until(lambda: broker.messages("values"), "it is published")
         files = office.log, *office.archive.parent.iterdir()
         assert not any(b"s3cret" in file.read_bytes() for file in files)
+
+
+def test_destinations_behind_tls_are_trusted_only_by_the_authority_that_is_named(tmp_path):
+    key, name, pem = (
+        ec.generate_private_key(ec.SECP256R1()),
+        x509.Name.from_rfc4514_string("CN=ours"),
+        Encoding.PEM,
+    )
+    made = x509.CertificateBuilder(
+        name, name, key.public_key(), 1, datetime(2000, 1, 1), datetime(2100, 1, 1)
+    )
+    made = made.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), False)
+    private = key.private_bytes(pem, PrivateFormat.PKCS8, NoEncryption())
+    (ours := tmp_path / "ours.pem").write_bytes(made.sign(key, SHA256()).public_bytes(pem) + private)
+    listener = f"listener {(port := free_port())} 127.0.0.1\ncertfile {ours}\nkeyfile {ours}"
+    with (
+        OfficeRig(tmp_path / "ridge") as office,
+        Broker(tmp_path / "mqtt", listener) as broker,
+        Hook(ours) as hook,
+    ):
+        broker.start().listen()
+        office.start("--mqtt", f"mqtts://127.0.0.1:{port}/alps/north", "--webhook", hook.url)
+        office.gateway(0).send(readings=[signed(office.survey, 7, 60, b"!", URGENT)])
+        wait_until(lambda: office.log.read_text().count("cannot publish") >= 2, "both are distrusted")
+        assert not (broker.heard or hook.posted) and "s3cret" not in office.log.read_text()
+        office.kill()
+        office.command += "--ca-file", ours
+        office.start()
+        wait_until(lambda: hook.posted and len(broker.heard) == 2, "both get what has waited")
+        assert [topic for topic, _ in broker.heard] == [
+            "alps/north/ridge/alarms/urgent_reading",
+            "alps/north/ridge/values/7",
+        ]
 
 
 @pytest.mark.long

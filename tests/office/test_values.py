@@ -54,6 +54,7 @@ def message_of(office, raw):
     return office.reader.values_of((Arrival(*describe_reading(raw), office.now_s(), 0),))
 
 
+@pytest.mark.filterwarnings("ignore:FLAGGED")
 def test_published_values_are_those_of_the_archive(office):
     rng, readings = random.Random(1), []
     for hour in range(60):

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import threading
 import time
@@ -143,7 +144,7 @@ class Influx(Program):
 class Hook(ThreadingHTTPServer):
     """A webhook, which keeps what it is posted unless its `status` is a failure."""
 
-    def __init__(self) -> None:
+    def __init__(self, certificate: Path | None = None) -> None:
         self.posted, self.status = [], 200
 
         class Handler(BaseHTTPRequestHandler):
@@ -157,7 +158,11 @@ class Hook(ThreadingHTTPServer):
                 pass
 
         super().__init__(("127.0.0.1", 0), Handler)
-        self.url = f"http://127.0.0.1:{self.server_port}/hooks/s3cret"
+        if certificate:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(certificate)
+            self.socket = context.wrap_socket(self.socket, server_side=True)
+        self.url = f"http{'s' * bool(certificate)}://127.0.0.1:{self.server_port}/hooks/s3cret"
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def __exit__(self, *_) -> None:
