@@ -39,6 +39,7 @@ from frostline.cli.run import protocol_option
 from frostline.csv_files import write_rows
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.survey_file import read_survey
+from frostline.sim.faults import Destroy
 from frostline.sim.random_streams import stream
 from frostline.sim.scenario.resolve import load_scenario
 from frostline.sim.scenario.resolved import ResolvedScenario
@@ -107,7 +108,8 @@ def table_of(month: str, motes: int, flight_at: int = WINDOW_HOURS, seed: int = 
 
 def death_hours(scenario: ResolvedScenario) -> list[float]:
     """By mote."""
-    deaths = {mote: fault.at_s / HOUR_S for fault in reversed(scenario.faults) for mote in fault.motes}
+    fatal = [fault for fault in reversed(scenario.faults) if isinstance(fault, Destroy)]
+    deaths = {mote: fault.at_s / HOUR_S for fault in fatal for mote in fault.motes}
     return [deaths.get(mote, math.inf) for mote in range(len(scenario.basin))]
 
 
@@ -196,6 +198,9 @@ class Month:
         self._flight_at = scenario.flights[1].at_s / HOUR_S
         self._ledger = ledger = pd.read_csv(self._run / "ledger.csv", dtype={"payload": str})
         ledger["dies_at"] = np.array(death_hours(scenario))[ledger["mote"]]
+        faults = pd.read_csv(self._run / "faults.csv")
+        wiped_at = faults[faults["kind"] == "wipe"].groupby("mote")["at"].max()
+        ledger["is_wiped"] = ledger["at"] <= ledger["mote"].map(wiped_at)
         self._timeline = Timeline(planned_record(scenario, read_survey(self._run / "survey.toml")))
 
     def sealing(self) -> Iterator[str]:
@@ -215,9 +220,7 @@ class Month:
         Sources that the deaths have cut off from the largest part are left out, and counted.
         """
         ledger, flight_at = self._ledger, self._flight_at
-        faults = pd.read_csv(self._run / "faults.csv")
-        wiped_at = ledger["mote"].map(faults[faults["kind"] == "wipe"].groupby("mote")["at"].max())
-        is_known = (ledger["dies_at"] == math.inf) & ~(ledger["at"] <= wiped_at)
+        is_known = (ledger["dies_at"] == math.inf) & ~ledger["is_wiped"]
         is_joined = self._timeline.joined[self._timeline.interval_at(flight_at + 1), ledger["mote"]]
         is_kept = is_known & (ledger["outcome"] == "accepted")
         yield f"readings of living sources that are cut off: {_share(~is_joined & is_kept)}"
@@ -258,6 +261,7 @@ class Month:
     def yields(self) -> Iterator[str]:
         ledger = self._ledger
         offered, survived = ledger["at"] <= self._flight_at, ledger["dies_at"] > self._flight_at
+        survived &= ~ledger["is_wiped"]
         is_home, cost = self._decode(self._answered())
         yield f"yield: {_share(is_home[offered])} come home from all motes: {cost}"
         yield f"plain loggers would give {_share(survived[offered])}"
