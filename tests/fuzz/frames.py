@@ -12,8 +12,10 @@ from copy import copy
 from typing import Any
 
 from frostline.formats import frames, hops, waves
+from frostline.formats.cargo import CARGO_BYTES
 from frostline.formats.frames import KINDS, Message, open_frame, pack_frame, sign_frame
 from frostline.formats.hops import Hop
+from frostline.formats.limits import PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.survey import FRAME_BYTES, HOUR_S
@@ -137,6 +139,8 @@ class _Siege:
             message.sums = [*message.sums, *[0] * waves.SUMS][
                 : waves.SUMS
             ]  # the layout has no way to say fewer
+        if isinstance(message, waves.Report):  # nor a reading of an impossible length, which garbling gives
+            message.cargo = [one.ljust(CARGO_BYTES - PAYLOAD_BYTES)[:CARGO_BYTES] for one in message.cargo]
         raw = message.body if isinstance(message, Hop) else message.pack()
         raw = mutate(rng, raw) if is_garbled else raw
         if isinstance(message, Hop) or len(way) > at + 2:

@@ -123,10 +123,11 @@ class Outcome:
         self.twins: list[int] = []  # as in the terms, of all that came since too
         self.reach = 0  # the members that were present by then, if those are more than the terms foretold
         self.is_held = 0  # it has not sealed, but its holders decode it (journal/late-seal.md)
-        self.late: bytes | None = None  # a count of 1 for each page of its round's list that has sealed
+        self.has_late = 0  # its round had a list, whose outcome this is too
+        self.late = b""  # a count of 1 for each page of that list that has sealed
 
     def pack(self, is_in_wave: bool = False) -> bytes:
-        late = b"" if self.late is None else _with_length(self.late)
+        late = _with_length(self.late) * bool(self.has_late)
         late = b"" if is_in_wave and len(late) > _LATE_IN_WAVE_BYTES else late
         flags = self.is_sealed | len(self.twins) << 1 | bool(self.reach) << 3
         flags |= self.is_held << 4 | bool(late) << 5
@@ -140,7 +141,8 @@ def _outcome_in(reader: _Reader) -> Outcome:
     outcome = Outcome(name, flags & 1, holders, lacking)
     outcome.twins = list(reader.integers(flags >> 1 & TWINS_MAX))
     outcome.reach = sum(reader.integers(flags >> 3 & 1))
-    outcome.is_held, outcome.late = flags >> 4 & 1, reader.counts() if flags >> 5 & 1 else None
+    outcome.is_held, outcome.has_late = flags >> 4 & 1, flags >> 5 & 1
+    outcome.late = reader.counts() if outcome.has_late else b""
     return outcome
 
 

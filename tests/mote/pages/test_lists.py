@@ -86,11 +86,13 @@ def test_any_bytes_are_a_list_or_counts_or_are_malformed():
 
 
 def test_a_wave_leaves_out_a_long_outcome_of_a_list():
-    short, long = (changed(sealing(), late=pack_counts(bits)) for bits in ([1] * 200, [1, 0] * 100))
+    short, long = (
+        changed(sealing(), has_late=1, late=pack_counts(bits)) for bits in ([1] * 200, [1, 0] * 100)
+    )
     assert parse_outcome(long.pack()).late == long.late
     assert [one.late for one in parse_wave(wave(outcomes=[short, long]).pack()).outcomes] == [
         short.late,
-        None,
+        b"",
     ]
 
 
@@ -277,7 +279,7 @@ def test_only_the_pages_that_the_outcome_names_are_sealed():
     _, second = with_open_page(host, 7)
     serve_with_list(joined(host, nonce=9, tick=9), [second, first])
     assert has_voted(host)
-    tell(host, PARENT, changed(Outcome(wave(9, 9).name, 1, 64), late=pack_counts([0, 1])))
+    tell(host, PARENT, changed(Outcome(wave(9, 9).name, 1, 64), has_late=1, late=pack_counts([0, 1])))
     assert {name: is_sealed for name, _, is_sealed in host.mote.state.pages.open_pages()} == {
         first: True,
         second: False,

@@ -65,7 +65,7 @@ class LateSeals:
     def settle(self, outcome: Outcome) -> None:
         """Seal what the outcome has of the list, page by page (L6)."""
         mote = self._mote
-        if outcome.late is None or self._is_settled or not (names := parse_list(self.list_of(outcome.name))):
+        if not outcome.has_late or self._is_settled or not (names := parse_list(self.list_of(outcome.name))):
             return
         self._is_settled = True
         if sealed := [name for name, has_sealed in zip(names, parse_counts(outcome.late)) if has_sealed]:

@@ -255,6 +255,7 @@ class Owner:
             outcome.is_held = int(is_held(config, page.terms.bound, tally.holders()))
             if self._listing and is_sealed:  # and so under the roster that stood at the close (L4)
                 outcome.late = self._listing.count(tally, branch.lacking(), config.holders)[0]
+                outcome.has_late = 1
             reach = tally.members - tally.absent()
             outcome.reach = reach * (reach > page.terms.forecast.reach)
             self._tell(
