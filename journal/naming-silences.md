@@ -16,6 +16,8 @@ I recorded the uploads of two simulated days with no deaths, each of 300 motes a
 
 The third rule misses the hour whenever the second list is late, which it was in 2 of the 54 fading rounds. The fourth keeps the deadline where it is promised. Two days are too few to show the 1%, which `frostline check` judges in every run with a gateway.
 
+**That did not hold at 3,000 motes.** With 30% of the links flickering, 206 living motes missed one round, and the fourth rule raised a false alarm. A round's news now says whether links were fading, and such a round counts half. So in a storm an alarm may come after the hour.
+
 ## Silent, or out of reach?
 A gateway that hears 8 of 60 motes cannot tell whether 52 have died or it is cut off itself. I first thought of comparing each round with the motes of the last few hours. But after those hours an isolated gateway would call the whole mesh silent.
 Comparing with the roster fails the other way: once half of a survey has died, no later death could be named. So each mote remembers the size of the last round that it was in, and is silent only if a round of over half that size lacks it. Otherwise it is `unknown`, with an alarm of its own.
