@@ -42,7 +42,7 @@ With over 24 ranges, the shortest are forgotten, and their readings may go again
 Pending readings that are not held are moved, as among sealed ones. A boot knows of a move that was cut short by the copy of the segment's first pending reading, so that one is moved even if it is held.
 
 ## What the tests found
-- A flash that filled before its registers needed their second segment gave that segment to a move. The marks could then not be saved, and the move never ended. Format 9 had this too. One more segment now stays free until the registers have both.
+- A flash that filled before its registers needed their second segment gave that segment to a move. The marks could then not be saved, and the move never ended. Format 9 had this too. The registers now take their second segment before the flash is full.
 - The first tables were 584 bytes over the 64 KB. They fit once the ranges went from 64 to 24, and the table of unfinished moves got a cap of 8.
 
 ## What it costs

@@ -8,5 +8,5 @@
 | `mote/test_settings`: `test_a_refusal_offers_mends_that_are_each_accepted` | One refusal offers a k of 310, where it offered 328 | It follows the new limit |
 | `store/test_any_misread` | Its flash and its history moved to `support/store/histories.py`, unchanged | `store/test_held` uses them too |
 | `support/ram_tables` | It counts the held ranges, a count in each tally and two registers. It counts 8 unfinished moves, where it counted 64 | The code now has that cap. The limit is the same |
-| `store/test_refill`: `test_copies_cost_no_share_of_the_window_however_fast_the_clock` | It asserts that the copies leave exactly two segments free, where it asserted one. Its history and its check of the shares are the same | A full flash now keeps a segment for registers that have only one, without which a move could never end |
 | `store/test_spreading`: `test_a_round_whose_codewords_reached_nobody_has_spread_nothing` | Its wrapper of `Branch.close` passes on one more argument | That method now takes the round's list |
+| `inputs/test_follow_histories` | Its stand-in for `Sensor.submit` takes `urgent` | The method does |

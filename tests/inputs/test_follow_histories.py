@@ -45,7 +45,7 @@ class Field:
             raise NoDaemon("no mote listens")
         return answer
 
-    def _submit(self, payload, _timeout_s, will_retry=False):
+    def _submit(self, payload, _timeout_s, will_retry=False, urgent=False):
         profile = self._answer(ProbeLayout([0]).unpack(payload))
         if len(self.having("pending")) == 10:
             self.refusals += not will_retry

@@ -145,8 +145,7 @@ def test_copies_cost_no_share_of_the_window_however_fast_the_clock():
             for tick in range(2_500):
                 share = page_log.share_record(RoundName(tick, 0).pack(), SUM, 0)
                 state.holdings.add_copy(page_log.copy_record(1, share), state.now_s)
-    assert len(state.store.chip.free) == 2  # for a move, and for the registers, which have only one so far
-    assert sealed_pages(mote) == set(own)
+    assert len(state.store.chip.free) == 1 and sealed_pages(mote) == set(own)
 
 
 @pytest.mark.parametrize("refills", [1, 2])

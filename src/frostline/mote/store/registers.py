@@ -199,6 +199,11 @@ class Registers:
             self._stream.close_segment()
             self.copy_again()
 
+    def take_second_segment(self) -> None:
+        if len(self._stream.segments) == 1:
+            self._stream.close_segment()
+            self.copy_again()
+
     def _open_block(self) -> None:
         if not self._chip.free:
             self._give_up_older()

@@ -43,6 +43,7 @@ if TYPE_CHECKING:
 
 PAGES_STREAM = PAGES  # for those who read a flash from outside
 _SLACK_SEGMENTS = SEGMENTS // 8  # that a source keeps for fresh pages, since all send their backlogs at once
+_FREE_MIN = 2  # before a stream of data may take one
 
 
 class NoRoom(Exception):
@@ -267,7 +268,7 @@ class Store:
         if self._must_stay() >= self.room.pending_max - self._kept_from_uploads():
             return True
         has_codewords_to_drop = bool(self.copies.segments or self.ages.old())
-        if self._has_free() or has_codewords_to_drop or self.erasure.has_any():
+        if len(self.chip.free) >= _FREE_MIN or has_codewords_to_drop or self.erasure.has_any():
             return False
         return not self.readings.stream.fits([Entry(0, bytes(READING_FOOTPRINT - OVERHEAD_BYTES), False, 0)])
 
@@ -293,7 +294,7 @@ class Store:
         self._copied_bytes += len(record) + OVERHEAD_BYTES
 
     def _add_to_copies(self, record: bytes, now_s: int) -> None:
-        while self.copies.needs_segment(len(record)) and not self._has_free():
+        while self._lacks_segment(self.copies, len(record)):
             if not (self.erasure.drop_sealed(now_s, True) or self._drop_codewords(now_s, self.room.copied_s)):
                 raise NoRoom
         self.copies.append(record, now_s)
@@ -304,7 +305,7 @@ class Store:
         return past_bad_blocks(lambda: self._add_to_roster(record, now_s))
 
     def _add_to_roster(self, record: bytes, now_s: int) -> int:
-        while self.roster.needs_segment(len(record)) and not self._has_free():
+        while self._lacks_segment(self.roster, len(record)):
             if not self._reclaim(now_s):
                 break
         return self.roster.append(record, now_s)
@@ -470,10 +471,16 @@ class Store:
 
     # Erasure
 
-    def _has_free(self) -> bool:
-        """Whether data may take a segment. One stays free for a move, and any that the registers lack."""
-        lacking = max(registers.SEGMENTS_KEPT - len(self._streams[REGISTERS].segments), 0)
-        return len(self.chip.free) > 1 + lacking
+    def _lacks_segment(self, stream: Stream, record_bytes: int) -> bool:
+        """Whether that record needs a new segment, and none is to spare.
+
+        Registers that have only one take their second first, or a move could leave them nowhere to write.
+        """
+        if not stream.needs_segment(record_bytes):
+            return False
+        if len(self.chip.free) == _FREE_MIN:
+            self.registers.take_second_segment()
+        return len(self.chip.free) < _FREE_MIN
 
     def _make_room(self, stream: Stream, record_bytes: int, now_s: int) -> None:
         if not self.chip.free:  # a power cut may have come while the last free one was in use
@@ -481,7 +488,7 @@ class Store:
             self.erasure.finish(now_s)
         if not self.chip.free:
             self._reclaim(now_s)
-        while stream.needs_segment(record_bytes) and not self._has_free():
+        while self._lacks_segment(stream, record_bytes):
             if not self._reclaim(now_s):
                 raise NoRoom
 
