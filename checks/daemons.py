@@ -5,22 +5,13 @@ It knows nothing of radios or surveys. Its user says which command starts each m
 
 import subprocess
 import threading
-import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
-from checks.program import PATIENCE_S
+from checks.program import PATIENCE_S, wait_until
 from frostline.device.sensor import NoDaemon, NoReply, Sensor
-
-
-def wait_until(holds: Callable[[], object], what: str, patience_s: float = PATIENCE_S) -> None:
-    deadline_s = time.monotonic() + patience_s
-    while not holds():
-        if time.monotonic() > deadline_s:
-            raise TimeoutError(f"gave up waiting until {what}")
-        time.sleep(0.02)
 
 
 def answers(sensor: Sensor) -> bool:

@@ -5,6 +5,7 @@ import csv
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 PROGRAM = Path(sys.executable).with_name("frostline")
@@ -26,6 +27,14 @@ def call(*words, exits=(0,), **options):
 def start(log, *words):
     with log.open("a") as output:
         return subprocess.Popen([PROGRAM, *map(str, words)], stdout=output, stderr=output)
+
+
+def wait_until(holds, what, patience_s=PATIENCE_S):
+    deadline_s = time.monotonic() + patience_s
+    while not holds():
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"gave up waiting until {what}")
+        time.sleep(0.02)
 
 
 def read_table(path):

@@ -19,10 +19,9 @@ from dataclasses import astuple, dataclass
 from itertools import combinations
 from pathlib import Path
 
-from checks.daemons import wait_until
 from checks.devices.daemons import KernelDaemons
 from checks.devices.hardware import ONE_LOST_IN, Air, make_partitions
-from checks.program import attempt, call, read_table, start, write_table
+from checks.program import attempt, call, read_table, start, wait_until, write_table
 from frostline.device.flash import open_flash
 from frostline.device.sensor import NoDaemon, NoReply, NotAccepted
 from frostline.formats.survey import BLOCK_BYTES

@@ -14,11 +14,10 @@ import traceback
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from checks.daemons import wait_until
 from checks.history.board import Board, eui64_of
 from checks.history.record import EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
 from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
-from checks.program import PROGRAM, call, write_table
+from checks.program import PROGRAM, call, wait_until, write_table
 
 SPARES = 3  # motes that may be added
 _PARENT = rb"RoundJoined: round \d+, parent (\d+)\n"

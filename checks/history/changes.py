@@ -4,9 +4,8 @@ import random
 import shutil
 import signal
 
-from checks.daemons import wait_until
 from checks.history.board import POWER
-from checks.program import PROGRAM, call
+from checks.program import PROGRAM, call, wait_until
 
 _WRITES = 64  # that it takes at least to rewrite a flash
 

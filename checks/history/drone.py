@@ -7,10 +7,9 @@ import subprocess
 from contextlib import ExitStack, closing
 
 from checks.bench.air import DRONE
-from checks.daemons import wait_until
 from checks.history.record import FRAMES_FILE, rows_of
 from checks.history.relays import Air
-from checks.program import PROGRAM, attempt
+from checks.program import PROGRAM, attempt, wait_until
 
 ARCHIVE = "archive.sqlite"
 _PATIENCE_S = 200

@@ -6,9 +6,9 @@ import signal
 import time
 from contextlib import suppress
 
-from checks.daemons import wait_until
 from checks.history import keeping
 from checks.history.bench import SPARES
+from checks.program import wait_until
 
 KINDS = "plain,plain,aimed,part,rollcall,killed,sigterm,paused,lossy,sorties,newkey,replace"
 

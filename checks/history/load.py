@@ -4,13 +4,13 @@ import random
 from contextlib import suppress
 from threading import Event
 
-from checks.daemons import wait_until
 from checks.history.bench import Bench
 from checks.history.changes import raise_the_rate, upgrade
 from checks.history.drone import Drone, probe
 from checks.history.faults import Faults
 from checks.history.flights import Flights
 from checks.history.sensors import Sensors
+from checks.program import wait_until
 
 _CALM_BEFORE_HOURS = 2.5
 _CALM_AFTER_HOURS = 7

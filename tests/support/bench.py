@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from checks import daemons
+from checks import daemons, program
 from frostline.device.image_flash import ImageFlash
 from frostline.device.sensor import Sensor
 from frostline.mote.store.chip import Chip
@@ -18,7 +18,7 @@ PATIENCE_S = 300  # only a test that fails waits so long
 
 
 def wait_until(holds: Callable[[], object], what: str) -> None:
-    daemons.wait_until(holds, what, PATIENCE_S)
+    program.wait_until(holds, what, PATIENCE_S)
 
 
 def free_radio() -> str:
