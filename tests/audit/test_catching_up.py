@@ -11,7 +11,9 @@ from frostline.audit.promises.catching_up import CatchingUp
 from frostline.audit.record import read_record
 from frostline.audit.share_matrix import ShareMatrix, Sums
 from frostline.formats.answer import BatchState
+from frostline.mote.pages import listing
 from frostline.mote.refill.asking import Refill
+from tests.support.audit.planted_bugs import plant
 from tests.support.mote.scale import STRIPED
 from tests.support.small_mesh import CORNER, play_mesh
 
@@ -34,6 +36,7 @@ def three_stripes() -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 45)
         patch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
+        plant(patch, listing, "can_hold", lambda *_: False)  # or lists would seal the pages that failed
         yield
 
 

@@ -40,17 +40,17 @@ _CALL_THE_ROLL = (
 
 
 def show_progress(
-    flight: Flight, quorum: int, visits: Iterable[object], briefings: Iterable[int], calls_roll: bool
+    flight: Flight, quorum: int, visits: Iterable[object], briefings: Iterable[int], may_advise: bool
 ) -> None:
     """Exhaust the visits, and then the briefings. On a terminal each hour's bar fills with its rank.
 
-    If nothing is sealing, the pilot is told at once, while there may still be time to call the roll.
+    If it `may_advise` and nothing is sealing, the pilot is told at once, in time to call the roll.
     """
-    console, has_advised = Console(stderr=True), calls_roll
+    console = Console(stderr=True)
     with Live(console=console, transient=True) as live:
         for _ in visits:
-            if not has_advised and flight.decoder.has_found_nothing_sealing():
-                has_advised = True
+            if may_advise and flight.decoder.has_found_nothing_sealing():
+                may_advise = False
                 console.print(_CALL_THE_ROLL, markup=False, highlight=False, soft_wrap=True)
             if console.is_terminal:
                 live.update(Text(_progress_of(flight, quorum)))

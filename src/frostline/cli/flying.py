@@ -85,7 +85,9 @@ def fly_and_file(
             keep_note(home, setup.survey, out)
         flight.retire(retire)
         visits = flight.fly(route.motes, to_the_end=roll_call)
-        show_progress(flight, quorum, visits, flight.call_roll() if roll_call else (), roll_call)
+        is_live = home is not None  # or else the run is over, and no advice can help it
+        briefings = flight.call_roll() if roll_call else ()
+        show_progress(flight, quorum, visits, briefings, may_advise=is_live and not roll_call)
         outcome = flight.land()
         facts = facts_of(flight, outcome, archive, setup.survey, link.now_s())
 

@@ -82,7 +82,7 @@ def fly_by_radio(survey_path: Path, radio_spec: str, orders: Orders, out: Path |
         keep_note(survey_path.parent, survey, out)
         flight, epoch_before = sortie.flight, sortie.rosters.keys.key_epoch
         take_off_s = flight.at_s  # which it loses if it lands undated
-        show_progress(flight, survey.quorum, sortie.visits(), sortie.briefings(), sortie.orders.roll_call)
+        show_progress(flight, survey.quorum, sortie.visits(), sortie.briefings(), not sortie.orders.roll_call)
         if sortie.earlier and sortie.has_added_nothing:
             return nothing | _unvisited(sortie, set(sortie.motes) - sortie.earlier.flight.answered)
         outage = {
