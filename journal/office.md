@@ -39,4 +39,4 @@ A record is read by the export's own `history_of`, so flags and corrections cann
 | and two destinations share a record's message | 7,700 | 95 |
 
 These are single runs of 3, 1 and 72 hours of backlog on a busy server, so only the first step in the first column is clear. I had expected the shared message to double the publishing, and it did not.
-A mesh at its top rate makes 3.3 readings a second, so I stopped there. The price is that fresh values wait up to 2.5 hours behind three days of backlog. Alarms do not wait.
+A mesh at its top rate makes 3.3 readings a second, so I stopped there. Three days of backlog thus take 2.5 hours to publish. At first fresh values waited behind all that. Each step of a publisher now also sends the next fresh values, and remembers them only in RAM, since a repeat is allowed and a second cursor on disk would be one more thing to keep right.

@@ -6,6 +6,7 @@ import threading
 from contextlib import ExitStack
 from datetime import datetime
 from ipaddress import ip_address
+from types import SimpleNamespace
 
 import pytest
 from cryptography import x509
@@ -14,6 +15,9 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from frostline.formats.reading import URGENT, reading_id
+from frostline.office.core import Memory
+from frostline.office.publisher import Publisher
+from frostline.office.store import Destination, Store, begin_archive
 from frostline.sites.site_file import read_site
 from tests.support.bench import wait_until
 from tests.support.commands import frostline
@@ -210,3 +214,30 @@ def test_each_part_is_killed_in_turn_under_load_and_nothing_is_lost(parts):
     for alarms in lambda: hook.posted, lambda: broker.messages("alarms"):
         wait_until(lambda: {one["record"]["readings"][0] for one in alarms()} == urgent, "each alarm comes")  # noqa: B023
         assert len({one["id"] for one in alarms()}) == len(urgent) > 0
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_fresh_values_go_before_a_backlog_and_none_is_lost(tmp_path, is_restarted):
+    with OfficeRig(tmp_path / "ridge", hours_ago=100) as office:
+        now_s, survey, sent = office.now_s(), office.survey, []
+        old = [signed(survey, number % 8, number * 60, b"old") for number in range(1_000)]
+        fresh = [signed(survey, number % 8, now_s - number, b"fresh") for number in range(250)]
+        begin_archive(office.archive, survey)
+        store = Store(office.archive, survey)
+        store.save(SimpleNamespace(readings=old + fresh, events=[]), Memory(at_s=now_s))
+        sink = SimpleNamespace(takes_notices=False, at_once=100, send=sent.extend)
+        reader = SimpleNamespace(other_parts=lambda _: 0, values_of=lambda parts: parts[0].reading)
+
+        def started():
+            (done,) = store.use_destinations([Destination("key", "sink", 0, None)])
+            return Publisher(sink, store, done, lambda: reader, reader, lambda: None, threading.Lock())
+
+        publisher = started()
+        for _ in range(3):
+            publisher.step()
+        assert set(map(reading_id, fresh)) <= set(sent) and len(sent) == 550
+        publisher = started() if is_restarted else publisher
+        while publisher.step():
+            pass
+        assert set(sent) == set(map(reading_id, old + fresh))
+        assert len(sent) == 1_250 + 250 * is_restarted

@@ -1,7 +1,7 @@
-"""Sends what the office has stored to one destination, in order, and notes how far that has acknowledged it.
+"""Sends what the office has stored to one destination, and notes how far that has acknowledged it.
 
-So nothing is dropped while a destination is down or when the office is killed, and the last few messages may
-come twice. Events go before any waiting values.
+So nothing is dropped while a destination is down or when the office is killed, though some messages may then
+come twice. Events go first, then fresh values, and then any backlog in the order in which it came.
 """
 
 import logging
@@ -46,6 +46,9 @@ class Publisher:
         self._reader, self._plain, self._disk_alarm = reader, plain, disk_alarm
         self._turn = turn
         self._disk_alarm_sent: Event | None = None
+        # Readings are named by their numbers. A restart forgets these two, which only causes repeats.
+        self._searched = 0  # the last reading that the search for fresh ones has passed
+        self._sent_ahead: set[int] = set()  # fresh readings that went before their turn
 
     def run(self) -> None:
         wait_s = _RETRY_S[0]
@@ -71,13 +74,26 @@ class Publisher:
             self._note(done._replace(event=events[-1][0]))
             return True
         if done.reading is not None and (arrivals := self._store.arrivals_after(done.reading, sink.at_once)):
-            with self._turn:
-                messages = list(self._values_in(arrivals))
-            sink.send(messages)
-            self._note(done._replace(reading=arrivals[-1][0]))
+            last = arrivals[-1][0]
+            self._send_fresh_after(max(last, self._searched))
+            self._send([one for one in arrivals if one[0] not in self._sent_ahead])
+            self._sent_ahead.difference_update(number for number, _ in arrivals)
+            self._note(done._replace(reading=last))
             return True
         self._note(done)
         return False
+
+    def _send_fresh_after(self, number: int) -> None:
+        fresh, searched = self._store.fresh_after(number, self._sink.at_once)
+        self._send(fresh)
+        self._sent_ahead.update(number for number, _ in fresh)
+        self._searched = searched
+
+    def _send(self, arrivals: list[tuple[int, Arrival | None]]) -> None:
+        if arrivals:
+            with self._turn:
+                messages = list(self._values_in(arrivals))
+            self._sink.send(messages)
 
     def _values_in(self, arrivals: Iterable[tuple[int, Arrival | None]]) -> Iterator[Values]:
         reader = self._reader()

@@ -4,7 +4,7 @@ import sqlite3
 from collections.abc import Iterable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -32,6 +32,7 @@ from frostline.office.alarms import Event
 from frostline.office.core import Memory, Outcome
 
 _ROWS_AT_ONCE = 5_000
+_FRESH_S = 90 * 60  # a reading's age at which it is part of a backlog
 _PARTS_WITHIN_S = 48 * HOUR_S  # of each other's stamps, the parts of one record are looked for
 _PARTS_NEAR_S = 120  # as they nearly always are
 
@@ -111,7 +112,16 @@ class Store:
     def arrivals_after(self, number: int, count: int) -> list[tuple[int, Arrival | None]]:
         """In the order in which they came. None stands for one that is damaged."""
         rows = self._run(f"{ARRIVALS} WHERE number > ? ORDER BY number LIMIT ?", (number, count)).fetchall()
-        return [(row[-1], Arrival(*row[:-2]) if is_sound(row) else None) for row in rows]
+        return _numbered(rows)
+
+    def fresh_after(self, number: int, count: int) -> tuple[list[tuple[int, Arrival | None]], int]:
+        """The next readings that were taken shortly before the newest came, and how far the search got."""
+        last, came_s = self._run(
+            "SELECT number, came_s FROM readings ORDER BY number DESC LIMIT 1"
+        ).fetchone()
+        query = f"{ARRIVALS} WHERE number > ? AND number <= ? AND at_s > ? - ? ORDER BY number LIMIT ?"
+        rows = self._run(query, (number, last, came_s, _FRESH_S, count)).fetchall()
+        return _numbered(rows), rows[-1][-1] if len(rows) == count else last
 
     def arrival(self, mote: int, reading: str) -> Arrival | None:
         query = f"{ARRIVALS} WHERE mote = ? AND at_s = ? AND reading = ?"
@@ -179,6 +189,10 @@ class Store:
                     if not is_sound(own):
                         self._run("DELETE FROM readings WHERE number = ?", own[-1:])
             return len(add_arrivals(self._connection, arrivals))
+
+
+def _numbered(rows: list[Any]) -> list[tuple[int, Arrival | None]]:
+    return [(row[-1], Arrival(*row[:-2]) if is_sound(row) else None) for row in rows]
 
 
 def begin_archive(path: Path, survey: Survey) -> None:
