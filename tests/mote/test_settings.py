@@ -64,6 +64,7 @@ def is_accepted(survey: Survey) -> bool:
         ),
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
         (3_000, 3_599, {"quorum": 920}, {"readings_per_hour": CARRIED}),
+        (3_000, 4_000, {"quorum": 920, "record_bytes": 28}, {"readings_per_hour": 3_990}),
         (30_000, 8_000, {}, {"readings_per_hour": 3_200}),
         (6, 6, {"holders": 3}, {"quorum": 4}),
         (6, 6, {"quorum": 3}, {"holders": 5}),

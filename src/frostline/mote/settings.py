@@ -11,7 +11,7 @@ from dataclasses import astuple, replace
 from functools import lru_cache
 
 from frostline.errors import UserError
-from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX, ids_max
+from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX, PAYLOAD_BYTES, ids_max
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
@@ -25,7 +25,8 @@ _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and highe
 
 # Readings an hour that sealed in time on rough ground. `benchmarks.weathers` measures them, and
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
-_CARRIED = 2_100  # an eighth under the most that did
+_CARRIED = 2_100  # of full length, which is an eighth under the most that did
+_ONE_STRIPE_MOTES = 3_000  # up to which shorter records have been measured to carry as many bytes
 _CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000  # at any quorum
 _USUAL_BATCHES = 28  # an hour, which the usual shapes may come to. Narrower ones need a small site
 # A *small site* has few motes, or some more and a quorum of two fifths of them. It carries bytes rather than
@@ -75,7 +76,7 @@ def most_readings_per_hour(survey: Survey) -> int:
         is_carried |= k <= survey.readings_per_hour
         return is_carried and other.window_hours <= longest_window_hours(other)
 
-    most = max(_CARRIED_BY_THE_LARGEST, _carried_as_a_small_site(survey), survey.readings_per_hour)
+    most = max(_CARRIED_BY_THE_LARGEST, _most_carried(survey), survey.readings_per_hour)
     return last_that(1, most, can_take)
 
 
@@ -274,12 +275,19 @@ def _carried_as_a_small_site(survey: Survey) -> int:
     if quorum > motes or (motes > _FEW_MOTES and (motes > _SMALL_SITE_MOTES or 5 * quorum < 2 * motes)):
         return 0
     hour_bytes = min(_SITE_BYTES + _SITE_BYTES_A_QUORUM * quorum, _SITE_BYTES_MAX)
-    return hour_bytes // max(_HEAD_BYTES + survey.record_bytes, _READING_BYTES_MIN)
+    return hour_bytes // _reading_bytes(survey)
+
+
+def _reading_bytes(survey: Survey) -> int:
+    return max(_HEAD_BYTES + survey.record_bytes, _READING_BYTES_MIN)
 
 
 def _most_carried(survey: Survey) -> int:
     by_the_largest = -(-_CARRIED_BY_THE_LARGEST * min(survey.deployed, _LARGEST_MOTES) // _LARGEST_MOTES)
-    return max(_CARRIED, by_the_largest, _carried_as_a_small_site(survey))
+    if small_site := _carried_as_a_small_site(survey):
+        return max(_CARRIED, small_site)
+    by_bytes = _CARRIED * (_HEAD_BYTES + PAYLOAD_BYTES) // _reading_bytes(survey)
+    return max(_CARRIED, by_the_largest, by_bytes * (survey.deployed <= _ONE_STRIPE_MOTES))
 
 
 def _is_carried(survey: Survey) -> bool:
