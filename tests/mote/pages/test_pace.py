@@ -28,7 +28,7 @@ def logging(motes, minutes, start, end, urgent=0):
 def site(folder, rows, hours, **changes):
     rng = Random(1)
     lines = [f"{at},{mote},{rng.randbytes(28).hex():0<128},{urgent}" for at, mote, urgent in rows]
-    (folder / "readings.csv").write_text("\n".join(["at,mote,payload,urgent", *lines, ""]))
+    (folder / "readings.csv").write_text("\n".join(["at,mote,payload,urgent", *lines]))
     keys = {"hours": hours, "traffic": {"readings": str(folder / "readings.csv")}}
     return small_mesh(folder / "run", **SITE | keys | {"flight": [{"at": hours - 0.01}]} | changes)
 
@@ -65,7 +65,7 @@ def test_a_rank_gives_back_the_age_that_dates_its_page(kind, is_old):
 
 def test_a_traffic_file_may_mark_a_reading_only_with_0_or_1(tmp_path):
     with pytest.raises(UserError, match="line 2: `urgent` is 'yes'; make it 0 or 1"):
-        site(tmp_path, [(1, 0, "yes")], 2)
+        site(tmp_path, [(1, 0, "yes"), (1, 0, 1)], 2)
 
 
 @pytest.mark.slow

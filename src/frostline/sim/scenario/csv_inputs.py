@@ -23,7 +23,10 @@ def _payload_in(row: Row) -> bytes:
 
 
 def _is_urgent(row: Row) -> bool:
-    return bool(row.text("urgent") and row.number("urgent", "0 or 1", lambda mark: mark in (0, 1)))
+    """One digit cannot have been cut short, so its line needs no end."""
+    if (cell := row.text("urgent")) in ("", "0", "1"):
+        return cell == "1"
+    return bool(row.number("urgent", "0 or 1", lambda mark: mark in (0, 1)))
 
 
 def read_traffic(path: Path, named_by: str, motes: int) -> dict[int, list[Offer]]:
