@@ -1,8 +1,8 @@
-"""Where a daemon's own readings lie on its flash, so that sensors may ask after any number, in any order.
+"""Indexes from a reading's id to its place on a daemon's flash, so that sensors get quick answers.
 
-An index has every reading of its kind outside its bad blocks, and may have more. It says only where to look:
-whether one is pending or sealed is always read from the flash. While the whole flash fails, the mote itself
-searches.
+One index has the pending readings, and another has all readings. Each lacks only those in blocks that cannot
+be read, and may have stale entries too. An index says only where to look: whether a reading is pending or
+sealed is always read from the flash. While the whole flash fails, the mote's own search is used.
 """
 
 from contextlib import suppress

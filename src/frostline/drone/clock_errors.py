@@ -75,7 +75,7 @@ class ClockErrors(NamedTuple):
 
     @property
     def moved_until_s(self) -> float:
-        """No reading has been moved to a later time."""
+        """The latest time to which a correction can have moved a reading, or -inf if none moves any."""
         return max((one.made_s + _OPENING_S_MAX for one in self.corrections if one.step_s), default=-inf)
 
     def was_doubted(self, salt: int, stamp_s: float) -> bool:

@@ -267,7 +267,7 @@ class Source:
                 yield _STORED, one
 
     def is_stored(self, reading: OwnReading) -> bool:
-        """By other motes, in a round that could not seal."""
+        """Whether other motes have stored shares of the reading, in a round that could not seal."""
         return self._spreading.is_stored(reading.address)
 
     def _urgent_s(self) -> float:

@@ -214,7 +214,10 @@ class Flights:
         return PlannedFlight(name, purpose, sorties, reached, 60 * (int(wait_s // 60) + 1))
 
     def _hovering(self, motes: Sequence[int], survey: Survey) -> tuple[list[Mission], int]:
-        """And how many it meets. A stop allows for every mote in reach that was not sure to be met before."""
+        """The sorties of a drone that hovers to visit `motes`, and the number of motes that it meets.
+
+        Each stop lasts long enough to visit every mote in reach that no earlier stop was sure to meet.
+        """
         stops, met = [], set[int]()
         for place_m in places_over(motes, self._positions_m, self.take_offs_m[0], self._heard_at):
             hover_s = _calls_s(survey) + visits_s(survey, len({*self._within(place_m, self._reach_m)} - met))

@@ -37,7 +37,7 @@ SLOW_TIER = Tier("3_hours", 3, 4)
 
 
 class Liveness(Checker):
-    """Holds the ledger's seal times to the tiers, the backlogs' deadlines and the necks' capacities."""
+    """Checks the ledger's seal times against promise 7: the tiers, backlogs and bottlenecks."""
 
     promise = "7"
     title = "Sealing goes on"

@@ -170,9 +170,11 @@ class GatewayService(Checker):
     # Silences
 
     def _check_named(self) -> str:
-        """Of each fault that stops ten motes or more for an hour, which a gateway that goes on had reached.
+        """Check that the office names a region of dead motes within an hour.
 
-        A gateway that has lost half of its motes may itself be cut off, so `unknown` will do then.
+        A region is ten or more motes that one fault stops for an hour, and that were joined to a gateway
+        which keeps running. A gateway that has lost half of the motes may itself be cut off, so `unknown`
+        then counts as naming them.
         """
         history, gateways, cases, regions = self.history, self._gateways, [], 0
         for fault in self.record.faults:

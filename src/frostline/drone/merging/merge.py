@@ -128,7 +128,11 @@ class _Input:
         return kept._replace(rows=[rows[key] for key in kept.flights], saves=saves.pooled([noted]))
 
     def has_every_visit_of(self, other: "_Input", flights: Container[FlightKey]) -> bool:
-        """A copy that was made in mid-flight may lack some, though it has every save of the record."""
+        """Whether this archive has every visit that `other` made, if one of `flights` is its last.
+
+        A copy that was made in mid-flight may lack some visits, even if its survey state is up to date. The
+        answer is true if this archive's last flight is finished, or is not one of `flights`.
+        """
         if not self.keys or self.keys[-1] not in flights or self.branch.rows[-1].finished:
             return True
         flight, query = other.keys.index(self.keys[-1]), "SELECT mote, heard_s FROM health WHERE flight = ?"

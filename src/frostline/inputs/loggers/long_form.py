@@ -36,7 +36,10 @@ class LongForm(NamedTuple):
 
 
 def long_form(table: Table, told: Told) -> LongForm | None:
-    """None for the usual table, though that may log the depth of snow."""
+    """Find the depth and temperature columns of a table that has a row for each time and depth.
+
+    Returns None for the usual table, which has a column for each depth, even if it logs the depth of snow.
+    """
     depths, values = (
         [at for at, heading in enumerate(table.headings) if is_one(heading) and not told.ignores(heading)]
         for is_one in (_DEPTH.fullmatch, _TEMPERATURE.match)

@@ -50,7 +50,10 @@ def _count_in(data: bytes, at: int) -> tuple[int, int]:
 
 
 class Page:
-    """Raises `Malformed` unless the terms are those of a page that has batches."""
+    """One closed page: its coding plan, and the batches or pieces that have arrived so far.
+
+    The constructor raises `Malformed` unless `terms` describe a valid page with at least one batch.
+    """
 
     def __init__(self, config: "MoteConfig", shape: "BatchShape", name: bytes, terms: Terms) -> None:
         sizes = terms.symbol_bytes, terms.last_symbol_bytes

@@ -27,7 +27,7 @@ class Fetched:
         self.until = int.from_bytes(saved.get(FETCHED)[:POSITION_BYTES], "big")
 
     def index_of(self, digest: int) -> int:
-        """It is -1 if there is no such proof."""
+        """The position of the proof with this digest among `digests()`, or -1 if there is none."""
         digests = self.digests()
         return digests.index(digest) if digest in digests else -1
 

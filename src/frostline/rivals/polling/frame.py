@@ -60,7 +60,10 @@ class PollFrame:
 
 
 class Invitation(NamedTuple):
-    """Hear my train from that schedule time, for so many ticks. A link frame carries it, and signs it."""
+    """A request to listen for a burst of frames, from `time` on the schedule and for `ticks`.
+
+    It travels in a link frame, whose MAC covers it.
+    """
 
     time: int
     ticks: int

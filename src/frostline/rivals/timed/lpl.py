@@ -160,7 +160,10 @@ class TimedLowPowerListening(LowPowerListening):
             yield from self._take_steps(heard.sender, None, call)
 
     def _take_steps(self, peer: int, mine: Step | None, theirs: PollFrame | None) -> Steps:
-        """One of the two has just been acknowledged."""
+        """Exchange steps with `peer` until neither side has more to send, or the time is up.
+
+        The exchange goes on from a step that was just acknowledged, which is either `mine` or `theirs`.
+        """
         self._failures.pop(peer, None)
         began = self.now
         while (mine or theirs) and 0 <= self.now - began < _EXCHANGE_MAX:
