@@ -81,10 +81,10 @@ class OfficeFile:
 
 
 class OfficeView:
-    """The office's memory, brought up to this hour by its own rules. So an office that has stopped knows
-    ever less, and calls nothing well.
+    """What the office knows at this hour, by its own rules applied to its saved memory.
 
-    `accounted` are the motes that a flight has found silent or retired, by the hour of that flight.
+    So if the office has stopped, its news ages and the motes become `unknown`. `accounted` maps each mote
+    that a flight has found silent or retired to the hour of that flight.
     """
 
     def __init__(
@@ -123,7 +123,7 @@ class OfficeView:
         self.unknown = unknown
 
     def _together(self, motes: list[int]) -> list[Loss]:
-        """The latest first."""
+        """Group the motes by when they were last heard, with the latest group first."""
         losses: list[Loss] = []
         for mote in sorted(motes, key=lambda mote: -(self.heard_at[mote] or -inf)):
             at, last = self.heard_at[mote], losses[-1].heard_at if losses else None

@@ -76,13 +76,16 @@ class Gateways:
         self._part_of = cache(self._find_part)
 
     def said_of(self, mote: int, at: float) -> str:
-        """The office's word on a mote at that time."""
+        """What the office called the mote at that time: `heard`, `silent` or `unknown`."""
         changes = self._changes_of[mote]
         place = bisect_right(changes, at, key=lambda change: change.at)
         return changes[place - 1].state if place else "unknown"
 
     def joined_to(self, gateway: int, start: float, end: float) -> Mask:
-        """The motes that good links join to it all that time. None of them was down in the hour before."""
+        """The motes that good links join to the gateway from `start` to `end`.
+
+        A mote that was down in the hour before is left out.
+        """
         span = self._history.intervals(start, end)
         return self._part_of(gateway, span.start, span.stop)
 
@@ -96,13 +99,13 @@ class Gateways:
         return joined
 
     def has_uplink(self, gateway: int, start: float, end: float) -> bool:
-        """Whether it runs, and its uplink works, all that time."""
+        """Whether the gateway runs, and its uplink works, from `start` to `end`."""
         history = self._history
         is_cut = any(cut.at <= end and start < cut.until for cut in history.faults_of(gateway, ["uplink"]))
         return not is_cut and history.stays(history.running, gateway, start, end)
 
     def back_for(self, gateway: int, since: float, hours: float) -> float:
-        """The end of the first span of so many hours after `since` in which it `has_uplink`, or infinity."""
+        """When, after `since`, the gateway has first had its uplink for `hours` on end, or else infinity."""
         record = self._history.record
         ends = [fault.until for fault in record.faults if gateway in fault.motes and fault.until > since]
         for start in sorted([since, *ends]):

@@ -29,7 +29,7 @@ class Yield(NamedTuple):
 
 
 def yields_by_source(history: History, home: Container[str], by: float) -> dict[int, Yield]:
-    """Of the readings offered by that hour, given the ids of those that came home."""
+    """Each source's yield, of the readings offered up to hour `by`. `home` has the ids that came home."""
     offered, refused, came = Counter[int](), Counter[int](), Counter[int]()
     for row in history.record.ledger:
         if row.at <= by and (row.outcome == "accepted" or not history.faults_of(row.mote, DEATHS, row.at)):
@@ -44,7 +44,7 @@ def total_of(yields: dict[int, Yield]) -> Yield:
 
 
 def poorest_sources(yields: dict[int, Yield]) -> str:
-    """In words, or empty if no source lost a reading."""
+    """A sentence that names the sources with the lowest yields, or "" if no source lost a reading."""
     short = sorted((one.share, -one.offered, mote) for mote, one in yields.items() if one.home < one.offered)
     named = "; ".join(f"mote {mote}, {yields[mote]}" for *_, mote in short[:_SOURCES_NAMED])
     return (

@@ -41,7 +41,7 @@ event_options = all_of(
 
 
 def take_event(given: dict[str, Any]) -> "Event | None":
-    """Remove its options from those given."""
+    """Remove the event's options from `given`, and return the event, or None if none was asked for."""
     from frostline.plan.event import Event
 
     names = "event_every", "event_hours", "event_percent", "event_urgent"

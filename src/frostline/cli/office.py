@@ -182,7 +182,7 @@ def _address_in(listen: str) -> tuple[str, int]:
 
 
 def _places_of(file: Path, survey: Survey) -> Places:
-    """From the layout beside the survey's file, or else from the archive."""
+    """The motes' places, from the layout beside the survey's file, or else from the archive."""
     from frostline.drone.archive import open_archive
     from frostline.geo.places import add_layout
     from frostline.inputs.layouts import MOTES_FILE, layout_of_run, load_places

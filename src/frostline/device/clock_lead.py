@@ -22,7 +22,10 @@ _UNSAVED_S_MAX = 10
 
 
 class ClockLead:
-    """`uptime_s` runs at the survey's speed."""
+    """Measures the clock's gain on the uptime, and gives it to the store.
+
+    `uptime_s` returns the system's uptime, at the survey's speed.
+    """
 
     def __init__(self, state: State, uptime_s: Callable[[], float]) -> None:
         self._state = state
@@ -36,7 +39,10 @@ class ClockLead:
         self._compared = state.clock.monotonic_s, uptime_s()
 
     def note(self, hardware_s: float) -> None:
-        """Call it before each of the mote's timers, with what the clock shows now."""
+        """Measure the gain again, given what the clock shows now.
+
+        Call this before each of the mote's timers.
+        """
         clock, store = self._state.clock, self._state.store
         step_s, up_s = hardware_s - clock.hardware_s, self._uptime_s()
         now_s = clock.monotonic_s + step_s * (0 < step_s < GAP_S)  # as the mote is about to reckon it

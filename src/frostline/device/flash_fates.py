@@ -20,7 +20,7 @@ def _split(packed: bytes) -> list[bytes]:
 
 
 class FlashFates:
-    """`found` is what the boot found, and `put` takes all runs that must be kept. Both are packed runs."""
+    """Keeps packed runs of fates on the flash. `found` has the runs that were there at the boot."""
 
     def __init__(self, state: State) -> None:
         self._state = state
@@ -32,7 +32,10 @@ class FlashFates:
         self.found = last + b"".join(self._segments)
 
     def put(self, packed: bytes) -> None:
-        """It writes only what the flash lacks, and may raise `OSError`."""
+        """Keep these runs, which are all that must be kept.
+
+        Only new ones are written. May raise `OSError`.
+        """
         state, runs = self._state, _split(packed)
         kept = {one.number for one in state.store.pages.segments}
         lacking = [run for run in runs if self._segments.get(run) not in kept]

@@ -23,7 +23,10 @@ class VoidVote(NamedTuple):
 
 
 class LateVoteReader:
-    """Follows one index from its start. Its caller numbers the runs (runs.py)."""
+    """Reads one mote's index from its start, and finds its void votes.
+
+    The caller numbers the runs, which are the unbroken parts of the index (runs.py).
+    """
 
     def __init__(self) -> None:
         self.void: dict[bytes, int] = {}  # by round: the run that follows the last hole before the vote
@@ -37,7 +40,10 @@ class LateVoteReader:
         self._awaited = b""  # the round whose share has been read, and whose late vote record may follow
 
     def note_break(self, run: int, is_hole: bool) -> None:
-        """That run begins here. The break may have taken a late vote record, with any shares in its cover."""
+        """Note a break in the index, after which `run` begins.
+
+        If the break is a hole, it may have taken a late vote record, or shares that one covers.
+        """
         if self._awaited:
             self._judge(self._awaited, b"", None)
         if is_hole:

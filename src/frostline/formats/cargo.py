@@ -39,7 +39,7 @@ def reading_in(cargo: bytes) -> bytes:
 
 
 def usual_weight(record_bytes: int) -> int:
-    """The bytes that a reading with so long a payload counts for."""
+    """The bytes that a reading with a payload of this length counts for, in a page or an allowance."""
     return max(_EMPTY_BYTES + record_bytes, _WEIGHT_MIN)
 
 
@@ -50,7 +50,7 @@ def weight_of(cargo: list[bytes]) -> int:
 
 
 def first_within(cargo: list[bytes], weight: int) -> list[bytes]:
-    """The first items that together weigh no more than that."""
+    """The longest start of `cargo` whose items together count for at most `weight` bytes."""
     if len(cargo) * CARGO_BYTES > weight:
         for count, one in enumerate(cargo):
             weight -= max(len(one), _WEIGHT_MIN)

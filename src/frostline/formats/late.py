@@ -23,7 +23,7 @@ _TICKS: Final = 1 << 8 * _TICK_BYTES
 
 
 def pack_list(names: list[bytes]) -> bytes:
-    """The names must fall."""
+    """Pack the names of a list's pages, which must be in descending order."""
     parts, tick = [], _TICKS - 1
     for name in names:
         parts.append(pack_integers([tick - tick_in(name)]) + name[_TICK_BYTES:])
@@ -57,7 +57,7 @@ def pack_counts(counts: list[int]) -> bytes:
 
 
 def parse_counts(raw: bytes) -> list[int]:
-    """One for each page of the longest list."""
+    """Unpack the counts, and pad them with zeros to the length of the longest list."""
     counts: list[int] = []
     fields, at = unpack_integers(raw), 0
     while at < len(fields):

@@ -125,7 +125,7 @@ def pack_upload(upload: Upload) -> bytes:
 
 
 def parse_upload(raw: bytes) -> Upload:
-    """Raises `Malformed` for anything that `pack_upload` did not make, and for an upload that is too long."""
+    """Unpack an upload. Raises `Malformed` if it is too long, or is not what `pack_upload` makes."""
     if raw[:1] != bytes((VERSION,)):
         raise Malformed(f"this is no upload of version {VERSION}")
     inflater = zlib.decompressobj()

@@ -13,7 +13,10 @@ _PACKED = Struct(f"<d{_HOUR}Q{2 * _HOUR}Q")  # of a fixed size, so that saving i
 
 
 class Allowance:
-    """`packed` is what `pack` gave before the last stop, or empty."""
+    """The bytes that an uplink has sent in each recent minute.
+
+    `packed` is what `pack` returned before the gateway last stopped, or is empty.
+    """
 
     def __init__(self, packed: bytes = b"") -> None:
         run_s, *counts = _PACKED.unpack(packed or bytes(_PACKED.size))
@@ -35,7 +38,7 @@ class Allowance:
         self._fresh[0] += fresh
 
     def spent(self) -> int:
-        """In the last hour."""
+        """The bytes that were sent in the last hour."""
         return sum(self._spent)
 
     def fresh_to_come(self) -> int:

@@ -59,7 +59,7 @@ def read_credential(path: Path) -> Credential:
 
 
 def check_url(url: str) -> None:
-    """Raise `ValueError` unless a token may be sent there."""
+    """Raise `ValueError` unless the address is one to which a token may safely be sent."""
     parts = urlsplit(url)
     is_plain_text = url.isascii() and url.isprintable() and " " not in url
     if not (is_plain_text and url.startswith(("http://", "https://")) and parts.hostname) or parts.port == 0:
@@ -84,7 +84,7 @@ class Client:
         self._connection: http.client.HTTPConnection | None = None
 
     def overhead_bytes(self) -> int:
-        """What the next `send` takes of HTTP and TLS, both ways, for an upload of up to 16 KB."""
+        """The bytes of HTTP and TLS that the next `send` takes, both ways, for an upload of up to 16 KB."""
         self._close_if_hung_up()
         return REQUEST_BYTES + len(self._credential.url) + HANDSHAKE_BYTES * (self._connection is None)
 
@@ -111,7 +111,7 @@ class Client:
         self._connection = None
 
     def _close_if_hung_up(self) -> None:
-        """An idle connection has something to read only if the office has closed it."""
+        """Close the idle connection if the office has closed its end, which makes the socket readable."""
         if self._connection and (not (sock := self._connection.sock) or select.select([sock], [], [], 0)[0]):
             self.close()
 

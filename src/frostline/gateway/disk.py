@@ -40,7 +40,7 @@ _log = logging.getLogger("frostline.gateway")
 
 
 class Kept(NamedTuple):
-    """An item that waits. `at_s` is when its age was 0, and `id` is negative if it is only in RAM."""
+    """An item that waits for upload. `at_s` is when its age was 0. `id` is negative if it is only in RAM."""
 
     id: int
     kind: int
@@ -48,7 +48,10 @@ class Kept(NamedTuple):
     packed: bytes
 
     def item(self, now_s: float) -> Item | None:
-        """None if it has rotted on the disk, since the office would refuse any upload that had it."""
+        """The item with its present age, or None if its bytes are damaged.
+
+        The office would refuse any upload that had a damaged item.
+        """
         with suppress(Malformed):
             return parse_item(self.packed)._replace(age_s=max(round(now_s - self.at_s), 0))
         return None
@@ -68,9 +71,10 @@ class State(NamedTuple):
 
 
 class Disk:
-    """With no `path` it is in memory, for a simulation. Its calls raise `OSError` if the file fails.
+    """The queue of items for the office, in the SQLite file at `path`.
 
-    Two threads, or two processes, may use one disk.
+    With no `path` the queue is in memory, for a simulation. Calls raise `OSError` if the file fails. Two
+    threads, or two processes, may use one disk.
     """
 
     def __init__(self, path: Path | None = None) -> None:
@@ -167,7 +171,10 @@ class Disk:
                 self._lost += dropped.kind != _NEWS
 
     def next_to_send(self, now_s: float, most_bytes: int) -> list[Kept]:
-        """About so many bytes of items in order: fresh news, urgent batches, then the newest others."""
+        """The next items to upload, up to about `most_bytes`.
+
+        Fresh news of rounds comes first, then urgent batches, and then the newest of the rest.
+        """
         queries = (
             ("WHERE kind = ? AND at_s > ?", (_NEWS, now_s - FRESH_S)),
             ("WHERE kind = ?", (_URGENT,)),
@@ -188,7 +195,7 @@ class Disk:
         )
 
     def waiting(self, besides: Collection[Kept] = ()) -> tuple[int, float | None]:
-        """The bytes of all other items, and the time of the oldest."""
+        """The total bytes of the items that wait, and the time of the oldest, leaving out `besides`."""
         ids = {one.id for one in besides}
         with self._transaction("DEFERRED") as db:
             size = db.execute("SELECT total(size) FROM items").fetchone()[0]
@@ -214,7 +221,7 @@ class Disk:
             return state._replace(lost_batches=state.lost_batches + self._lost)
 
     def note(self, number: int, allowance: bytes, now_s: float) -> None:
-        """Record an attempt before it is made."""
+        """Save an upload's number and the uplink's allowance, before the upload is attempted."""
         with self._transaction() as db:
             db.execute(
                 "UPDATE state SET number = ?, allowance = ?, latest_s = max(latest_s, ?),"

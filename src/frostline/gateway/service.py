@@ -32,7 +32,11 @@ class GatewayOptions(NamedTuple):
 
 
 class GatewayService:
-    """`clock_s` gives the system's time in survey seconds, and `steady_s` counts those and never jumps."""
+    """Runs a daemon's gateway: keeps what its mote takes, and uploads that from a thread.
+
+    `clock_s` returns the system's time in survey seconds. `steady_s` counts survey seconds too, but never
+    jumps.
+    """
 
     def __init__(
         self,
@@ -59,7 +63,10 @@ class GatewayService:
         self._open()
 
     def _open(self) -> None:
-        """A damaged file is set aside, since nobody may come to mend it for months."""
+        """Open the gateway's disk.
+
+        A damaged file is set aside, since nobody may come to mend it for months.
+        """
         path = self._options.disk
         try:
             self._disk = Disk(path)
@@ -94,7 +101,10 @@ class GatewayService:
         self._uploader = Uploader(self._mote, self._disk, self._client, self._options.bytes_per_hour)
 
     def _now_s(self) -> float:
-        """It follows the system's clock forward and never back, so that old news never looks fresh."""
+        """The time by which items are dated.
+
+        It follows the system's clock forward but never back, so that old news never looks fresh.
+        """
         steady_s = self._steady_s()
         self._lead_s = max(self._lead_s, self._clock_s() - steady_s)
         return steady_s + self._lead_s
@@ -130,7 +140,7 @@ class GatewayService:
         return [f"as a gateway, {trouble}" for trouble in found if trouble]
 
     def status(self) -> dict[str, Any]:
-        """It is empty while the disk fails."""
+        """What waits on the disk and what was lost, for `sensor status`. It is empty while the disk fails."""
         try:
             (size, oldest_s), lost = self._disk.waiting(), self._disk.state().lost_batches
         except OSError:

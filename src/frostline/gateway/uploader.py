@@ -38,10 +38,10 @@ class Line(Protocol):
     """The way to the office, such as a `Client`."""
 
     def overhead_bytes(self) -> int:
-        """What the next `send` takes besides the upload."""
+        """The bytes that the next `send` takes besides the upload itself."""
 
     def send(self, upload: bytes) -> None:
-        """Return once the office has it on its disk, or raise `NotStored`."""
+        """Send the upload. Return once the office has it on its disk, or raise `NotStored`."""
 
 
 class Uploader:
@@ -112,7 +112,10 @@ class Uploader:
         return cost
 
     def _fail(self, why: str, cost: int) -> None:
-        """Failures take a quarter of the limit at most."""
+        """Note a failed attempt that cost `cost` bytes, and set the time of the next.
+
+        The pause is meant to keep failures to a quarter of the hourly limit.
+        """
         pause_s = max(self._pause_s, 4 * HOUR_S * cost / self._limit if self._limit else 0)
         self._retry_s = self._allowance.run_s + min(pause_s, HEARTBEAT_S)
         self.trouble, self._pause_s, self._most_bytes = why, min(2 * self._pause_s, _RETRY_S_MAX), 0
@@ -124,7 +127,7 @@ class Uploader:
         return Heartbeat(self._gateway, state.disk, number, size, age_s, state.lost_batches, is_full)
 
     def _choose(self, now_s: float, overhead: int) -> list[Kept]:
-        """The items of the next upload. `overhead` is all that it takes besides them."""
+        """Choose the items of the next upload. `overhead` is the bytes that it takes besides those items."""
         waiting = self._disk.next_to_send(now_s, self._most_bytes)
         for_alarms, for_fresh, least = self._rooms(overhead)
         has_backlog = self._limit and any(one.at_s <= now_s - FRESH_S for one in waiting)
@@ -144,7 +147,10 @@ class Uploader:
         return chosen if is_due or size >= least or not is_cut_short else []
 
     def _rooms(self, overhead: int) -> tuple[float, float, float]:
-        """The most bytes of an upload with alarms and with fresh items, and the fewest that are worth it."""
+        """Three sizes of the next upload: the most for alarms, the most for fresh items, and the least.
+
+        An upload that is smaller than the least is not worth its overhead.
+        """
         if not (limit := self._limit):
             return inf, inf, 0
         for_alarms = limit - self._allowance.spent() - overhead

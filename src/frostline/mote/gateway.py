@@ -12,7 +12,11 @@ from frostline.mote.rounds import Round, RoundParts
 
 
 class GatewayMote(Mote):
-    """With `keep` bound, this is a `MoteFactory`. `keep` is called within the host's calls to the mote."""
+    """A mote that passes every page, and the news of each round, to its host's function `keep`.
+
+    `keep` is called from within the host's calls to the mote. With `keep` bound, this class is a
+    `MoteFactory`.
+    """
 
     def __init__(
         self, keep: Keep, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = ""

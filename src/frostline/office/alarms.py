@@ -45,7 +45,7 @@ class Event(Struct, frozen=True):
 
 
 def describe(event: Event, geography: Geography, calendar: Calendar) -> str:
-    """The event as a sentence, without its last stop."""
+    """The event as a sentence, without a full stop at its end."""
     count, since = len(event.motes), "" if event.since_s is None else calendar.when(event.since_s / HOUR_S)
     names = name_motes(event.motes, geography)
     motes = f"{count:,} motes have" if count > 1 else "1 mote has"

@@ -46,7 +46,7 @@ class Replayed(Refused):
 
 
 class Throttled(Refused):
-    """The gateway has lately sent more than a captured mote could."""
+    """The gateway has lately sent too many false batches, or too many readings of its own mote."""
 
 
 class Gateway(Struct):
@@ -61,7 +61,7 @@ class Gateway(Struct):
 
 
 class Memory(Struct):
-    """All that the office knows, but for the readings."""
+    """All that the office knows, apart from the readings."""
 
     at_s: float = -inf  # when the rest was concluded
     gateways: dict[int, Gateway] = {}
@@ -108,7 +108,7 @@ class Office:
         return self.accept(self.check(gateway, raw, now_s), now_s)
 
     def check(self, gateway: int, raw: bytes, now_s: float) -> Checked:
-        """The slow half of `take`, which leaves the memory as it is."""
+        """Parse an upload and verify its readings. This is the slow half of `take`, and changes no memory."""
         self._charge(gateway, 0, now_s)
         try:
             upload = parse_upload(raw)
@@ -129,7 +129,7 @@ class Office:
         return Checked(upload, list(dict.fromkeys(readings)), false_batches)
 
     def accept(self, checked: Checked, now_s: float) -> Outcome:
-        """The quick half of `take`."""
+        """Add a checked upload to the memory, and return what follows. This is the quick half of `take`."""
         heartbeat, events = checked.upload.heartbeat, []
         self._require_new(heartbeat)
         self._follow_clock(now_s)
@@ -149,7 +149,7 @@ class Office:
         return Outcome(checked.readings, later.changes, events + later.events)
 
     def tick(self, now_s: float) -> Outcome:
-        """Conclude anew, as of this time."""
+        """Work out each mote's state as of `now_s`, and return the changes and events."""
         memory, motes = self.memory, self.survey.motes
         self._follow_clock(now_s)
         events = list(self._events_of_gateways(now_s))
@@ -175,13 +175,20 @@ class Office:
         self.memory.gateways.pop(gateway, None)
 
     def _charge(self, gateway: int, cost_s: float, now_s: float) -> None:
-        """A gateway may run up an hour of these costs. The upload that passes that is still taken."""
+        """Add `cost_s` to the gateway's penalty, which wears off with time.
+
+        Raises `Throttled` if the penalty is already over an hour. So the upload that passes the hour is still
+        taken.
+        """
         if (paid_s := max(self._forgiven_s.get(gateway, now_s), now_s)) > now_s + HOUR_S:
             raise Throttled("this gateway has lately sent too many false batches, or readings of its own")
         self._forgiven_s[gateway] = paid_s + cost_s
 
     def _follow_clock(self, now_s: float) -> None:
-        """News that a fast clock has dated would stay fresh, so it is dropped when the clock is set back."""
+        """Note the office's time, and drop all news of motes if its clock has been set back.
+
+        News that the fast clock had dated would otherwise stay fresh for too long.
+        """
         if now_s < self.memory.at_s - _SET_BACK_S:
             self._forgiven_s.clear()
             for known in self.memory.gateways.values():
@@ -194,7 +201,7 @@ class Office:
             raise Replayed(last)
 
     def _readings_in(self, batch: TakenBatch) -> list[bytes | None]:
-        """With None for each forgery, or for the whole of a false batch.
+        """The batch's readings, with None for each forged one, or just [None] if the batch is false.
 
         An honest gateway may pass on what a captured mote has made, so the rest of its upload still counts.
         """
@@ -215,7 +222,10 @@ class Office:
     def _events_of_motes(
         self, is_silent: Mask, is_cut_off: Mask, is_heard: Mask, now_s: float
     ) -> list[Event]:
-        """A mote is named once when it is lost, however often its gateways come and go meanwhile."""
+        """The events for motes that were newly lost or heard again.
+
+        A lost mote is named only once, however often its gateways come and go meanwhile.
+        """
         memory, motes, events = self.memory, self.survey.motes, []
         is_named = np.frombuffer(memory.named.ljust(motes, b"\0"), bool, motes)
         groups: list[tuple[Mask, Kind, Kind]] = [
@@ -238,7 +248,7 @@ def copy_of(memory: Memory) -> Memory:
 
 
 def region_motes(motes: int) -> int:
-    """So many motes that fall silent together raise an alarm. On a small site it is a fifth of them."""
+    """How many motes must fall silent together to raise an alarm. On a small site that is a fifth."""
     return min(REGION_MOTES, max(motes // 5, 1))
 
 
@@ -248,6 +258,6 @@ def heard_s(memory: Memory, motes: int) -> NDArray[np.float64]:
 
 
 def last_sealed_s(memory: Memory) -> float | None:
-    """Of the rounds that the memory still has."""
+    """When the latest round that sealed took place, or None if the memory has no such round."""
     rounds = (one for gateway in memory.gateways.values() for one in gateway.witness.rounds)
     return max((one.at_s for one in rounds if one.has_sealed), default=None)

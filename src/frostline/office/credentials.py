@@ -23,7 +23,7 @@ _HEADING = b"# A gateway's credential for the office. Keep it secret.\n"
 
 
 class Gatekeeper:
-    """Knows a gateway by its token. It sees an admission or a withdrawal at once."""
+    """Admits gateways, and recognises each by its token. A change to the list takes effect at once."""
 
     def __init__(self, home: Path) -> None:
         self._home = home
@@ -89,7 +89,7 @@ class Gatekeeper:
         return shown.fingerprint(SHA256()).hex()
 
     def _certificate(self) -> Path:
-        """It is made at its first use."""
+        """The file of the office's certificate, which is made at its first use."""
         if not (path := self._home / FOLDER / _CERTIFICATE).exists():
             with sole_writer(path.parent):
                 _write_secrets({} if path.exists() else {path: _new_certificate()})
@@ -97,7 +97,10 @@ class Gatekeeper:
 
 
 def _new_certificate() -> bytes:
-    """Self-signed, and as small as can be. It never expires, since nobody may visit a gateway for years."""
+    """A small self-signed certificate and its private key, in PEM.
+
+    It never expires, since nobody may visit a gateway for years.
+    """
     from cryptography import x509
     from cryptography.hazmat.primitives import hashes, serialization
     from cryptography.hazmat.primitives.asymmetric import ec
@@ -121,7 +124,7 @@ def _digest_of(token: str) -> str:
 
 
 def _write_secrets(contents: dict[Path, bytes]) -> None:
-    """Only their owner may read them. None takes its place until all are on the disk."""
+    """Write files that only their owner may read. None replaces an old file until all are on the disk."""
     with atomic_writes() as draft:
         for path, content in contents.items():
             with writing(path):

@@ -1,4 +1,4 @@
-"""The running office: its server, its clock's ticks, its publishers, and its look at the drone's archive."""
+"""The running office: its server, its clock's ticks, its publishers, and a watch on the drone's archive."""
 
 import asyncio
 import fcntl
@@ -83,7 +83,7 @@ class _Declarations:
         self._survey = lru_cache(maxsize=1)(lambda _: read_survey(setup.survey_file))
 
     def survey(self) -> Survey:
-        """Motes may be added to it."""
+        """The survey as its file now has it. Motes may have been added since the office started."""
         return self._survey(stamp_of(self._setup.survey_file))
 
     def reader(self) -> Reader:
@@ -100,7 +100,10 @@ class _Declarations:
 
 @contextmanager
 def sole_office(home: Path) -> Iterator[None]:
-    """Two offices of one survey would each publish everything, and overwrite each other's memory."""
+    """Hold a lock that lets only one office run for this survey.
+
+    Two offices would each publish everything, and overwrite each other's memory.
+    """
     (home / FOLDER).mkdir(exist_ok=True)
     with (home / FOLDER / "running").open("a") as lock:
         try:
@@ -158,7 +161,10 @@ def _unused(sink: Sink) -> Destination:
 async def _serve(
     make_server: Callable[[], Server], jobs: Sequence[Callable[[], None]], on_ready: Callable[[], None]
 ) -> None:
-    """If any job fails, the office stops with its error, since half an office would seem to be well."""
+    """Run the server, and each job in a thread, until a signal comes or a job fails.
+
+    A failed job stops the whole office, since half an office would seem to be well.
+    """
     loop = asyncio.get_running_loop()
     ended: asyncio.Queue[BaseException | None] = asyncio.Queue()
 
@@ -197,7 +203,10 @@ def _keep_ticking(service: Service, declared: _Declarations) -> None:
 
 
 def _keep_marking(store: Store) -> None:
-    """After each flight or merge, once the archive has stood still for a while."""
+    """For ever: after each flight or merge, mark the office's readings that the archive now has too.
+
+    It first waits until the archive has stood still for a while.
+    """
     seen = marked = object()
     while True:
         time.sleep(_LOOK_AT_ARCHIVE_S)

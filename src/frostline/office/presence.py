@@ -55,12 +55,15 @@ class Round(Struct):
 
     @property
     def weight(self) -> float:
-        """How much a mote's absence from it counts. In a storm, many join only after the page is closed."""
+        """How much a mote's absence from this round counts towards calling it silent.
+
+        It counts less in a storm, when many motes join only after the page is closed.
+        """
         return 1 if not self.is_stormy else 0 if self.state == uplink.UNDECIDED else 0.5
 
     @property
     def has_sealed(self) -> bool:
-        """Or would have, if there had been a reading."""
+        """Whether the round sealed, or would have sealed if it had had a reading."""
         return self.state == uplink.SEALED or (self.state == uplink.EMPTY and self.can_seal)
 
     @property
@@ -69,7 +72,7 @@ class Round(Struct):
 
 
 class Witness(Struct):
-    """All that is kept of one gateway's news. The arrays are by mote."""
+    """All that the office keeps of one gateway's news of rounds. The arrays have an entry for each mote."""
 
     since_s: float = inf  # its first round that had a list of motes
     rounds: list[Round] = []  # the latest, in order
@@ -97,7 +100,7 @@ class Witness(Struct):
             self.since_s = min(self.since_s, found.at_s)
 
     def arrays(self, motes: int) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
-        """Motes may have been added to the survey since they were stored."""
+        """`heard_s` and `company` as arrays, padded for any motes that were added since they were stored."""
         heard_s, company = np.full(motes, -inf, _TIMES), np.zeros(motes, _COUNTS)
         known = min(len(self.heard_s) // _TIMES.itemsize, motes)
         heard_s[:known] = np.frombuffer(self.heard_s, _TIMES, known)
@@ -106,7 +109,7 @@ class Witness(Struct):
 
 
 def last_heard_s(witnesses: Collection[Witness], motes: int) -> NDArray[np.float64]:
-    """By mote. It is minus infinity for one that no round has had."""
+    """For each mote, when any of these gateways last heard it in a round, or minus infinity."""
     return np.asarray(np.max([np.full(motes, -inf), *(one.arrays(motes)[0] for one in witnesses)], axis=0))
 
 

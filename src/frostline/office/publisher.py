@@ -24,11 +24,14 @@ _log = logging.getLogger("frostline.office")
 
 
 class Publisher:
-    """`run` it in a thread of its own, and set `news` whenever there may be something to send.
+    """Publishes the office's readings and events to one sink.
 
-    `reader` gives the present reader of records, and raises `UserError` while the site file cannot be read.
-    `plain` needs no site file, so that alarms never wait for one. It reads records only while it holds
-    `turn`, since threads that all compute at once are much slower than the same threads in turn.
+    Call `run` in a thread of its own, and set `news` whenever there may be something to send.
+
+    `reader` returns the present reader of records, and raises `UserError` while the site file cannot be read.
+    `plain` is a reader that needs no site file, so that alarms never wait for one. A publisher reads records
+    only while it holds the lock `turn`, since threads that all compute at once are much slower than the same
+    threads in turn.
     """
 
     def __init__(

@@ -31,7 +31,7 @@ _log = logging.getLogger("frostline.office")
 
 
 class Server(HTTPServer):
-    """Make it inside the running event loop."""
+    """The server that takes gateways' uploads. Construct it inside the running event loop."""
 
     def initialize(  # type: ignore[override]
         self,

@@ -23,7 +23,10 @@ class NotSaved(Exception):
 
 
 class Service:
-    """Threads may share it. `on_news` is called after each save that has something to publish."""
+    """Takes uploads, and saves their results before it returns. Threads may share one.
+
+    `on_news` is called after each save that has something to publish.
+    """
 
     def __init__(
         self,
@@ -41,13 +44,13 @@ class Service:
         self._saved_real_s = -inf
 
     def take(self, gateway: int, raw: bytes) -> int:
-        """Return how many of the upload's readings are new. Raises `Refused` or `NotSaved`."""
+        """Check and save an upload, and return how many readings are new. Raises `Refused` or `NotSaved`."""
         checked = self.office.check(gateway, raw, self._now_s())  # while others are being saved
         with self.turn:
             return self._save(self.office.accept(checked, self._now_s()), gateway)
 
     def tick(self) -> None:
-        """Call it every few seconds."""
+        """Let time pass in the office, and save what follows. Call this every few seconds."""
         with self.turn:
             if withdrawn := self.office.memory.gateways.keys() - self._admitted():
                 for gateway in withdrawn:
@@ -62,7 +65,7 @@ class Service:
                     return  # it has been said, and the next tick concludes the same again
 
     def use(self, survey: Survey) -> None:
-        """A later version of the survey's file, which may have more motes."""
+        """Switch to a later version of the survey's file, which may have more motes."""
         with self.turn:
             self.office.survey = survey
 

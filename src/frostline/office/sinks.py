@@ -70,7 +70,10 @@ class Mqtt(Sink):
         self._refusal = ""  # what the broker has said against the connection or a message
 
     def send(self, messages: Sequence[Message]) -> None:
-        """After a failure it takes a new client, since the old one would send its own queue again."""
+        """Publish the messages, and wait for the broker to acknowledge each.
+
+        After a failure the client is replaced, since the old one would send its own queue again.
+        """
         try:
             client = self._client = self._connected()
             sent = [client.publish(self.topic_of(one), msgspec.json.encode(one), qos=1) for one in messages]
@@ -94,7 +97,10 @@ class Mqtt(Sink):
         return f"{self._prefix}/{level(message.survey)}/{group}/{message.kind}"
 
     def _connected(self) -> mqtt.Client:
-        """It speaks MQTT 5, in which a broker says when its rules of access have dropped a message."""
+        """A client that is connected to the broker.
+
+        It speaks MQTT 5, in which a broker says when its access rules have dropped a message.
+        """
         if self._client and self._client.is_connected():
             return self._client
         self._hang_up()
@@ -132,7 +138,10 @@ class _Http(Sink):
         self._session, self._ca_file = requests.Session(), ca_file
 
     def _post(self, body: bytes, content_type: str) -> requests.Response:
-        """No redirection is followed, since it would turn the POST into a GET that seems to succeed."""
+        """Post the body, and return the response.
+
+        No redirection is followed, since that would turn the POST into a GET that seems to succeed.
+        """
         try:
             return self._session.post(
                 self._url.geturl(),
@@ -225,5 +234,8 @@ def level(name: str) -> str:
 
 
 def _without_secrets(url: SplitResult) -> str:
-    """So that a new password does not make a new destination. InfluxDB 1 takes one as `u` and `p`."""
+    """The address's path and query, without the user and password that InfluxDB 1 takes there.
+
+    A destination is known by these, so a new password does not make a new destination.
+    """
     return f"{url.path}?{[pair for pair in parse_qsl(url.query) if pair[0] not in ('u', 'p')]}"

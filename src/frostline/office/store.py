@@ -68,7 +68,7 @@ class Store:
         return memory_in(self._connection)
 
     def save(self, outcome: Outcome, memory: Memory, gateway: int = -1) -> int:
-        """All of it or nothing. Return how many of the readings are new."""
+        """Save the readings, events and memory in one transaction. Return how many readings are new."""
         arrivals = (Arrival(*describe_reading(raw), memory.at_s, gateway) for raw in outcome.readings)
         with transaction(self._connection):
             new = add_arrivals(self._connection, arrivals)
@@ -90,7 +90,10 @@ class Store:
     # Publishing
 
     def use_destinations(self, unused: Sequence[Destination]) -> list[Destination]:
-        """Return how far each has got. A new one is sent every reading, but no earlier event."""
+        """Make these the destinations in use, and return how far the publishing to each has got.
+
+        A new destination is sent every stored reading, but no earlier event.
+        """
         with transaction(self._connection):
             self._run("UPDATE destinations SET is_used = 0")
             (last,) = self._run("SELECT coalesce(max(number), 0) FROM events").fetchone()
@@ -105,17 +108,20 @@ class Store:
         self._run(query, (*done[2:], done.key))
 
     def events_after(self, number: int, count: int) -> list[tuple[int, Event | None]]:
-        """None stands for one that is damaged."""
+        """Up to `count` events after this number, each with its own. A damaged event is None."""
         rows = self._run("SELECT * FROM events WHERE number > ? ORDER BY number LIMIT ?", (number, count))
         return [(number, event_in(record)) for number, record in rows.fetchall()]
 
     def arrivals_after(self, number: int, count: int) -> list[tuple[int, Arrival | None]]:
-        """In the order in which they came. None stands for one that is damaged."""
+        """Up to `count` readings that came after this number, each with its own. A damaged one is None."""
         rows = self._run(f"{ARRIVALS} WHERE number > ? ORDER BY number LIMIT ?", (number, count)).fetchall()
         return _numbered(rows)
 
     def fresh_after(self, number: int, count: int) -> tuple[list[tuple[int, Arrival | None]], int]:
-        """The next readings that were taken shortly before the newest came, and how far the search got."""
+        """Up to `count` fresh readings after this number, and the number at which the search ended.
+
+        A reading is fresh if it was taken shortly before the newest reading arrived.
+        """
         last, came_s = self._run(
             "SELECT number, came_s FROM readings ORDER BY number DESC LIMIT 1"
         ).fetchone()
@@ -180,7 +186,7 @@ class Store:
         return added
 
     def _add(self, rows: Sequence[tuple[object, ...]]) -> int:
-        """A damaged row of this file is removed first, so that a sound copy takes its place."""
+        """Add these rows, and return how many are new. A sound row replaces a damaged copy in this file."""
         arrivals = [Arrival._make(row[:-2]) for row in rows]
         query = f"{ARRIVALS} WHERE mote = ? AND at_s = ? AND reading = ?"
         with transaction(self._connection):
@@ -196,7 +202,7 @@ def _numbered(rows: list[Any]) -> list[tuple[int, Arrival | None]]:
 
 
 def begin_archive(path: Path, survey: Survey) -> None:
-    """Readers find the office's file by the archive's, so the office makes that if no flight has yet."""
+    """Make an empty archive if no flight has yet, since readers find the office's file beside that."""
     if not path.exists():
         path.parent.mkdir(parents=True, exist_ok=True)
         with open_for_flight(path, survey) as archive, archive.saving():
@@ -224,7 +230,7 @@ class CheckedFile(NamedTuple):
 
 
 def check_office_file(path: Path, survey: Survey | None) -> CheckedFile:
-    """By SQLite's own structure, each row's checksum and, given the survey, each reading's MAC."""
+    """Check an office's file: its structure, each row's checksum and, given the survey, each MAC."""
     sound = spoilt = 0
     is_whole = not path.exists()
     with suppress(*UNREADABLE), closing(open_to_read(path)) as connection:
@@ -238,7 +244,7 @@ def check_office_file(path: Path, survey: Survey | None) -> CheckedFile:
 
 
 def memory_in(connection: sqlite3.Connection) -> Memory:
-    """A damaged memory is begun anew, since the next rounds refill it."""
+    """The office's saved memory, or an empty one if that is damaged. The next rounds refill it."""
     with suppress(msgspec.DecodeError, TypeError):
         for (record,) in connection.execute("SELECT record FROM memory").fetchall():
             return msgspec.msgpack.decode(record, type=Memory)

@@ -33,7 +33,7 @@ _RECORDS_KEPT = 2_000
 
 
 class Values(Struct, kw_only=True):
-    """One record. The last three are by channel, which is a depth in metres or a field's name."""
+    """The message for one record. Its last three fields are by channel: a depth in metres, or a field."""
 
     id: str  # the same whenever this record is published again
     survey: str
@@ -53,7 +53,7 @@ class Values(Struct, kw_only=True):
 
 
 class Notice(Struct, kw_only=True):
-    """One event."""
+    """The message for one event."""
 
     id: str  # the same whenever this event is published again
     survey: str
@@ -69,7 +69,7 @@ class Notice(Struct, kw_only=True):
 
 
 class Reader:
-    """Makes messages by one version of the survey's declarations."""
+    """Turns readings and events into messages, by one version of the survey's file and the site file."""
 
     def __init__(self, survey: str, metadata: SurveyMetadata, site: Site | None) -> None:
         self._survey, self._metadata, self._site = survey, metadata, site
@@ -77,11 +77,14 @@ class Reader:
         self.values_of = lru_cache(_RECORDS_KEPT)(self._values_of)
 
     def other_parts(self, one: Arrival) -> int:
-        """How many more readings its record has."""
+        """How many other readings belong to the same record as this one."""
         return int(records.parts_around([one.payload]).sum()) if self._station_of(one) else 0
 
     def completed_by(self, one: Arrival, earlier: Sequence[Arrival]) -> list[Arrival]:
-        """The parts of its record, if this is the one that makes them whole. `earlier` has any others."""
+        """All parts of a record, if `one` is the part that completes it, or else [].
+
+        `earlier` must include the record's parts that have already arrived.
+        """
         layout = records.layouts_in([one.payload]).item()
         parts = {
             other.payload: other
@@ -94,7 +97,7 @@ class Reader:
         return [*parts.values(), one]
 
     def _values_of(self, parts: tuple[Arrival, ...]) -> Values:
-        """Of a whole record, whose last part came last."""
+        """The message for a whole record. The last of `parts` is the one that arrived last."""
         one, metadata, readings = parts[-1], self._metadata, _as_readings(parts)
         message = Values(
             id=one.reading,
@@ -163,7 +166,7 @@ class Reader:
         return False
 
     def _read_as_a_profile(self, message: Values, readings: Readings) -> bool:
-        """At the survey's own depths."""
+        """Fill in the message from a profile at the survey's own depths, and return whether it is one."""
         probe, [reading, *_] = self._metadata.probe, readings.rows()
         with suppress(Malformed):
             if probe:
@@ -189,7 +192,10 @@ def _add(message: Values, channel: str, value: float | None, unit: str, flag: Fl
 
 
 def _as_readings(parts: Sequence[Arrival]) -> Readings:
-    """A stamp is in doubt if its source says so, or if it is later than the reading's arrival."""
+    """The arrivals as the archive would give them.
+
+    A time is in doubt if its source says so, or if it is later than the reading's arrival.
+    """
     rows = []
     for one in parts:
         latest_s = one.came_s + VISIT_S_MAX

@@ -44,7 +44,7 @@ class Event(NamedTuple):
 
 
 class EventLoss(NamedTuple):
-    """Of all the trials. A refused reading counts as lost."""
+    """What an event loses, over all its trials. A refused reading counts as lost."""
 
     event: Event
     trials: int
@@ -83,7 +83,10 @@ def play_event(
     jobs: int = 1,
     say: Callable[[str], None] = lambda _: None,
 ) -> EventLoss:
-    """The trials take the worst of `slides` in turn, and leave their runs in `out` as event-1 and so on."""
+    """Simulate the event a few times, and return what it loses.
+
+    The trials take the worst of `slides` in turn, and leave their runs in `out` as event-1 and so on.
+    """
 
     def trial(number: int) -> list[_Fate]:
         fails_s = _BEGINS_S + event.hours * HOUR_S + _FAILS_LATER_S[number]
@@ -106,7 +109,7 @@ def play_event(
 
 
 class _Fate(NamedTuple):
-    """Of one reading of the event."""
+    """What became of one reading of the event."""
 
     mote: int
     minutes_before: float  # the slide

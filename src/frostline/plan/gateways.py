@@ -21,7 +21,10 @@ _MEGABYTES_A_MONTH = 30 * 24 / 1e6  # for each byte an hour
 
 
 def best_places(site: Site, count: int) -> list[int]:
-    """Motes with many good links, since their neighbours share the work, and far from each other."""
+    """Choose `count` motes as gateways, far from each other and with many good links.
+
+    The links matter because a gateway's neighbours share its work.
+    """
     worth = np.asarray(site.graph.good.sum(axis=1)).ravel() * site.graph.largest_part()
     if count > np.count_nonzero(worth):
         raise UserError(f"--gateways is {count:,}, which is more than the joined motes; give fewer")
@@ -56,7 +59,10 @@ class GatewayCost(NamedTuple):
 
 
 class GatewayPlan:
-    """Reads a calm run that has gateways. `percent_in_an_hour` is None if no reading came early enough."""
+    """The costs and delays of a plan's gateways, read from its calm run.
+
+    `percent_in_an_hour` is None if no reading came early enough to be judged.
+    """
 
     def __init__(self, calm: CalmRun) -> None:
         record, site, files = calm.record, calm.site, Gateways(History(calm.record))

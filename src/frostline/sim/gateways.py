@@ -35,7 +35,7 @@ class Destination(Protocol):
     """Where a run's gateways upload to."""
 
     def line_from(self, gateway: int) -> Line | None:
-        """None while that gateway has no way to the office at all."""
+        """The gateway's line to the office, or None while it has no way there at all."""
 
     def tend(self, now_s: float) -> None:
         """Called at each step of the uplinks, before any upload."""
@@ -56,7 +56,10 @@ def with_gateways(factory: MoteFactory, disks: Mapping[int, Disk], now_s: Callab
 
 
 class Uplinks:
-    """Steps each gateway's uploader. Make it before any fault is in force, and `start` it once motes boot."""
+    """Steps each gateway's uploader.
+
+    Construct this before any fault is in force, and call `start` once the motes have booted.
+    """
 
     def __init__(
         self,

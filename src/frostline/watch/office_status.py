@@ -13,7 +13,7 @@ _VALUES_MAX = 6
 
 
 def office_facts(view: View) -> dict[str, Any]:
-    """Nothing, for a survey that has no office."""
+    """The office's part of `status --json`, which is empty for a survey that has no office."""
     if not (office := view.office):
         return {}
     motes = zip(office.states, office.heard_at, strict=True)

@@ -25,7 +25,11 @@ class LateSeals:
         self._held: dict[StoredBatch, LedgerRow] = {}  # each with one of its readings
 
     def see_held(self, row: LedgerRow) -> Iterator[tuple[str, str]]:
-        """Any one of the reading's batches will do. A holder that a fault has just taken still counts."""
+        """Check the voters of a reading that has just been held.
+
+        It is enough if one of the reading's batches passes. A holder that a fault has just taken still
+        counts.
+        """
         batches = list(self._holdings.symbols[row.reading])
         counts = {one: (_holders_lately(one, row.held_at) & ~(1 << row.mote)).bit_count() for one in batches}
         enough = [one for one in batches if counts[one] >= voters_needed(self._survey)]
@@ -37,13 +41,13 @@ class LateSeals:
             self._held.setdefault(batches[0], row)
 
     def see_seal(self, batches: Sequence[StoredBatch], counted: int) -> Iterator[tuple[str, str]]:
-        """A reading in these open batches has sealed. Any quorum of `counted` must have a record of that."""
+        """Check a late seal of these open batches: any quorum of `counted` must have a late vote record."""
         without = min((counted & ~self._holdings.late_voters(one)).bit_count() for one in batches)
         if without >= self._survey.quorum and self._survey.stripes == 1:
             yield UNRECORDED, f"has {without} motes with no late vote record"
 
     def see_erasure(self, given_up: list[StoredBatch], hour: float) -> Iterator[LedgerRow]:
-        """A reading of each held batch that is still in the window."""
+        """Yield one reading of each batch in `given_up` that was held and is still in the window."""
         rows = (self._held[one] for one in given_up if one in self._held)
         return (row for row in rows if row.at >= hour - self._survey.window_hours)
 

@@ -18,7 +18,11 @@ _ENTRY_BYTES_MIN = 16  # besides a reading's payload
 def out_of_order(
     survey: Survey, kept: list[LedgerRow], gone_after: Mapping[LedgerRow, float], at: float
 ) -> Iterator[str]:
-    """For one source, at a flight at that hour. `gone_after` has an hour at which it had each erased one."""
+    """Yield a sentence for each breach of the order by one source, as a flight at hour `at` sees it.
+
+    `kept` are the readings that the source still has. `gone_after` maps each erased reading to an hour at
+    which the source still had it.
+    """
     allowed_bytes = _SEGMENTS_ALLOWED * survey.flash_bytes // SEGMENTS
     unsealed = [row for row in gone_after if row.sealed_at > at]
     for row in sorted(unsealed, key=lambda one: (gone_after[one], one.at))[-1:] + unsealed[-1:]:

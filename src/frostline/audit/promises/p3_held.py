@@ -30,12 +30,12 @@ def voters_needed(survey: Survey) -> int:
 
 
 def decoders_owed(survey: Survey, voters: int) -> int:
-    """Any so many of a held reading's voters decode it."""
+    """The number of a held reading's voters that must be enough to decode it, whichever they are."""
     return min(survey.stripe_quorum, -(-3 * voters // 5))
 
 
 class HeldReadings:
-    """It is shown each flight in turn, and writes in the finding of promise 3."""
+    """Checks the held readings at each flight in turn, and adds breaches to the finding of promise 3."""
 
     def __init__(self, history: History, finding: Finding) -> None:
         self._history = history
@@ -73,7 +73,10 @@ class HeldReadings:
         return bits_of(~legible)
 
     def _check_voters(self, evidence: FlightEvidence, owed: list[LedgerRow]) -> None:
-        """Any one batch will do. A batch that did not decode may hold any reading."""
+        """Check that each held reading has enough voters, and that no large set of them is blind to it.
+
+        It is enough if one of the reading's batches passes. A batch that did not decode may hold any reading.
+        """
         survey, batches = self._record.survey, evidence.batches
         decoded = {number for numbers in evidence.symbols.values() for number in numbers}
         undecoded = {one.sums: one for number, one in enumerate(batches) if number not in decoded}
@@ -119,7 +122,7 @@ class HeldReadings:
         return int(blind_set(batch, pool, self._record.positions_m, rng, _SWAPS).sum())
 
     def _check_shares_kept(self, evidence: FlightEvidence, owed: list[LedgerRow]) -> None:
-        """A mote that gave a share of the window to one flight gives it to the next."""
+        """Check that a mote which gave a held share of the window to one flight gives it to the next."""
         given: dict[str, int] = {}
         for batch in evidence.batches:
             given[batch.name] = given.get(batch.name, 0) | self._holders_of(batch.sums)
@@ -136,7 +139,10 @@ class HeldReadings:
         self._finding.breach(f"{evidence.name}: a held share was erased within the window", gone)
 
     def _is_untold(self, evidence: FlightEvidence, row: LedgerRow) -> bool:
-        """Whether its source's share of its only batch is marked as sealed, and the ledger never is."""
+        """Whether the source knows that the reading has sealed, and yet never tells its sensor.
+
+        The source knows if its own share of the reading's only batch is marked as sealed.
+        """
         numbers, at = evidence.symbols.get(row.reading, {}), evidence.flight.at
         if row.sealed_at < math.inf or len(numbers) != 1 or at + _TELLING_HOURS > self._record.hours:
             return False

@@ -24,7 +24,7 @@ _ID = re.compile(r"\d+-[0-9a-f]+-[0-9a-f]{9,}")
 
 
 def check_urgent(history: History, finding: Finding) -> str:
-    """Returns the margin, which is empty if the run has no urgent reading."""
+    """Add any late urgent reading to `finding`. Return a summary, or "" if no reading was urgent."""
     rows = [
         row for row in history.record.ledger if _ID.fullmatch(row.reading) and is_marked_urgent(row.reading)
     ]
@@ -52,7 +52,7 @@ def _minutes(row: LedgerRow) -> float:
 
 
 def _deadline_minutes(history: History, row: LedgerRow) -> int:
-    """Or 0 if it has none of its own."""
+    """The minutes within which this urgent reading must seal, or 0 if only the usual deadlines apply."""
     record, interval = history.record, history.interval_at(row.at)
     survey, since = record.survey, row.at - _CALM_HOURS
     good = history.deliveries(interval, history.up[interval]) >= _GOOD_DELIVERY

@@ -126,7 +126,7 @@ class GatewayService(Checker):
         return self._tally(due, "in_an_hour", "home within an hour")
 
     def _check_backlog(self) -> str:
-        """Of the readings that a gateway could take, and could not send at once."""
+        """Check that readings which a gateway took while its uplink was down come home once that is back."""
         gateways, due = self._gateways, []
         back_for: dict[tuple[int, float], float] = {}
         for row in self.record.ledger:
@@ -141,7 +141,10 @@ class GatewayService(Checker):
         return self._tally(due, "after_an_outage", "home after an outage of the uplink")
 
     def _tally(self, due: list[tuple[LedgerRow, float]], figure: str, words: str) -> str:
-        """As in promise 7, only k readings of an hour are owed, and none while a bottleneck binds."""
+        """Check that 99% of the readings in `due` came home by their deadlines, and return a summary.
+
+        As in promise 7, only k readings of an hour are owed, and none while a bottleneck binds.
+        """
         survey, lag = self.record.survey, self.record.lag_hours
         late = {row for row, deadline in due if self._home_at.get(row.reading, math.inf) > deadline + lag}
         if late and survey.deployed <= PACED_MOTES:

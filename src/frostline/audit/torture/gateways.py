@@ -24,7 +24,10 @@ _OUTAGES_HOURS = 0.01, 0.3, 1, 3
 
 
 def with_gateways(draw: Callable[[int, Path], DrawnScenario], seed: int, folder: Path) -> DrawnScenario:
-    """What `draw` makes of the seed, with up to four gateways. Their faults are over once it has healed."""
+    """The scenario that `draw` makes of the seed, with up to four gateways and their faults added.
+
+    Those faults end by the time at which the scenario's own faults have healed.
+    """
     drawn, rng = draw(seed, folder), stream(seed, "gateways")
     table = drawn.table
     motes = resolve_scenario(table, folder / "scenario.toml").deployed

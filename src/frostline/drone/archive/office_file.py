@@ -74,12 +74,12 @@ def office_file_of(archive: Path) -> Path:
 
 
 def is_sound(row: Row) -> bool:
-    """Of a row that `ARRIVALS` selects."""
+    """Whether a row that `ARRIVALS` selects has the right checksum."""
     return bool(checksum("readings", row[:-2]) == row[-2])
 
 
 def open_to_write(path: Path, fingerprint: bytes) -> sqlite3.Connection:
-    """Make the file if there is none. Each commit is on the disk when it returns."""
+    """Open the office's file, or make it if there is none. Each commit is on the disk when it returns."""
     if not path.exists():
         _make(path, fingerprint)
     connection = sqlite3.connect(path, _WAITS_S, isolation_level=None, check_same_thread=False)
@@ -94,7 +94,10 @@ def open_to_write(path: Path, fingerprint: bytes) -> sqlite3.Connection:
 
 
 def open_to_read(path: Path) -> sqlite3.Connection:
-    """All that is read through it is of one instant. A file with no log may be on a read-only card."""
+    """Open the office's file as a snapshot of one instant.
+
+    The file may be on a read-only card, if it has no write-ahead log.
+    """
     is_live = os.access(path.parent, os.W_OK) or path.with_name(f"{path.name}-wal").exists()
     how = "mode=ro" if is_live else "immutable=1"
     connection = sqlite3.connect(f"{path.absolute().as_uri()}?{how}", _WAITS_S, uri=True)
@@ -121,7 +124,7 @@ def transaction(connection: sqlite3.Connection) -> Iterator[None]:
 
 
 def add_arrivals(connection: sqlite3.Connection, arrivals: Iterable[Arrival]) -> list[Arrival]:
-    """Within a transaction. Return those that are new."""
+    """Insert the readings, and return those that are new. The caller must have begun a transaction."""
     query = f"INSERT OR IGNORE INTO readings ({', '.join(Arrival._fields)}, checksum) VALUES (?,?,?,?,?,?,?)"
     rows = (one._replace(came_s=float(one.came_s) + 0.0) for one in arrivals)  # as SQLite will give it back
     return [one for one in rows if connection.execute(query, (*one, checksum("readings", one))).rowcount]

@@ -48,7 +48,7 @@ from frostline.geo.places import Places
 
 @contextmanager
 def open_with_office(path: Path, survey: Survey | None = None) -> Iterator[Archive]:
-    """For reading. It is the plain archive if no office's file lies beside that."""
+    """Open the archive for reading, joined with the office's file if one lies beside it."""
     with open_archive(path, survey=survey) as flown, ExitStack() as stack:
         if not (file := office_file_of(path)).exists():
             yield flown
@@ -116,7 +116,10 @@ class WithOffice(Archive):
         return _joined(super().columns_of(mote, from_s, until_s), self.added_to(int(mote), from_s, until_s))
 
     def pending_or_since(self, mote: int, since_s: float) -> Readings:
-        """The office's readings are pending only for lack of news, so only those since that time count."""
+        """The archive's readings that are pending or recent, and the office's readings since `since_s`.
+
+        The office's older readings are left out, since they are `pending` only for lack of news.
+        """
         found = super().pending_or_since(mote, since_s)
         return found if since_s == inf else _joined(found, self.added_to(mote, since_s))
 
@@ -152,7 +155,7 @@ class WithOffice(Archive):
 
     @remembered()
     def _sure_mark(self) -> int:
-        """The readings with a lower mark may be lacking from the archive."""
+        """The lowest mark that proves a reading of the office to be in the archive too."""
         head = self._head
         is_index_true = head.flights <= len(self.flights()) and self.lineage(head.flights) == head.lineage
         return head.mark + (not is_index_true)
@@ -207,7 +210,10 @@ class WithOffice(Archive):
 
     @remembered()
     def every_hour(self) -> list[HourSummary]:
-        """The hours since the last flight are `unconfirmed`."""
+        """Each hour's verdict and counts, with the office's readings.
+
+        The hours since the last flight are `unconfirmed`.
+        """
         flown, added = self.flown.every_hour(), self._added()[1]
         verdicts: list[Verdict] = [one.verdict for one in flown]
         # A clock that runs ahead stamps hours that have yet to begin.
@@ -260,7 +266,7 @@ def _are_earlier(added: Readings, flown: Summary, flights: int) -> list[bool]:
 
 
 def _joined(first: Readings, second: Readings) -> Readings:
-    """Both are of one mote, and in order of time."""
+    """Merge two sets of one mote's readings, each of which is in order of time."""
     if not (first.reading and second.reading):
         return first if first.reading else second
     columns: list[Any] = [[*one, *other] for one, other in zip(first, second, strict=True)]
@@ -272,7 +278,10 @@ def _joined(first: Readings, second: Readings) -> Readings:
 
 
 def _bounded(dated: Readings, came_s: dict[str, float]) -> Readings:
-    """No reading was taken after it arrived. One that is stamped so shows a clock that is ahead."""
+    """Limit each reading's latest possible time to its arrival at the office.
+
+    A reading that is stamped later than that had a clock that was ahead, so its time is in doubt.
+    """
     between_s = list(dated.between_s)
     for place, (reading, at_s, bounds_s) in enumerate(zip(dated.reading, dated.at_s, between_s, strict=True)):
         latest_s = max(came_s[reading], 0) + VISIT_S_MAX

@@ -23,7 +23,10 @@ _LOOK_EVERY_S: Final = 5  # while the last turn has yet to close its page
 
 
 class Alarm:
-    """`start_turn` makes this mote the leader of a turn, at once."""
+    """Decides when this source starts a turn of its own.
+
+    `start_turn` makes this mote the leader of a new turn at once.
+    """
 
     def __init__(
         self, mote: Context, timetable: Timetable, stakes: Stakes, start_turn: Callable[[], None]
@@ -50,7 +53,7 @@ class Alarm:
             self._want(_SURGE)
 
     def note_joined(self, wave: Wave) -> None:
-        """The mote is about to offer its readings to that wave, unless its page is closed."""
+        """Note that the mote has joined `wave`, which will take its readings unless its page is closed."""
         mote = self._mote
         if wave.is_closed:
             return
@@ -65,7 +68,7 @@ class Alarm:
         mote.timers.cancel(self._look)
 
     def _check_page(self) -> None:
-        """A leader may die, or a page fail. Its urgent readings then get one more turn."""
+        """Ask for one more turn if the page of this mote's urgent readings failed, or is undecided."""
         outcome, self._page = self._stakes.outcome_of(self._page), b""
         has_failed = not outcome or (not outcome.is_sealed and bool(self._timetable.forecast.can_seal))
         if has_failed and self._cause != _URGENT:
@@ -81,7 +84,10 @@ class Alarm:
         return self._timetable.election_s() // (_URGENT_SHARE if self._cause == _URGENT else 1)
 
     def _wait_s(self) -> int:
-        """Until the pace allows a turn. A turn that is due by about then is left to its own leader."""
+        """The seconds until this mote may start a turn.
+
+        If a scheduled turn is due at about that time, the mote waits for that turn's own leader.
+        """
         mote, timetable = self._mote, self._timetable
         wait_s = max(mote.pace.earliest_s(timetable.forecast) - mote.now_s(), 0)
         after_due_s = mote.now_s() + wait_s - timetable.due_s

@@ -11,7 +11,10 @@ from frostline.formats.hops import FIRST_CAR
 
 
 class _Cars:
-    """Fragment n is the `size` bytes of `data` from `start` + n × `size`. It has those of these `numbers`."""
+    """The fragments of `data` that have these `numbers`, as a lazy sequence.
+
+    Fragment n has the `size` bytes from `start` + n × `size`.
+    """
 
     def __init__(self, data: bytes, start: int, size: int, tag: int, numbers: bytes) -> None:
         self._data = data

@@ -34,12 +34,12 @@ class Claims:
         self._rests_until_s = 0
 
     def _key_of(self, name: bytes) -> bytes:
-        """A pass takes pages in the falling order of their keys."""
+        """The key by which a page is sorted. A pass takes pages in descending order of their keys."""
         stripes = self._mote.config.stripes
         return bytes((stripes - stripe_of_page(name, stripes),)) + name
 
     def renew(self, wave: Wave) -> bytes:
-        """The claim for that wave, if it has one. It may raise `OSError`."""
+        """The claim that this source makes in `wave`, or b"" if it has none. May raise `OSError`."""
         self.next_key = self._find_next(wave.forecast.reach)
         is_its_turn = self.next_key[:1] == self._key_of(wave.name)[:1]
         if is_its_turn and wave.name != self._round:
@@ -52,7 +52,10 @@ class Claims:
         return bytes((priority,)) + self.next_key[1:] if is_its_turn and self.next_key else b""
 
     def _find_next(self, members: int) -> bytes:
-        """A page that too few hold for so many members is left out, as after a partition."""
+        """The key of the next held page to claim, or b"" if there is none.
+
+        A page is left out if too few motes hold it to seal among so many `members`, as after a partition.
+        """
         mote, highest, highest_below = self._mote, b"", b""
         for name, fits in mote.source.open_receipts() if mote.now_s() >= self._rests_until_s else ():
             if fits >= members:
@@ -66,7 +69,10 @@ class Claims:
         return highest_below or highest
 
     def note_decided(self, names: list[bytes]) -> None:
-        """A list that is not full has gone down to the oldest page of its stripe."""
+        """Move the pass on, since a round has decided on the list of these pages.
+
+        A list that is not full has reached the oldest page of its stripe.
+        """
         first, last = self._key_of(names[0]), self._key_of(names[-1])
         self._unserved = 0
         if first[:1] == self.next_key[:1] and first >= self.next_key:

@@ -16,7 +16,10 @@ _LACKS_ALL: Final = pack_counts([1] * LISTED_MAX)
 
 
 class LateSeals:
-    """It keeps the newest list only. Of any other, the mote says that it lacks every page."""
+    """Votes on a round's list of earlier pages, and applies the outcome.
+
+    Only the newest list is kept. Asked about any other, the mote says that it lacks every page.
+    """
 
     def __init__(self, mote: Context) -> None:
         self._mote = mote
@@ -38,11 +41,11 @@ class LateSeals:
         return b""
 
     def awaits_a_list(self) -> bool:
-        """Held readings do not go again while it does."""
+        """Whether the source has a held page to claim. Meanwhile it does not send held readings again."""
         return bool(self._claims.next_key)
 
     def take_list(self, name: bytes, packed: bytes) -> None:
-        """The list of a page that has just been closed, which is mostly empty. It may raise `Malformed`."""
+        """Keep the list that came with the close of this round. Most are empty. May raise `Malformed`."""
         if name != self._round:
             parse_list(packed)
             self._round, self._list, self._lacking, self._is_settled = name, packed, _LACKS_ALL, False
@@ -59,11 +62,11 @@ class LateSeals:
                 self._lacking = pack_counts([1 - (has >> at & 1) for at in range(len(names))])
 
     def lacking_in(self, name: bytes) -> bytes:
-        """The exceptions to its vote in a round that has a list, as counts."""
+        """Which listed pages this mote could not vote for in that round, as packed counts."""
         return self._lacking if name == self._round else _LACKS_ALL
 
     def settle(self, outcome: Outcome) -> None:
-        """Seal what the outcome has of the list, page by page (L6)."""
+        """Seal those pages of the round's list that the outcome names as sealed (L6)."""
         mote = self._mote
         if not outcome.has_late or self._is_settled or not (names := parse_list(self.list_of(outcome.name))):
             return

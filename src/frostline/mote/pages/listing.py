@@ -20,7 +20,10 @@ LAST_PRIORITY: Final = 1  # a claim of this or less asks for the pages that the 
 
 
 def bound_of(plan: Plan, holders: int) -> int:
-    """It is never 0, which stands for a page that is not to be listed."""
+    """The bound that motes store with their shares of an open page.
+
+    It is never 0, which stands for a page that is not to be listed.
+    """
     return 2 * (plan.blind_max() + 1) + bool(spare_holders(holders, plan.coding))
 
 
@@ -29,12 +32,15 @@ def _blind_max_in(bound: int) -> int:
 
 
 def _held_blind_max(others: int, quorum: int) -> int:
-    """Any quorum, and any three fifths, of so many voters decode a page with this bound (H2)."""
+    """The largest blind set that a page may have, if it is to be held by `others` voters (H2).
+
+    Any quorum of those voters, and any three fifths of them, then decode the page.
+    """
     return min(-(-3 * others // 5), quorum) - 1
 
 
 def can_hold(config: "MoteConfig", voters: int) -> bool:
-    """One of the voters may be a reading's own source (H1)."""
+    """Whether so many voters are enough to hold a page, though one may be a reading's own source (H1)."""
     return voters > max(config.quorum, config.holders)
 
 
@@ -45,7 +51,11 @@ def is_held(config: "MoteConfig", bound: int, voters: int) -> bool:
 
 
 def blind_allowed(present: int, quorum: int) -> int:
-    """For a page that is held although a few fail to vote, and seals later if a third of a quorum lack it."""
+    """The largest blind set to plan for in a page that cannot seal now, with `present` motes.
+
+    The page is then held even if a few motes fail to vote, and can seal later even if a third of a quorum
+    lack it.
+    """
     others = max(present - 1 - usual_slack(quorum), quorum)
     return min(_held_blind_max(others, quorum), quorum - quorum // 3 - 1)
 

@@ -23,7 +23,7 @@ _SPREAD_MINUTES: Final = 2  # between the quartiles of the readings' ages. Less 
 
 
 class Load:
-    """What a leader has found in its turn."""
+    """The load of readings that a leader has found in its turn."""
 
     def __init__(self, readings: int, ages: list[int], urgent: int, is_strained: bool) -> None:
         self.readings = readings  # that the whole mesh has accepted since the last turn
@@ -33,10 +33,11 @@ class Load:
 
 
 class Pace:
-    """Every mote counts the turns that it joins, so all agree on this without any message.
+    """Says when the next turn may start, and which period the load calls for.
 
-    `usual_s` is the survey's period, `hurried_s` the one that clears a backlog, and `crossing_s` the time
-    that a flood may take. A page has `page_readings` at most.
+    Every mote counts the turns that it joins, so all motes agree on the pace without any message. `usual_s`
+    is the survey's period, `hurried_s` the period that clears a backlog, and `crossing_s` the time that a
+    flood may take. A page has at most `page_readings`.
     """
 
     def __init__(
@@ -54,7 +55,10 @@ class Pace:
         self._store = parts.state.store
 
     def note_turn(self, now_s: int, is_next: bool) -> None:
-        """The mote joins a new turn, which `is_next` unless the mote has missed some."""
+        """Count a turn that the mote has joined.
+
+        `is_next` is false if the mote has missed turns before it.
+        """
         self._elapsed_s = (now_s - self.joined_s) * (is_next and self.joined_s >= 0)
         self.joined_s = now_s
         owed_s = min(max(self._paid_s - now_s, 0), _BURST_TURNS * self._shortest_s)
@@ -67,7 +71,10 @@ class Pace:
         return max(self.joined_s + gap_s, self._paid_s - _BURST_TURNS * self._shortest_s)
 
     def has_spare_flash(self) -> bool:
-        """Extra turns leave the window's room, and half of the rest for thick shares and pending readings."""
+        """Whether the flash has room for extra turns.
+
+        They must leave the window's room free, and half of the rest for thick shares and pending readings.
+        """
         room = self._store.room
         return self._store.spare_bytes() > max(room.spare_bytes // 2, room.hour_bytes)
 

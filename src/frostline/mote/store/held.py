@@ -25,7 +25,10 @@ _BOOT_NUMBERS = 1 << 24  # more than a boot gives in a window
 
 
 class HeldReadings:
-    """`mark` seals the readings at some positions, and `tell` gives the sensor a range of sealed serials."""
+    """The held readings of one source, as the receipts on its flash record them.
+
+    `mark` seals the readings at some positions, and `tell` gives the sensor a range of sealed serials.
+    """
 
     def __init__(
         self, store: Store, pages: Pages, mark: Callable[[list[int]], None], tell: Callable[[int, int], None]
@@ -47,7 +50,7 @@ class HeldReadings:
         return receipts_in(self._store.pages, self._start)
 
     def _sealed(self) -> Iterator[Ranges]:
-        """The serials in the records of seals, as many at a time as RAM may keep."""
+        """Yield the serials that the seal records name, in tables that are small enough for RAM."""
         table = Ranges()
         for receipt in self._receipts():
             table.put_all([] if receipt.name else receipt.pairs)
@@ -58,7 +61,7 @@ class HeldReadings:
             yield table
 
     def are_free(self, first: int) -> bool:
-        """Whether a boot may number its readings from there, so that no receipt can name two readings."""
+        """Whether a boot may number its readings from `first`, with no receipt then naming two readings."""
         for one in self._readings.pending():
             if (serial_in(one.record) - first) % numbers.NUMBERS < _BOOT_NUMBERS:
                 return False
@@ -71,7 +74,10 @@ class HeldReadings:
     # Writing
 
     def add(self, name: bytes, fits: int, positions: list[int], now_s: int) -> list[str]:
-        """That page is held, and has the readings at these positions. Return the ids of the pending ones."""
+        """Write a receipt that puts the readings at `positions` in the held page `name`.
+
+        Returns the ids of those readings that are pending.
+        """
         readings, table, new = self._readings, Ranges(), 0
         ids = []
         for one in self._entries_at(positions):
@@ -136,7 +142,7 @@ class HeldReadings:
             after = positions[-1]
 
     def note_sealed_at(self, positions: list[int], now_s: int) -> None:
-        """The readings there have sealed in a page of their own, so those that were held need no list."""
+        """Note that the readings at `positions` have sealed in a new page, and so need no list."""
         table = Ranges()
         for one in self._entries_at([at for at in positions if self._readings.held.has(at)]):
             table.put(serial_in(one.record), serial_in(one.record) + 1)
@@ -164,7 +170,7 @@ class HeldReadings:
     # Counting
 
     def refresh(self) -> None:
-        """Count them from the flash, if it has changed, and close the receipts whose readings have sealed."""
+        """Count the held readings again if the flash has changed, and close the receipts that have sealed."""
         if not self._is_stale:
             return
         readings, sealed, table = self._readings, Ranges(), Ranges()
@@ -194,7 +200,10 @@ class HeldReadings:
         self.count, table.edges = self.count + table.size(), []
 
     def tidy(self) -> None:
-        """Now and then, when the host has taken every notice."""
+        """Finish marking and reporting seals, and forget the receipts once none is open.
+
+        Call this now and then, when the host has taken every notice.
+        """
         store = self._store
         if self._has_untold_seals or self._has_unmarked_seals:
             self._has_unmarked_seals = False
@@ -211,6 +220,6 @@ class HeldReadings:
         self.refresh()
 
     def look_again(self) -> None:
-        """Now and then. Receipts and readings that seemed damaged count again if they can be read."""
+        """Try again to read the receipts and readings that seemed damaged. Call this now and then."""
         if self._start >= 0 and self._store.chip.is_damaged:
             self._is_stale = self._has_untold_seals = True

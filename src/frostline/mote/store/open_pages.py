@@ -45,7 +45,10 @@ def listable(stream: Stream, first: int) -> Iterator[tuple[bytes, int, bool]]:
 
 
 def _entries_since(stream: Stream, first: int, oldest: bytes) -> Iterator[Entry]:
-    """From a block before the page of that name, to the end. A large flash is not read whole for it."""
+    """The stream's entries from a little before the page `oldest` to the end.
+
+    The search goes backwards, so that a large flash need not be read whole.
+    """
     older = 0
     for segment in reversed(stream.segments):
         last = min(stream.end_of(segment) - 1, stream.end) // BLOCK_BYTES * BLOCK_BYTES
@@ -59,12 +62,16 @@ def _entries_since(stream: Stream, first: int, oldest: bytes) -> Iterator[Entry]
 
 
 def _page_of(one: Entry) -> bytes:
-    """Its name, or nothing unless the entry is a sure record of a share."""
+    """The name of the page of which this entry is a share, or b"" if it is no sure record of a share."""
     return name_in(one.record) if one.record and one.is_sure and one.record[0] & KIND_BITS == SHARE else b""
 
 
 def read_back(stream: Stream, first: int, names: list[bytes]) -> tuple[int, bytes, int]:
-    """The bitmap of those pages whose shares read back whole, and what a late vote for them records."""
+    """Read the shares of the pages in `names`, for a late vote.
+
+    Returns a bitmap of the pages whose shares are whole, and then what the vote records: the name of the
+    first share that it covers, and a checksum of the names from there on.
+    """
     found, opened, oldest, digest = 0, b"", b"", 0
     for one in _entries_since(stream, first, min(names)) if names else ():
         name = _page_of(one)
@@ -82,7 +89,7 @@ def read_back(stream: Stream, first: int, names: list[bytes]) -> tuple[int, byte
 
 
 def unflagged(stream: Stream, first: int, names: list[bytes]) -> Iterator[list[int]]:
-    """The positions of the records of those pages' shares whose flags are not set, a few at a time."""
+    """Yield the positions of those pages' share records that are not yet flagged, a few at a time."""
     positions = []
     for one in _entries_since(stream, first, min(names)) if names else ():
         if not one.is_flagged and _page_of(one) in names:

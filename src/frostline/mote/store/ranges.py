@@ -6,7 +6,7 @@ RANGES_MAX = 24  # in a set that RAM keeps
 
 
 class Ranges:
-    """`edges` has the start and the end of each range, in order. No two ranges touch."""
+    """A set of integers. `edges` has the start and the end of each range, in order. No two ranges touch."""
 
     def __init__(self) -> None:
         self.edges: list[int] = []
@@ -16,7 +16,7 @@ class Ranges:
         return bisect_left(self.edges, item + 1) % 2 == 1
 
     def put(self, start: int, end: int, is_in: bool = True) -> None:
-        """Add the integers from `start` to just before `end`, or take them out."""
+        """Add the integers from `start` to just before `end`, or remove them if `is_in` is false."""
         low, high = bisect_left(self.edges, start), bisect_left(self.edges, end + 1)
         self.edges[low:high] = [start] * (low % 2 != is_in) + [end] * (high % 2 != is_in)
 

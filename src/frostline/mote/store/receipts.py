@@ -31,7 +31,10 @@ PAIRS_MAX = 24  # in one record
 
 
 class Receipt:
-    """`pairs` has the start and the end of each range of serials. With no `name`, those have sealed."""
+    """One receipt record: some readings are in the page `name`, or have sealed if `name` is empty.
+
+    `pairs` has the start and the end of each range of their serials.
+    """
 
     def __init__(self, name: bytes, fits: int, pairs: list[tuple[int, int]]) -> None:
         self.name = name
@@ -51,7 +54,7 @@ class Receipt:
 
 
 def _parse(record: bytes, last_named: bytes, last: Receipt | None) -> Receipt | None:
-    """It is None if it leaves out what is not known."""
+    """Parse a receipt record. Returns None if it relies on an earlier record that is not known."""
     marks = record[0]
     name = name_in(record) if marks & _HAS_NAME else b"" if marks & _SEALS else last_named
     if not (name or marks & _SEALS) or not (last or marks & _FROM_ZERO):
@@ -74,7 +77,7 @@ def first_receipt(saved: Registers) -> int:
 
 
 def receipts_in(pages: Stream, start: int) -> Iterator[Receipt]:
-    """From the block at that position on, oldest first. There are none if `start` is -1."""
+    """Yield the receipts from the block at position `start` on, oldest first, or none if that is -1."""
     last, last_named, block = None, b"", -1
     for one in pages.entries(start - start % BLOCK_BYTES, skips_unread=True) if start >= 0 else ():
         if one.before or one.position // BLOCK_BYTES != block:
@@ -88,7 +91,7 @@ def receipts_in(pages: Stream, start: int) -> Iterator[Receipt]:
 
 
 def proof_for(entries: Iterator[Entry], pages: Stream, saved: Registers) -> Callable[[Entry], bool]:
-    """Read the receipts afresh. The result says of each of those readings whether it is held or sealed."""
+    """Read the receipts afresh, and return a test of whether each of these entries is held or sealed."""
     asked, unproven, start = Ranges(), Ranges(), first_receipt(saved)
     for one in entries if start >= 0 else ():
         asked.put(serial_in(one.record), serial_in(one.record) + 1)

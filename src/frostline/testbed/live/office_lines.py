@@ -12,7 +12,7 @@ _log = logging.getLogger(__name__)
 
 
 class OfficeLines:
-    """A `Destination`. A gateway that has no credential yet keeps all that it takes."""
+    """The `Destination` of a live mesh. A gateway that has no credential yet keeps all that it takes."""
 
     def __init__(self, run: Path) -> None:
         self._run = run
@@ -37,4 +37,4 @@ class OfficeLines:
         return client
 
     def tend(self, now_s: float) -> None:
-        """The office keeps its own time."""
+        """Do nothing, since a real office keeps its own time."""

@@ -54,7 +54,7 @@ def draw(
     link_layer: str = DIRECT,
     board: Board | None = None,
 ) -> DrawnScenario:
-    """Writes the scenario's layout, links and readings in `folder`."""
+    """Draw the seed's scenario, and write its layout, links and readings in `folder`."""
     rng = stream(seed, "backlog")
     basin = _FULL_SOURCE if seed % _FULL_SOURCE_EVERY == 0 else rng.choice(_BASINS)
     terrain, silent = _draw_ground(basin, rng)
@@ -98,7 +98,7 @@ def draw(
 
 
 def _draw_ground(basin: _Basin, rng: random.Random) -> tuple[Terrain, list[int]]:
-    """With the motes that fall silent, which are a patch. The others stay joined."""
+    """Draw a terrain, and a patch of its motes to fall silent. The other motes stay joined."""
     while True:
         terrain = draw_terrain("square", False, basin.motes, rng)
         away_m = distances_m(terrain.positions_m, terrain.positions_m[rng.randrange(basin.motes)])
@@ -108,14 +108,17 @@ def _draw_ground(basin: _Basin, rng: random.Random) -> tuple[Terrain, list[int]]
 
 
 class _Faults:
-    """Adds to a scenario's `table`, but nothing that would take it outside what safety assumes."""
+    """Adds faults and flights to a scenario's `table`, but none that breaks an assumption of safety."""
 
     def __init__(self, table: Table, living: list[int], busy: int, folder: Path, rng: random.Random) -> None:
         self.table = table
         self._living, self._busy, self._folder, self._rng = living, busy, folder, rng
 
     def hit(self, at: float) -> None:
-        """The busy source, a few motes, or many. A rollback may go back to the same round, or a long way."""
+        """Add a random fault at that hour, to the busy source, a few motes or many.
+
+        A rollback may go back within the same round, or by hours.
+        """
         rng = self._rng
         many = self._some(rng.uniform(0.2, 0.6))
         kind = rng.choice(
@@ -134,7 +137,7 @@ class _Faults:
         self._add("flight", {"at": round(at, 6), "motes": self._some(self._rng.choice((0.3, 0.7, 1)))})
 
     def call_roll(self, at: float) -> None:
-        """A mote sleeps through it, so that the roster changes."""
+        """Add a roll call at that hour. One mote is frozen through it, so that the roster changes."""
         at = round(at, 6)
         until = round(at + _MOMENT_HOURS, 6)
         self._add("fault", {"at": at, "kind": "freeze", "until": until, "motes": self._some(0)})
