@@ -51,6 +51,7 @@ That one habit is the thing to mend, and it is as common in new modules as in ol
 ## The script
 ```python
 import ast, glob, random, re, subprocess
+
 SEED = 20270110
 paragraphs = []
 for path in sorted(glob.glob("docs/*.md")):
@@ -64,13 +65,23 @@ for path in sorted(glob.glob("docs/*.md")):
         if body.strip():
             paragraphs.append((path, heading, body))
 docstrings = []
-changed = subprocess.check_output("git diff --name-only --diff-filter=d ffb2b433 -- src".split(), text=True).split()
+changed = subprocess.check_output(
+    "git diff --name-only --diff-filter=d ffb2b433 -- src".split(), text=True
+).split()
 for path in sorted(p for p in changed if p.endswith(".py")):
     tree = ast.parse(open(path).read())
     for node in ast.walk(tree):
-        if isinstance(node, (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)) and ast.get_docstring(node):
-            name = "module" if node is tree else node.name + (f"({ast.unparse(node.args)})" if hasattr(node, "args") else "")
-            docstrings.append((path, name, "" if node is tree else ast.get_docstring(tree), ast.get_docstring(node)))
+        if isinstance(
+            node, (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)
+        ) and ast.get_docstring(node):
+            name = (
+                "module"
+                if node is tree
+                else node.name + (f"({ast.unparse(node.args)})" if hasattr(node, "args") else "")
+            )
+            docstrings.append(
+                (path, name, "" if node is tree else ast.get_docstring(tree), ast.get_docstring(node))
+            )
 rng = random.Random(SEED)
 print(len(paragraphs), "paragraphs;", len(docstrings), "docstrings")
 for i, drawn in enumerate(rng.sample(paragraphs, 25), 1):
