@@ -134,7 +134,10 @@ def _of_the_mesh(view: View, outlook: Outlook) -> Iterator[Risk]:
 
 
 def _of_the_silent(view: View) -> Iterator[Risk]:
-    """Motes that fell together are one sentence. A few are a risk, and a region is an alarm."""
+    """The risks of motes that the office no longer hears, with a line for each group that fell together.
+
+    A few such motes are a risk, and a region is an alarm.
+    """
     if not (office := view.office):
         return
     for kind, losses, words in (

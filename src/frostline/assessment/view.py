@@ -142,7 +142,7 @@ class View:
 
     @property
     def visited_at(self) -> float | None:
-        """Likewise of their batteries, links and pending readings, of which no gateway tells."""
+        """The hour as of which batteries, links and pending readings are known. No gateway reports those."""
         return self.hour if self.mesh else self.archive.known_at if self.archive else None
 
     @property
@@ -157,7 +157,10 @@ class View:
 
     @property
     def is_sealing_by_the_office(self) -> bool | None:
-        """None unless the office knows, and its news is later than the last flight's."""
+        """Whether the office finds the mesh sealing.
+
+        None unless it knows, with news as late as any flight's.
+        """
         office, visited_at = self.office, self.visited_at
         if not office or office.known_at is None or (visited_at is not None and office.known_at < visited_at):
             return None
@@ -274,7 +277,7 @@ class View:
 
     @cached_property
     def sensor_values(self) -> list[NewestValues]:
-        """Of the site file's sensors that are no boreholes."""
+        """The latest values of the site file's sensors, apart from boreholes."""
         now, found = self.calendar.time_of(self.hour), dict[tuple[int, str], NewestValues]()
         for name, status in self.stations.items():
             for mote, time_s, values in status.latest if status.station.kind == "sensor" else ():
@@ -286,7 +289,7 @@ class View:
 
     @cached_property
     def newest_values(self) -> list[NewestValues]:
-        """The youngest first."""
+        """The latest values of every borehole and sensor, the most recent first."""
         found = list(self.sensor_values)
         for mote, borehole, by_depth, age_s in self.temperatures:
             values = {f"{depth_m:g} m": value for depth_m, value in by_depth.items()}

@@ -173,7 +173,10 @@ class Watcher:
             threading.Thread(target=self._catch_up, daemon=True).start()
 
     def _catch_up(self) -> None:
-        """Read everything afresh, and take that over. After a failure the next request reads for itself."""
+        """Read everything afresh in a second watcher, and adopt what it has read.
+
+        If that fails, the next request does its own reading.
+        """
         fresh, before = Watcher(self._sources, self._metadata, self._thresholds), self._archive
         fresh.has_met_damage = self.has_met_damage
         try:

@@ -103,7 +103,7 @@ class FlightEvidence:
 
     @cached_property
     def first_seals(self) -> dict[int, float]:
-        """By batch that decoded: when the first of its readings was sealed or held."""
+        """For each batch that decoded, the hour at which the first of its readings was sealed or held."""
         latest_first = sorted(self.stored, key=lambda row: -row.stored_by)
         return {number: row.stored_by for row in latest_first for number in self.symbols.get(row.reading, ())}
 

@@ -51,7 +51,7 @@ class LedgerRow(NamedTuple):
 
     @property
     def stored_by(self) -> float:
-        """When its source knew that other motes had it. A page that seals late was held long before."""
+        """The hour at which the reading was first held or sealed, and so known to be on other motes."""
         return min(self.held_at, self.sealed_at)
 
 

@@ -125,7 +125,7 @@ def _gateway_service(settings: MoteSettings, options: "GatewayOptions") -> "Gate
 
 
 def _factory_for(gateway: "GatewayService | None") -> Callable[..., Mote]:
-    """Only a gateway imports a gateway's code."""
+    """The class of the daemon's mote. A gateway's code is imported only if the mote is a gateway."""
     if not gateway:
         return Mote
     from frostline.mote.gateway import GatewayMote
@@ -140,7 +140,11 @@ def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Call
 
 
 def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
-    """A fetched or held reading is pending, also once it is erased. Only a held one can then still seal."""
+    """The reply to a sensor that asks for a reading's fate.
+
+    A fetched or held reading is pending, even after it was erased. Of the two, only a held one can then still
+    seal.
+    """
     if fate not in ("fetched", "held"):
         return {"state": fate}
     return {"state": "pending", fate: True} | ({} if may_be_kept else {"erased": True})
@@ -399,7 +403,10 @@ class Daemon:
         return {"state": "unknown"}
 
     def _kind_of_pending(self, reading: str) -> str:
-        """Fetched, held or just pending. The file is searched only if the newest fates are too few."""
+        """Whether a pending reading is `fetched`, `held` or just `pending`.
+
+        The file of fates is searched only if the fates in RAM may have dropped the reading.
+        """
         source, state = self._mote.source, self._fates.states.get(reading)
         if not state and len(self._fates.states) >= KEPT and (source.fetched_count or source.held_count):
             with suppress(UserError):

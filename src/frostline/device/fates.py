@@ -87,7 +87,10 @@ class Fates:
                 self._has_runs_on_flash = bool(self._runs)
 
     def _by_id(self, notices: list[ReadingEvent]) -> list[tuple[str, str]]:
-        """A notice of a range of serials stands for each held reading that has one of them."""
+        """The notices as pairs of an id and a fate.
+
+        A range of serials gives a pair for each held reading in it.
+        """
         fates: list[tuple[str, str]] = [
             (reading, state) for reading, state in notices if not range_in(reading)
         ]
@@ -108,7 +111,7 @@ class Fates:
         return fates + [(reading, "sealed") for reading in known if _is_among(reading, ranges)]
 
     def _pieces(self) -> Iterator[bytes]:
-        """Of the file, if there is one. Each line is whole in one of them."""
+        """Yield the file of fates in overlapping pieces, so that each line is whole in one of them."""
         with suppress(FileNotFoundError), self._path.open("rb") as file:
             text = b""
             while piece := file.read(_PIECE_BYTES):

@@ -28,7 +28,7 @@ class SealWatch:
         return sum(link.silent_hours < _LATE_HOURS for link in self._mote.radio.neighbours.table.values())
 
     def trouble(self) -> str:
-        """Empty while readings seal in time."""
+        """A sentence that says why readings are not sealing in time, or "" while they are."""
         if self._mote.state.was_overloaded(HOUR_S):
             return (
                 "the mesh cannot keep up: it is offered more readings than it can seal in time, so the newest"

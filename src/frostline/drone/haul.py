@@ -148,7 +148,7 @@ class Haul:
         return self._known(name) or self._pages.setdefault(name, _Page(name))
 
     def is_finished(self, name: bytes, has_voted_late: bool = False) -> bool:
-        """Whether all of it that any mote has listed is rebuilt, and its outcome is known.
+        """Whether every batch of this page that any mote has listed is rebuilt, and has a known outcome.
 
         A mote that `has_voted_late` may know that a page has sealed, though others have said that it did not.
         """

@@ -122,7 +122,7 @@ class MoteLog:
         self.has_inner_hole = late.has_inner_hole
 
     def for_the_archive(self, to_join: bool = False) -> "MoteLog":
-        """Without the void votes whose lost shares the archive was offered while the mote still had them.
+        """This log, without the void votes whose lost shares the mote had already offered to the archive.
 
         A cover that is `to_join` an earlier one speaks of older pages too, so no other void vote counts.
         """

@@ -68,7 +68,7 @@ def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
 
 
 def trimmed_capacity(generation_size: int, symbol_bytes: int, record_bytes: int) -> int:
-    """The same, if their payloads have that mean length without their trailing zeros."""
+    """How many readings a batch holds, if their payloads' mean length without trailing zeros is given."""
     room = generation_size * symbol_bytes - _HEAD_BYTES - 1 - syndrome_bytes(_READINGS_MAX) - DIGEST_BYTES
     count = min(room // (1 + _SHORTEST + record_bytes), _READINGS_MAX)
     return max(count, batch_capacity(generation_size, symbol_bytes))

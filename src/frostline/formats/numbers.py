@@ -41,6 +41,6 @@ def range_name(start: int, end: int) -> str:
 
 
 def range_in(name: str) -> range:
-    """It is empty if that is a reading's id."""
+    """The serials that a name from `range_name` stands for. The range is empty for a reading's own id."""
     start, _, end = name[1:].partition("-")
     return range(int(start, 16), int(end, 16)) if name.startswith("#") else range(0)

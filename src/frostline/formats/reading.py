@@ -42,7 +42,7 @@ def is_clamped(at_s: float) -> bool:
 
 
 def sign_reading(own_key: bytes, source: int, salt: int, at_s: float, payload: bytes) -> bytes:
-    """`salt` may include `IN_DOUBT` and `URGENT`."""
+    """Pack a reading, and sign it with its source's key. `salt` may include `IN_DOUBT` and `URGENT`."""
     if len(payload) != PAYLOAD_BYTES or not 0 <= source < SOURCES_MAX or not 0 <= salt < 4 * SALTS:
         raise ValueError("a reading's source, salt or payload does not fit its field")
     body = _head_of(source, salt) + tick_of(at_s).to_bytes(3) + payload

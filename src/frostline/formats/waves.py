@@ -37,7 +37,7 @@ class _Reader:
         return values
 
     def counts(self) -> bytes:
-        """Their length, and a count for each page of a list (late.py)."""
+        """Read the packed counts for a list's pages (late.py), which follow their length."""
         counts = self.take(self.integers(1)[0])
         parse_counts(counts)
         return counts

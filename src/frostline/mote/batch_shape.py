@@ -26,11 +26,11 @@ class BatchShape:
 
     @property
     def readings(self) -> int:
-        """A batch holds so many at least, whatever their payloads."""
+        """The number of readings that a batch holds at least, whatever their payloads."""
         return batch_capacity(self.generation_size, self.symbol_bytes)
 
     def readings_of(self, record_bytes: int) -> int:
-        """It holds so many if their payloads have that mean length."""
+        """The number of readings that a batch holds if their payloads have this mean length."""
         return trimmed_capacity(self.generation_size, self.symbol_bytes, record_bytes)
 
     def backbone_frames(self, readings_per_hour: int) -> float:

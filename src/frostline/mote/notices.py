@@ -77,7 +77,10 @@ class LateNotices:
                     yield one
 
     def _tell_fetched(self, segment: Segment, start: int) -> int:
-        """Some of that segment's, and held ones too. Return the position from which the rest are untold."""
+        """Tell the sensor of some of this segment's fetched and held readings, from `start` on.
+
+        Returns the position from which the rest are yet to be told.
+        """
         readings, rest = self._readings, self._stream.end_of(segment)
         found: list[Entry] = []
         if readings.tally_of(segment).fetched or readings.tally_of(segment).held:

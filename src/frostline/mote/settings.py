@@ -270,7 +270,7 @@ def _flash_unfit(survey: Survey) -> str | None:
 
 
 def _carried_as_a_small_site(survey: Survey) -> int:
-    """Readings an hour, or 0 if it is none."""
+    """The readings an hour that the survey can seal as a small site, or 0 if it is no small site."""
     motes, quorum = survey.deployed, survey.quorum
     if quorum > motes or (motes > _FEW_MOTES and (motes > _SMALL_SITE_MOTES or 5 * quorum < 2 * motes)):
         return 0

@@ -102,7 +102,10 @@ class Source:
 
     @property
     def held_count(self) -> int:
-        """With those that it has erased, which `pending_count` leaves out."""
+        """The number of held readings.
+
+        It includes those that were erased, which `pending_count` leaves out.
+        """
         return max(self._held.count, self._readings.held_count)
 
     @property
@@ -209,7 +212,10 @@ class Source:
             self._is_settled = True
 
     def look_again(self) -> None:
-        """Now and then, for readings and receipts that could not be read. It may raise `OSError`."""
+        """Try again the readings and receipts that could not be read.
+
+        Call it now and then. May raise `OSError`.
+        """
         self._held.look_again()
         self._store.try_bad_blocks(self._state.now_s)
 
@@ -369,7 +375,10 @@ class Source:
         succeeds(self._spreading.save, tries=1)
 
     def note_held(self, name: bytes, passed: list[OwnReading], fits: int) -> None:
-        """That page is held, and has these readings. `open_receipts` gives `fits` back."""
+        """Record that the page `name` is held, with these readings in it, and tell the sensor.
+
+        `fits` is kept with the page, and `open_receipts` gives it back.
+        """
         with suppress(OSError, NoRoom):
             ids = self._held.add(name, fits, [one.address for one in passed], self._state.now_s)
             self.notices.extend([ReadingEvent(one, "held") for one in ids])
@@ -379,7 +388,7 @@ class Source:
         return self._held.open_receipts()
 
     def seal_pages(self, names: list[bytes]) -> None:
-        """A list has sealed these pages, and so the readings that they have, erased or not."""
+        """Seal the readings in these pages, which a list has sealed. That includes erased readings."""
         with suppress(OSError):
             self._held.seal_pages(names, self._state.now_s)
         succeeds(self._held.refresh, tries=1)

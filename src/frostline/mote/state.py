@@ -210,7 +210,7 @@ class State:
         self.store.marks.is_damage_untold = True
 
     def was_overloaded(self, within_s: int) -> bool:
-        """Whether the mesh has so lately been offered more readings than it could seal in time."""
+        """Whether, in the last `within_s`, the mesh was offered more readings than it could seal in time."""
         return self.overloaded_s >= max(self.now_s - within_s, 0)
 
     def room_bytes(self) -> int:

@@ -269,7 +269,10 @@ def cut_entries(entries: Iterator[Entry], part_of: Callable[[bytes], bytes]) -> 
 
 
 def _outline(heads: Iterator[Entry]) -> Iterator[Entry]:
-    """Visits and late votes, which differ from mote to mote, are given as they are. So is the end."""
+    """Sum the entries up in sections.
+
+    Visits and late votes differ from mote to mote, so they are given as they are. So is the end.
+    """
     section = None
     for one in heads:
         is_alone = not one.record or one.record[0] & KIND_BITS in (page_log.VISIT, page_log.LATE_VOTE)

@@ -39,7 +39,7 @@ class PeakLoad(NamedTuple):
 
 
 class SurveyPlan:
-    """Making one plays both runs, and the `event` if there is one, into `out`."""
+    """A plan's results. The constructor plays both runs, and the `event` if there is one, into `out`."""
 
     def __init__(
         self,

@@ -46,7 +46,10 @@ class LedgerEntry(NamedTuple):
 
 
 class Ledger:
-    """Yields its entries in order of time. `on_held` and `on_seal` get each as it is held or seals."""
+    """The run's offers and their fates, which it yields in order of time.
+
+    `on_held` and `on_seal` are called with each entry as it is held or seals.
+    """
 
     def __init__(self) -> None:
         self.last_seal_s = 0.0

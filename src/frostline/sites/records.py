@@ -121,7 +121,7 @@ def join(payloads: Sequence[bytes]) -> Records:
 
 
 def is_of_one_record(payload: bytes, other: bytes) -> bool:
-    """Of two parts that have one layout."""
+    """Whether two parts that have the same layout belong to the same record."""
     return all(payload[field] == other[field] for field in (slice(_TIME.start, _NUMBER), _OF_THE_WHOLE))
 
 

@@ -110,7 +110,10 @@ class CatchingUp(Checker):
         return min(self.history.clocks.next_setting(mote, loss), at) + self.record.lag_hours
 
     def _erased_until(self, evidence: FlightEvidence, mote: int) -> float:
-        """If the mote is full, and something was stored before all that it holds: when its oldest was."""
+        """The hour up to which a full mote has erased pages, or -inf if it shows no such erasure.
+
+        That is when the oldest batch that it still holds was stored, if some reading was stored before that.
+        """
         held = [number for number, batch in enumerate(evidence.batches) if mote in batch.holders]
         is_full = self._full_from.get(mote, math.inf) <= evidence.flight.at
         if not is_full:

@@ -46,7 +46,7 @@ class Flights(NamedTuple):
         return max(self.landings_s.get(flight, inf), self.dates.set_clocks_until_s(flight))
 
     def follows_closely(self, flight: int, found_s: float) -> bool:
-        """Whether it is within a window of that time, or is the first flight after that window."""
+        """Whether the flight is within a window of `found_s`, or is the first flight after that window."""
         return all(one.at_s <= found_s + self.window_s for one in self.dates.covers[:flight][-1:])
 
 

@@ -59,7 +59,10 @@ class Deadline(Struct):
         self.certain_frontiers = [(page, since_s) for page in pages]
 
     def note_join(self, flight: int, since_s: float, joins_from_s: float) -> None:
-        """`since_s` is the start of that flight's cover."""
+        """Record the time from which this flight's cover joins earlier ones, if that is after `since_s`.
+
+        `since_s` is the start of the flight's own cover.
+        """
         self.joins_from_s.pop(flight, None)
         if joins_from_s > since_s:
             self.joins_from_s[flight] = joins_from_s
@@ -68,7 +71,7 @@ class Deadline(Struct):
         self.sealed_late.add(page)
 
     def note_lacking(self, pages: set[bytes]) -> None:
-        """The archive lacks no other pages."""
+        """Forget the pages that sealed late, apart from these, which the archive still lacks."""
         self.sealed_late &= pages
 
     def note_claimed(self, take_off_s: float) -> None:

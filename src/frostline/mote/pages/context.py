@@ -29,7 +29,7 @@ _AIR_BYTES_PER_MJ: Final = 555
 
 
 def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
-    """The most that a page has, if they are as long as the survey expects."""
+    """The most readings that a page has, if they are as long as the survey expects."""
     free = (
         HELD_BYTES_MAX
         - ARRIVING_BYTES_MIN
@@ -44,7 +44,7 @@ def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
 
 
 def whole_pieces(config: "MoteConfig", foretold: int) -> int:
-    """About so many pieces will be as long as a page. It is no fewer than with the usual shares."""
+    """About how many pieces are together as long as a page. It is never fewer than with the usual shares."""
     return max(foretold, 1 + config.quorum // 3)
 
 

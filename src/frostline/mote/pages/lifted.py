@@ -15,7 +15,7 @@ KEY_BYTES: Final = 4
 
 
 def kept_max(page_weight: int) -> int:
-    """A relay keeps the first so many bytes that it lifts, which leaves it room for the batches to arrive."""
+    """The most bytes of lifted readings that a relay keeps. That leaves room for the batches to arrive."""
     return page_weight * 2 // 3
 
 

@@ -125,7 +125,10 @@ class Page:
         return self.is_whole or mote in self._pieces
 
     def take_piece(self, mote: int, is_source: bool = True) -> bytes:
-        """Of a mote that it `has_piece` for. Only a source's piece takes a search for its readings."""
+        """The piece of a mote for which `has_piece` is true.
+
+        Only a source's needs a search for its receipts.
+        """
         return self._pieces.get(mote) or self._make_piece(mote, self._receipts_of([mote] * is_source))
 
     def pieces_within(self, motes: list[int], room: int) -> list[bytes]:
@@ -142,7 +145,10 @@ class Page:
         return pieces
 
     def _receipts_of(self, motes: list[int]) -> dict[int, bytes]:
-        """By source. They are made afresh for each offer, since a page's would take an eighth more RAM."""
+        """The receipts of each of these sources.
+
+        They are made afresh for each offer, since to keep a page's receipts would take an eighth more RAM.
+        """
         receipts = dict.fromkeys(motes, b"")
         for batch in self.batches if motes else []:
             for body in bodies_of(batch):

@@ -214,7 +214,10 @@ class Timetable:
             self._start_early()
 
     def may_ask(self) -> bool:
-        """Whether it may start a turn that is not due. It must trust its clock, and have had company."""
+        """Whether the mote may start a turn that is not due.
+
+        It must trust its clock, and have had company.
+        """
         return self.turn > 0 and self.forecast.reach > 1 and not self._is_fast
 
     def take_answer(self, is_due: bool) -> None:

@@ -53,7 +53,10 @@ class Erasure:
         return [one for one in self._whole() if self._readings.tally_of(one).has_sealed]
 
     def _with_held(self) -> list[Segment]:
-        """A move always takes a segment's first pending reading, so one held reading may free no room."""
+        """The segments in which to erase held readings would free room.
+
+        A move always takes a segment's first pending reading, so a single held reading may free none.
+        """
         tallies = [(one, self._readings.tally_of(one)) for one in self._whole()]
         return [one for one, tally in tallies if tally.held > 1 or 0 < tally.held == tally.pending]
 
@@ -75,7 +78,10 @@ class Erasure:
         return False
 
     def drop_held(self, now_s: int) -> bool:
-        """The oldest with held readings. Its other pending readings are moved."""
+        """Erase the oldest segment with held readings, and move its other pending ones.
+
+        Return whether it did.
+        """
         for segment in self._with_held():
             may_go = self._may_go(segment)
             tally = self._readings.recount(segment, is_whole=True)
@@ -89,9 +95,10 @@ class Erasure:
         return (one for one in self._readings.entries_of(segment) if not one.is_flagged)
 
     def _may_go(self, segment: Segment) -> Callable[[Entry], bool]:
-        """Which of its unsealed readings need no move, since a receipt on flash names them.
+        """A test of which unsealed readings of the segment need not be moved, since a receipt names them.
 
-        If any needs one, so does the first, by whose copy a boot knows of a move that was cut short.
+        If any reading must be moved, so must the first. By its copy a boot knows of a move that was cut
+        short.
         """
         is_held = proof_for(self._unsealed(segment), self._pages, self._saved)
         if all(is_held(one) for one in self._unsealed(segment)):

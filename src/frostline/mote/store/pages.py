@@ -58,7 +58,10 @@ class Pages:
         return position
 
     def add_private(self, record: bytes, now_s: int) -> int:
-        """Add a bound or a receipt. The drone gets neither, so it cannot carry the mark of a boot."""
+        """Add a record that the drone never gets, such as a bound or a receipt, and return its position.
+
+        Such a record cannot carry the mark of a boot, which the drone must see.
+        """
         expected, self._stretch_end = self._stretch_end, -1
         position = self._store.add_to_pages(record, now_s)
         if position != expected:
@@ -68,7 +71,7 @@ class Pages:
         return position
 
     def _note_bound(self, bound: int, share_bytes: int, now_s: int) -> None:
-        """Write it in the block of the share that comes next, unless the stretch has it already."""
+        """Write the bound in the block of the share that comes next, unless the stretch has it already."""
         record = bytes((page_log.BOUND,)) + pack_integers([bound])
         self._stream.keep_together(len(record), share_bytes)
         if bound != self._bound or self._stream.end != self._stretch_end:
@@ -110,7 +113,10 @@ class Pages:
         return open_pages.listable(self._stream, self._first_listed())
 
     def _first_listed(self) -> int:
-        """Shares before this position may be a twin's, or were stored under a key that had been given up."""
+        """The position from which shares may be listed.
+
+        Earlier shares may be a twin's, or were stored under a key that had been given up.
+        """
         withheld = unpack_integers(self._store.registers.get(LATE))
         return max(self._disowned_until(), withheld[0] if withheld else 0)
 
@@ -129,7 +135,7 @@ class Pages:
         return found
 
     def note_sealed(self, names: list[bytes]) -> None:
-        """A list has sealed these pages."""
+        """Flag the shares of these pages, which a list has sealed."""
         for positions in open_pages.unflagged(self._stream, self._first_listed(), names):
             self.watch.set_flags(positions)
 
@@ -165,9 +171,10 @@ class Pages:
         return int.from_bytes(self._store.registers.get(DISOWNED), "big")
 
     def entries(self, start: int) -> Iterator[Entry]:
-        """For the drone. A boot that has yet to write anything ends the last run too.
+        """The entries from `start` on, as the drone gets them.
 
-        Bounds and receipts are left out, so that motes with the same pages have the same sections.
+        A boot that has yet to write anything ends the last run too. Bounds and receipts are left out, so that
+        motes with the same pages have the same sections.
         """
         disowned, before = self._disowned_until(), NOTHING
         for one in self._stream.entries(start, skips_unread=True):

@@ -45,7 +45,10 @@ def is_urgent_in(record: bytes) -> bool:
 
 
 def age_s(record: bytes, now_s: int) -> int:
-    """To a minute. It starts again after 45 days, so it may only say which readings are young."""
+    """The age of a stored reading, to a minute.
+
+    It wraps round after 45 days, so it may only be used to say which readings are young.
+    """
     return (now_s // 60 - int.from_bytes(record[:MINUTE_BYTES], "big")) % _MINUTES * 60
 
 
@@ -113,7 +116,10 @@ class Readings:
                 self._chip.is_damaged = was_damaged
 
     def note_move(self, number: int, position: int) -> None:
-        """The copies of that segment begin there. A move that is forgotten may leave second copies."""
+        """Note that the copies of segment `number` begin at `position`.
+
+        Only `MOVES_MAX` moves are remembered. One that is forgotten may leave second copies.
+        """
         if number not in self.moves and len(self.moves) == MOVES_MAX:
             del self.moves[min(self.moves)]
         self.moves.setdefault(number, position)
@@ -229,7 +235,7 @@ class Readings:
 
     @property
     def held_count(self) -> int:
-        """Of those that are still on flash."""
+        """The number of held readings that are still on flash."""
         return sum([one.held for one in self._tallies.values()])
 
     def pending_in(self, segment: Segment) -> int:
@@ -299,7 +305,7 @@ class Readings:
                 since = end
 
     def forget_held(self, segment: Segment | None = None) -> None:
-        """Of that segment, or of all."""
+        """Forget which readings are held, in that segment or in all."""
         for one in [segment] if segment else self.stream.segments:
             self.held.put(self.stream.start_of(one), self.stream.end_of(one), False)
             self.tally_of(one).held = 0
@@ -313,7 +319,10 @@ class Readings:
         return one.is_fetched or (tally.proof >= 0 and one.position < self.fetched.until)
 
     def seems_fetched(self, one: Entry) -> bool:
-        """By the last tally of its segment, which is no proof."""
+        """Whether the last tally of its segment counts the reading as fetched.
+
+        That is a hint, and no proof.
+        """
         tally = self._tallies.get(one.position // self.stream.segment_bytes)
         return tally is not None and self.is_fetched(one, tally)
 
@@ -370,7 +379,11 @@ class Readings:
                         yield one
 
     def _skipped(self, tally: Tally, skips_held: bool) -> int:
-        """At least. A reading whose range was forgotten may be held again, and then counts twice."""
+        """How many of a segment's readings a search that `skips_held` is sure to skip.
+
+        That is 0 once a range was forgotten, since a reading that is then held again counts twice in the
+        tally.
+        """
         return tally.held if skips_held and not self.held.has_forgotten else 0
 
     def _unflagged_in(self, segment: Segment, start: int, skips_unread: bool) -> Iterator[Entry]:

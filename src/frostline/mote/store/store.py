@@ -404,7 +404,7 @@ class Store:
         return len(self.chip.worn) + len(self.chip.unread) + with_holes
 
     def _must_stay(self) -> int:
-        """The pending readings of the segments that cannot be erased as fetched, but for the held ones.
+        """The number of pending readings that are not held, in segments that cannot be erased as fetched.
 
         They count as readings of full size. However many short ones a segment has, it takes no more room.
         """

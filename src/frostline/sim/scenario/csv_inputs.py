@@ -23,7 +23,10 @@ def _payload_in(row: Row) -> bytes:
 
 
 def _is_urgent(row: Row) -> bool:
-    """One digit cannot have been cut short, so its line needs no end."""
+    """Whether the row marks its reading as urgent.
+
+    One digit cannot have been cut short, so such a cell is taken even if its line has no end.
+    """
     if (cell := row.text("urgent")) in ("", "0", "1"):
         return cell == "1"
     return bool(row.number("urgent", "0 or 1", lambda mark: mark in (0, 1)))

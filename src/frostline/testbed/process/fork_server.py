@@ -100,7 +100,10 @@ class ForkServer:
         return None
 
     def _factory_for(self, slot: MoteSlot) -> MoteFactory:
-        """In the mote's own process, so that only a gateway imports a gateway's code."""
+        """The factory of this slot's mote.
+
+        Call it in the mote's own process, so that only a gateway imports a gateway's code.
+        """
         if not slot.gateway_disk:
             return self._factory
         from frostline.gateway.disk import Disk

@@ -86,7 +86,10 @@ class MotePool(ExitStack):
         return self._folder / f"{mote}.bin"
 
     def make_gateway(self, mote: int) -> Disk:
-        """Before `start` or `prepare`. Return that mote's disk, which its process opens too."""
+        """Make this mote a gateway, and return its disk, which the mote's process opens too.
+
+        Call it before `start` or `prepare`.
+        """
         path = self._gateway_disks[mote] = self.flash_of(mote).with_suffix(".gateway")
         with writing(path):
             self._folder.mkdir(exist_ok=True)
