@@ -118,6 +118,27 @@ def test_a_gateway_that_may_itself_be_cut_off_raises_an_alarm_and_calls_nobody_s
     assert story.told() == [("cut_off", ALL - few)] and story.motes("unknown") == ALL - few
 
 
+@pytest.mark.parametrize("minutes", range(30, 200, 10))
+def test_an_uplink_that_was_down_casts_no_doubt_on_the_motes(minutes):
+    """The gateway's first call afterwards only tries the line, and its news follows."""
+    story = Story().rounds(3, {0: ALL})
+    story.note(story.office.take(0, upload(0), story.now_s))
+    story.wait(60 * minutes)
+    story.note(story.office.take(0, upload(0, waiting_bytes=900), story.now_s))
+    story.wait(60)
+    story.rounds(2, {0: ALL})
+    assert {kind for kind, _ in story.told()} <= {"gateway_unheard", "gateway_heard"}
+    assert story.motes("heard") == ALL
+
+
+def test_a_gateway_that_calls_but_hears_no_round_is_cut_off():
+    story = Story().rounds(3, {0: ALL})
+    for _ in range(4):
+        story.wait(ROUND_S)
+        story.note(story.office.take(0, upload(0), story.now_s))
+    assert story.told() == [("cut_off", ALL)] and story.motes("unknown") == ALL
+
+
 def test_old_news_of_a_backlog_calls_nobody_heard_or_silent():
     office, day_s = Office(SURVEY), 86_400
     items = [news(0, ALL, 2 * day_s), *(news(at_s, range(40), day_s - at_s) for at_s in (2_000, 4_000))]

@@ -129,6 +129,7 @@ def run(
       frostline office run glacier --listen 0.0.0.0:8760 --mqtt mqtt://localhost
     """
     try:
+        import cryptography  # noqa: F401 (the certificate needs it, after the office has started)
         from tornado.netutil import bind_sockets
 
         from frostline.office import sinks

@@ -145,6 +145,8 @@ class Office:
         known.false_batches += checked.false_batches
         for news in sorted(checked.upload.news)[:_NEWS_MAX]:
             known.witness.note(news, now_s, self.survey)
+        if checked.upload.news or checked.upload.batches or not heartbeat.waiting_bytes:
+            known.witness.told_s = now_s  # since recent news goes before all else
         later = self.tick(now_s)
         return Outcome(checked.readings, later.changes, events + later.events)
 

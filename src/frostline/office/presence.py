@@ -78,6 +78,7 @@ class Witness(Struct):
     rounds: list[Round] = []  # the latest, in order
     heard_s: bytes = b""  # when each mote was last in a round
     company: bytes = b""  # how many motes that round had
+    told_s: float = -inf  # when the gateway last had no recent round left to report
 
     def note(self, news: uplink.RoundNews, now_s: float, survey: Survey) -> None:
         found = next((one for one in self.rounds if one.name == (news.tick, news.nonce)), None)
@@ -124,13 +125,14 @@ def states(
     last_s = last_heard_s([*current, *others], motes)
     is_new = last_s == -inf
     since_s = np.where(is_new, min((one.since_s for one in current), default=inf), last_s)
-    is_watched, is_surely_missed = np.zeros((2, motes), bool)
+    is_watched, is_surely_missed, has_no_round = np.zeros((3, motes), bool)
     missed: dict[tuple[int, int], NDArray[np.float64]] = {}  # by round, since several gateways may report one
     for witness in current:
         heard_s, company = witness.arrays(motes)
         is_its_own = heard_s >= last_s - _WITNESS_WITHIN_S
         is_its_own[survey.deployed :] &= ~is_new[survey.deployed :]  # which may be spares
         is_watched |= is_its_own & ~is_new
+        has_no_round |= is_its_own & (last_s < witness.told_s - lasts_s)
         company[is_new] = survey.deployed // survey.stripes
         for one in (one for one in witness.rounds if one.heard):
             misses = is_its_own & (last_s < one.at_s) & ~(present := _mask_of(one.heard, motes))
@@ -148,7 +150,8 @@ def states(
     is_heard = is_watched & ~is_lost & (now_s - last_s <= lasts_s)
     is_silent = is_lost & is_surely_missed
     found = np.select([is_silent, is_heard], [State.silent, State.heard], State.unknown).astype(np.uint8)
-    return found, is_watched & ~is_heard & ~is_silent
+    # News also grows old while an uplink is down, which says nothing of the motes.
+    return found, is_watched & ~is_silent & (is_lost | has_no_round)
 
 
 def is_sealing(current: Collection[Witness], now_s: float) -> bool | None:
