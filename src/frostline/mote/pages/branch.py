@@ -573,7 +573,7 @@ class Branch:
             return False
         if not (self.page and child.wants and any(one.holds_ram() for one in self._children)):
             return True
-        return self._courier.free_bytes() >= self.page.piece_bytes
+        return self._courier.free_bytes(self.page.piece_bytes) >= self.page.piece_bytes
 
     def _shared_percent(self) -> int:
         if not self._courier.shares():

@@ -184,7 +184,10 @@ class Child:
 
     def next_batches(self, page: Page) -> bytes:
         """As many as there is room for. A single one is the page's own bytes, and not a copy."""
-        batches = page.batches[self.batches : self.batches + max(self._room() // len(page.batches[0]), 1)]
+        size = len(page.batches[0])
+        batches = page.batches[self.batches : self.batches + _DATA_BYTES_MAX // size]
+        if len(batches) > 1:
+            batches = batches[: max(self._room(size * len(batches)) // size, 1)]
         return batches[0] if len(batches) == 1 else b"".join(batches)
 
     def serve_list(self, terms: Terms, echo: int, listed: bytes, due_in_s: int) -> None:
@@ -273,7 +276,7 @@ class Child:
         data = shared if is_sharer else self.next_batches(page)
         count = -(-len(data) // len(page.batches[0]))
         offer.batch, offer.data = self.batches + 1, data
-        if self.kept and data and not is_sharer and len(data) <= self._room():
+        if self.kept and data and not is_sharer and len(data) <= self._room(len(data)):
             batches = page.batches[self.batches : self.batches + count]
             shorter = abridged(self._mote.config.mesh_key, batches, self.kept)
             if len(shorter) < len(data):
@@ -284,14 +287,15 @@ class Child:
 
     def _fill_with_pieces(self, offer: Offer, page: Page) -> None:
         ready = [mote for mote in self.wants if page.has_piece(mote)]
-        if pieces := page.pieces_within(ready, self._room()):
+        if pieces := page.pieces_within(ready, self._room(len(ready) * page.piece_bytes)):
             served = ready[: len(pieces)]
             self.wants, self.kept = [mote for mote in self.wants if mote not in served], []
             offer.data, offer.has_more = b"".join(pieces), int(len(pieces) < len(ready))
 
-    def _room(self) -> int:
+    def _room(self, wanted: int) -> int:
         """For the data of its next offer. It leaves a third of the free RAM, in case this child is silent."""
-        return min(2 * self._courier.free_bytes() // 3, _DATA_BYTES_MAX)
+        free_bytes = self._courier.free_bytes(3 * min(wanted, _DATA_BYTES_MAX) // 2 + 1)
+        return min(2 * free_bytes // 3, _DATA_BYTES_MAX)
 
     def holds_ram(self) -> bool:
         """Whether a message to it has bytes of its own, which will be free when that has arrived."""

@@ -98,7 +98,8 @@ class Courier:
         self.search = Search(radio, timers, self.ways)
         self.wave_for: Callable[[int], bytes] = lambda _: b""  # that in which a mote is an awaited child
         self.is_served_by: Callable[[int], bool] = lambda _: False  # that mote, which has more to offer
-        self.free_bytes: Callable[[], int] = lambda: 0  # of RAM, for messages that the mote is to send
+        # Of RAM, for the mote's own messages. Readings on their way up make way for so many bytes.
+        self.free_bytes: Callable[[int], int] = lambda _: 0
         self.sharers: list[int] = []  # of the last shared train, until their transfers have begun
         self._detours: dict[int, tuple[int, int]] = {}  # by target: until when that helper is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave

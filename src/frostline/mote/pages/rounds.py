@@ -211,11 +211,19 @@ class PageRounds(Round):
             return frames
         return min(frames, (HELD_BYTES_MAX - self.held_bytes()) // FRAME_BYTES)
 
-    def _free_bytes(self) -> int:
+    def _free_bytes(self, wanted: int) -> int:
+        if wanted and self._excess_bytes(wanted):
+            self._release_readings(wanted)
         return HELD_BYTES_MAX - ARRIVING_BYTES_MIN - self.held_bytes()
 
-    def _excess_bytes(self) -> int:
-        return max(-self._free_bytes(), 0)
+    def _excess_bytes(self, wanted: int = 0) -> int:
+        return max(self.held_bytes() + wanted + ARRIVING_BYTES_MIN - HELD_BYTES_MAX, 0)
+
+    def _release_readings(self, wanted: int) -> None:
+        for branch in self._branches:
+            branch.release_lifted(self._excess_bytes(wanted))
+        for branch in reversed(self._branches):
+            branch.release_cargo(self._excess_bytes(wanted))
 
     def _make_room(self) -> None:
         """A closed page comes before cargo, since all have paid for it."""
@@ -224,10 +232,7 @@ class PageRounds(Round):
             self._drop([one for one in self._branches[:-1] if one.is_over() and one.owes_gateway()])
             for branch in self._branches:
                 branch.release_spare()
-            for branch in self._branches:
-                branch.release_lifted(self._excess_bytes())
-            for branch in reversed(self._branches):
-                branch.release_cargo(self._excess_bytes())
+            self._release_readings(0)
             self._drop([one for one in self._branches[:-1] if one.is_over() and self._excess_bytes()])
             while self._excess_bytes() and self._courier.release():
                 pass
