@@ -39,7 +39,8 @@ def test_a_sound_run_passes_and_check_judges_its_archive(tmp_path):
     assert not finding.breaches
     assert 59 <= finding.figures["fewest_holders"] <= 63  # a page seals before its last votes are in
     assert finding.figures["seals"] > 10
-    assert 6 <= 19 - finding.figures["margin"] <= 10  # what fourteen slices allow for certain, and the bound
+    # What 22 slices allow for certain; and the bound, with the four votes that a seal may lack.
+    assert 7 <= 19 - finding.figures["margin"] <= 9 + 4
     checked = frostline("check", tmp_path, "--jobs", "1", "--json")
     assert checked.exit_code == 0
     (archive,) = (one for one in json.loads(checked.stdout)["promises"] if one["promise"] == "A")

@@ -75,7 +75,7 @@ def test_a_sound_run_keeps_the_promises_and_the_adversary_finds_what_the_rows_al
     batches = FlightEvidence(history, history.record.flights[0]).batches
     by_design = max(blind_by_design(batch, np.ones(300, bool)) for batch in batches)
     assert 30 < by_design + 3 <= findings["2"].figures["largest_blind_set"] <= 80  # the bound
-    assert findings["2"].figures["needed_random"] <= 40
+    assert findings["2"].figures["needed_random"] <= 52  # as 520 are of a quorum of 920
 
 
 def test_decode_gives_every_sealed_reading_from_a_quorum_and_calls_fewer_undecodable(valley, tmp_path):
@@ -91,13 +91,13 @@ def test_decode_gives_every_sealed_reading_from_a_quorum_and_calls_fewer_undecod
 
 
 def test_inspect_writes_out_coefficients_whose_rank_says_what_decodes(valley):
-    files = Random(2).sample(sorted(valley.glob("flights/0/*.bin")), 45)
+    files = Random(2).sample(sorted(valley.glob("flights/0/*.bin")), 55)
     lines = list(
         map(json.loads, frostline("inspect", "--survey", valley / "survey.toml", *files).stdout.splitlines())
     )
     first = [bytes(line["coefficients"]) for line in lines if line["batch"] == lines[0]["batch"]]
-    assert (len(first), len(first[0]), lines[0]["state"]) == (45 * 3, 9 * 12, "sealed")
-    assert [len(eliminate(b"".join(first[: 3 * motes]), 108, 108)[1]) for motes in (20, 45)] == [60, 108]
+    assert (len(first), len(first[0]), lines[0]["state"]) == (55 * 4, 9 * 22, "sealed")
+    assert [len(eliminate(b"".join(first[: 4 * motes]), 198, 198)[1]) for motes in (20, 55)] == [80, 198]
 
 
 @pytest.mark.long
