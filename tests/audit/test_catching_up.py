@@ -36,14 +36,20 @@ def three_stripes() -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 45)
         patch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
-        plant(patch, listing, "can_hold", lambda *_: False)  # or lists would seal the pages that failed
         yield
+
+
+def play_with_failed_pages(out: Path) -> None:
+    """The motes hold no page, since a list would otherwise seal each page whose own round had failed."""
+    with pytest.MonkeyPatch.context() as patch:
+        plant(patch, listing, "can_hold", lambda *_: False)
+        play_mesh(out, **SEASON)
 
 
 @pytest.fixture(scope="module")
 def sound_run(tmp_path_factory: pytest.TempPathFactory) -> Path:
     out = tmp_path_factory.mktemp("sound")
-    play_mesh(out, **SEASON)
+    play_with_failed_pages(out)
     return out
 
 
@@ -89,10 +95,22 @@ def test_a_seal_that_too_few_motes_hold_excuses_nobody(sound_run: Path) -> None:
 @pytest.mark.long
 def test_a_mote_that_does_not_refill_is_caught(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Refill, "_begin", lambda _: None)
-    play_mesh(tmp_path, **SEASON)
+    play_with_failed_pages(tmp_path)
     evidence = last_evidence(tmp_path)
     assert is_unfilled(evidence)
     # Also if it is judged only by readings that failed in some stripe.
     failed = {number for number, batch in enumerate(evidence.batches) if batch.state == BatchState.UNSEALED}
     evidence.groups = [group for group in evidence.groups if failed.intersection(group.batches)]
     assert is_unfilled(evidence)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("refills", [True, False])
+def test_pages_that_a_list_has_sealed_must_be_copied(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, refills: bool
+) -> None:
+    """The same season, played by motes that hold pages."""
+    if not refills:
+        monkeypatch.setattr(Refill, "_begin", lambda _: None)
+    play_mesh(tmp_path, **SEASON)
+    assert is_unfilled(last_evidence(tmp_path)) != refills

@@ -416,6 +416,16 @@ def test_a_held_reading_gives_way_only_for_room_and_in_its_turn(kinds, radio, br
     assert breach in "".join(checker.finding.breaches) and bool(breach) == bool(checker.finding.breaches)
 
 
+@pytest.mark.parametrize("is_decodable", [False, True])
+def test_an_erased_held_reading_must_come_home_if_its_shares_decode(is_decodable: bool) -> None:
+    gone, newest = ledger = source_with(("gone", 1, 0.5, NEVER), NEWEST)
+    evidence = flight_that_brings(20, {newest.reading})
+    evidence.symbols[gone.reading] = {0: range(1)} if is_decodable else {}
+    checker = NoLoss(History(quiet(ledger=ledger, radio=[FULL[0]._replace(hour=0)])), 1)
+    checker.examine(evidence)
+    assert ["yet not returned" in breach for breach in checker.finding.breaches] == [True] * is_decodable
+
+
 def test_a_reading_that_is_only_fetched_goes_after_those_that_are_held() -> None:
     ledger = source_with(("gone", 50, NEVER, NEVER), ("kept", 500, 1.5, NEVER))
     ledger.append(LedgerRow(8, 0, b"", "accepted", "new", NEVER, NEVER))

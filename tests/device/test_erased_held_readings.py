@@ -3,6 +3,8 @@
 import pytest
 
 from frostline.drone.archive import open_archive
+from frostline.formats import numbers
+from frostline.formats.reading import salt_of
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow
@@ -18,6 +20,12 @@ def states(field: Field, readings) -> set[str | None]:
 
 def fates(field: Field, readings) -> set[str | None]:
     return set(map(dict(field.hosts[SOURCE].notices).get, readings))
+
+
+def sealed_by_ranges(field: Field, readings) -> list[str]:
+    """A source has only the serials of readings that it has erased, so it reports their seals as ranges."""
+    ranges = [numbers.range_in(name) for name, fate in field.hosts[SOURCE].notices if fate == "sealed"]
+    return [one for one in readings if any(numbers.serial_of(salt_of(one)) in some for some in ranges)]
 
 
 @pytest.fixture
@@ -52,6 +60,7 @@ def test_they_come_home_as_pending_and_are_sealed_by_the_flight_after_the_roll_c
     field.fly("--roll-call")
     assert states(field, readings) == {"pending"} and not field.accounts()[SOURCE].holes
     field.log(3, 0)
+    assert sealed_by_ranges(field, readings) == readings
     field.kill(*[SOURCE] * source_dies)
     facts = field.facts()
     assert states(field, readings) == {"sealed"} and facts["complete"]

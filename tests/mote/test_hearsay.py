@@ -105,6 +105,12 @@ def test_with_no_flight_for_windows_a_light_load_waits_and_the_full_load_does_no
 
 
 @pytest.mark.slow
+def test_an_older_survey_with_a_still_longer_window_needs_a_flight_after_three_quarters_of_it():
+    """A limit of the design (docs/known-issues.md). Release 0.5.0 accepted 830 hours."""
+    assert real_pages_missed(830, 0.5, 830) > 0 == real_pages_missed(830, 0.5, 830 * 3 // 4)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("load", [0.3, 0.45, 0.5, 0.55, 0.7, 1])
 @pytest.mark.parametrize(("motes", "k"), [(3_000, K), (1_000, 270), (300, 80), (100, 40), (60, 20)])
 def test_and_if_that_window_is_the_longest_that_a_survey_may_have(motes, k, load):

@@ -212,7 +212,7 @@ def test_a_refused_upload_changes_nothing():
 
 
 def test_any_upload_that_parses_can_be_taken_and_remembered():
-    rng, office = random.Random(2), Office(SURVEY)
+    rng, office, sizes = random.Random(2), Office(SURVEY), []
 
     def number():
         return rng.getrandbits(rng.choice([1, 3, 8, 24, 48]))
@@ -228,5 +228,7 @@ def test_any_upload_that_parses_can_be_taken_and_remembered():
         assert not outcome.readings
         assert all(describe(one, UNKNOWN, Calendar.from_unix(2e9)) for one in outcome.events)
         office.memory = msgspec.msgpack.decode(msgspec.msgpack.encode(office.memory), type=Memory)
+        sizes.append(len(msgspec.msgpack.encode(office.memory)))
+    assert max(sizes[200:]) < max(sizes[100:200]) + 100  # no table grows by even a byte an upload
     kept = office.memory.gateways.values()
     assert [(len(one.numbers), len(one.witness.rounds)) for one in kept] == [(16, 16)] * 3  # their caps

@@ -40,6 +40,7 @@ class StoredBatch:
     holders: int = 0
     # By voter: the hour at which a fault hit it, and its rows then.
     struck: dict[int, tuple[float, list[int]]] = field(default_factory=dict)
+    struck_late: int = 0  # the struck voters that had voted for it in a list
     stored_at: float = 0  # the hour at which a share of it was first seen
     is_open: bool = False  # its own round could not seal
     weakened: int = 0  # the motes that have given up a codeword of it, until an onlooker clears this
@@ -91,10 +92,11 @@ class Holdings:
     def note_struck(self, mote: int, last_vote: int, at: float) -> None:
         """A fault is about to take the flash of this mote, which has voted in the round of that nonce."""
         for stored in self._stored.values():
-            if stored.holders >> mote & 1 and (
-                stored.name.nonce == last_vote or self._has_voted_late(mote, stored)
-            ):
-                stored.struck[mote] = at, list(stored.rows[mote])
+            if stored.holders >> mote & 1:
+                has_voted_late = self._has_voted_late(mote, stored)
+                stored.struck_late |= has_voted_late << mote
+                if has_voted_late or stored.name.nonce == last_vote:
+                    stored.struck[mote] = at, list(stored.rows[mote])
 
     def late_voters(self, stored: StoredBatch) -> int:
         """The holders that have a late vote record which reaches back to the batch."""
@@ -119,7 +121,8 @@ class Holdings:
         for stored, symbols in self.symbols[reading].items():
             holders = stored.holders & ~self.destroyed
             held = [(mote, list(some)) for mote, some in stored.rows.items() if holders >> mote & 1]
-            struck = stored.struck.items() if stored.name.nonce == sealing_round or stored.is_open else ()
+            has_sealed = stored.name.nonce == sealing_round
+            struck = [one for one in stored.struck.items() if has_sealed or stored.struck_late >> one[0] & 1]
             held += [(mote, some) for mote, (hit_at, some) in struck if at - hit_at <= SEAL_HEARD_HOURS]
             for mote, rows in held:
                 weights = (self._weighed(stored.name[:2], stored.coding, mote, row) for row in rows)

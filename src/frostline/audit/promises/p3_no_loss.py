@@ -57,7 +57,7 @@ class NoLoss(Checker):
         self.finding.count("pending_at_flights", len(pending))
         self.finding.count("pending_and_spread", sum(bool(evidence.symbols[row.reading]) for row in pending))
         unreturned = [row for row in pending if row.reading not in evidence.everyone.returned]
-        dropped = [_name(row) for row in unreturned if not self._may_have_given_way(row, evidence.drone_at)]
+        dropped = [_name(row) for row in unreturned if not self._may_be_unreturned(evidence, row)]
         self.finding.breach(f"{evidence.name}: pending, and its source answered, yet not returned", dropped)
         absent = [row for row in at_hand if row.reading not in evidence.own_sealed]
         erased = [_name(row) for row in absent if self._has_room_for_all(row.mote, evidence.drone_at)]
@@ -101,6 +101,15 @@ class NoLoss(Checker):
         for row in self.record.ledger:
             if row.mote in evidence.flight.current and row.reading in evidence.everyone.returned:
                 self._fetched_at.setdefault(row.reading, evidence.flight.at)
+
+    def _may_be_unreturned(self, evidence: FlightEvidence, row: LedgerRow) -> bool:
+        """Whether a flight that met the source of this pending reading may lack the reading.
+
+        The source must have had the right to erase it. If no drone has fetched it, the flight's shares must
+        also be too few for the checker's own decoder.
+        """
+        is_owed = row.reading not in self._fetched_at and bool(evidence.symbols[row.reading])
+        return not is_owed and self._may_have_given_way(row, evidence.drone_at)
 
     def _may_have_given_way(self, row: LedgerRow, by: float) -> bool:
         """Whether the pending reading was held or fetched, and its source then needed room for another."""
