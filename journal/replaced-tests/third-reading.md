@@ -1,0 +1,41 @@
+# The third reading of changed tests
+
+This reading covers every change to a test, a checker or a rig since 656035e9. Its reader wrote none of those changes, and its verdicts are model-labelled.
+Tests were compared function by function, so that moves and the marks `slow`, `long` and `tour` drop out. Tests and rules that are new since then were also read commit by commit, for what was eased after it first landed.
+Where reading could not decide, the old test was played on the new code. The restorations below are the reader's own, and have had no second reader.
+
+## Weaker, and restored
+| test or rule | listed by its author? | what the change hid | now |
+| --- | --- | --- | --- |
+| `check` excuses a pending reading that does not come home, if it was held and its source was full | no | The contract lets the source erase it. But the rule also excused a drone that had enough shares and did not return it. Before, only a reading that was already home was excused | It is a breach if the checker's own decoder finds the reading. A test has both cases |
+| The monitor counts a holder that a fault took just before a seal, if its page is open | no | That counted a mote which had voted only in the failed round, and never in the list that sealed | Only a mote that had voted late counts |
+| `audit/test_catching_up` stops the motes from holding pages | yes | Four cases rightly need a failed page. But the real mote then played that season no more | The season is also played by real motes, with refills and without |
+| `mote/test_hearsay`: S20's history of 830 hours was removed | yes | It still misses 58 pages, and a survey that 0.5.0 began can have that window. It became a limit of the design with no test. New surveys are rightly refused it | A test has that history, and shows that the advised flight after three quarters of the window misses none |
+| `device/test_erased_held_readings` lost its assertion that the source learns of the seal | no | The assertion was wrong, since erased readings are reported as ranges of serials. But nothing replaced it | The ranges must name every reading, in the same three hours |
+| `office/test_core`: the memory's limit of 6,000 bytes became the caps of two tables | no | Any other table could grow without end | The whole memory must also stop growing |
+
+## Rightly changed
+| test or rule | verdict |
+| --- | --- |
+| `check` and the monitor date a page by when it was held, if that was before its seal | That is the order in which motes stored it. The order of erasure now binds held pages too |
+| `mote/test_thin_bound`: 8 and 10 bytes a batch for 12, and less room | They follow the lean shares, and are as exact. The old sizes for 500 and 613 absent motes stand, and the margin of votes is stricter |
+| Refusals in `test_settings`, `test_sampling`, `test_next_flight` and `test_mishaps` | They follow the new limits on k and the window. Each is still tested at a limit |
+| `plan/test_sampling` plays 3.8 windows for 2.4 | A longer run, with the same assertions |
+| `gateway/test_uploader`: about 23 hours for a backlog, for 18 | The contract sets no time under a limit. The new time is derived from the limit, and fresh pages have a stricter bound |
+| The backlog torture's full source has k = 96 for 120, and waits two hours longer (not listed) | The old scenario is refused, since its window does not fit the flash |
+| `drone/test_late_votes` draws its histories differently (not listed) | The earlier draws were played again. They break no rule, and fail only the demand for enough late seals, with 5 for 6. Its test of an erased backlog passes in both orders of steps |
+| The fuzzer pads a bent report's readings; `test_page_guards` and `test_page_repairs` count bytes | They follow the format. The seeds and results are the same |
+| The recorded histories' C6 lets a held reading be erased, and C14 owes no seal for an erased reading whose source then lost its flash (not listed) | Those are the contract's words. D34's new excuse applies only with gateways, which no old history has |
+| The recorded histories draw their payloads' lengths and marks differently (not listed) | The shares of each length are the same, but **an old seed now offers other readings, to other motes** |
+| `uplink` is not among a plain torture seed's faults | The old seeds keep their scenarios |
+
+## As strict, or stricter
+| test or rig | verdict |
+| --- | --- |
+| The marks of K25, K31 and M15 are off | Each has its old run and its promised assertion. No mark was added |
+| `support/ram_tables` | The limit is the same. Every message that is being sent now counts, and bytes that two tables share count once |
+| `checks/daemons.py`, the one rig for real daemons | Each user keeps its patience, its kills and its order of booting. A daemon that exits is still an error. The upgrade check now reads the logs of all starts, which is stricter |
+| `micro/linking.py` and `micro/renaming.py` | The limits on heap and bytecode are the same, and replays must still match CPython's run of the unlinked source. Every file is still checked and compiled whole. **The limits now apply to the linked files,** so they hold only for a board that is built by this linker |
+| `make test` and `make test-long` | Their marks still part all tests between them. `make test` alone has fewer |
+| `store/test_marks` also draws urgent salts; `store/test_held` allows a history with no block of pages; `test_months` takes more lines; the tutorial's test is in two parts (none listed) | The same assertions |
+| `device/test_drawn_times`, `audit/test_rules`, and stand-ins with new arguments | Stricter, or they follow a signature |
