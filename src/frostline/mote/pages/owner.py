@@ -205,19 +205,17 @@ class Owner:
         return has_time and bool(self._forecast.can_seal) and tally.absent() >= mote.config.quorum
 
     def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
-        if not page.terms.forecast.can_seal or tally.members < self._mote.config.quorum:
-            if self._lacks_holders(tally, page) and self._may_repeat(branch):
-                if is_still:
-                    self.flood()
-            elif not branch.is_busy:
-                self._decide(branch, tally, False)
-        elif tally.is_sealed(self._blind_max, self._spare_holders(page)):
+        can_seal = bool(page.terms.forecast.can_seal) and tally.members >= self._mote.config.quorum
+        if can_seal and tally.is_sealed(self._blind_max, self._spare_holders(page)):
             if not self._awaits_late_votes(branch, tally):
                 self._decide(branch, tally, True)
+        elif not (can_seal or self._lacks_holders(tally, page)):
+            if not branch.is_busy:
+                self._decide(branch, tally, False)
         elif is_still and self._may_repeat(branch):
             self.flood()
         elif is_still and self._timetable.due_in_s() < self._mote.crossing_s // 2:  # till then votes may come
-            self._obstacle = Obstacle.TOO_FEW_VOTES
+            self._obstacle = Obstacle.TOO_FEW_VOTES if can_seal else self._obstacle
             self._decide(branch, tally, False)
 
     def _lacks_holders(self, tally: Tally, page: Page) -> bool:

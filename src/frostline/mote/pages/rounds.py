@@ -229,7 +229,6 @@ class PageRounds(Round):
         """A closed page comes before cargo, since all have paid for it."""
         self._courier.has_grown = False
         if self._excess_bytes():
-            self._drop([one for one in self._branches[:-1] if one.is_over() and one.owes_gateway()])
             for branch in self._branches:
                 branch.release_spare()
             self._release_readings(0)
@@ -243,8 +242,6 @@ class PageRounds(Round):
     def _take_wave(self, sender: int, wave: Wave, has_answered: bool = False) -> None:
         """A mote follows the highest wave, and answers a lower one with it."""
         best = self._branches[-1] if self._branches else None
-        if not (best or wave.turn):  # it only asks for this mote's wave (`_ask_for_the_wave`)
-            return
         if not best and self._mote.timers.is_set(self._rejoin):
             other = self._caller[1] if self._caller else wave
             if (wave.rank(), -wave.depth) >= (other.rank(), -other.depth):
@@ -413,8 +410,9 @@ class PageRounds(Round):
                 self._stakes.withdraw(rival.wave.name)
             if rival.wave.name != wave.name:
                 rival.tell_of_leaving(LeaveReason.OTHER_ROUND)
-        self._drop([one for one in self._branches if one in rivals or one.wave.name == wave.name])
-        self._drop([one for one in self._branches if one.is_over() and not one.owes_gateway()])
+        self._drop(
+            [one for one in self._branches if one in rivals or one.wave.name == wave.name or one.is_over()]
+        )
         self._drop(self._branches[: 1 - _WAVES_MAX])
         self._timetable.follow(wave)
         self._alarm.note_joined(wave)
