@@ -8,6 +8,7 @@ from frostline.csv_files import rows_of
 from frostline.formats.limits import HOUR_S
 from tests.support.bench import PATIENCE_S, Bench, wait_until
 from tests.support.commands import frostline
+from tests.support.known import known_bug, promised
 from tests.support.seasons_on_a_desk import started
 from tests.support.sleeping_bench import SleepingBench
 from tests.support.stored import pending_on
@@ -49,7 +50,10 @@ def test_a_reading_is_held_after_a_landslide_and_seals_after_the_roll_call(tmp_p
     assert rows == {first: "sealed", held: "sealed"}
 
 
-def test_readings_that_their_source_has_erased_seal_after_a_roll_call_and_come_home(tmp_path, monkeypatch):
+@pytest.mark.parametrize("wiped", [(), pytest.param((3, 4), marks=known_bug("S30"))], ids=["sound", "wiped"])
+def test_readings_that_their_source_has_erased_come_home_and_seal_after_a_roll_call(
+    tmp_path, monkeypatch, wiped
+):
     """Mote 0 takes all of the survey's readings for most of a window, which its flash cannot keep."""
     desk, rng, readings = started(tmp_path, monkeypatch, *NINE, motes=range(9)), Random(1), []
     desk.until(1)
@@ -59,11 +63,15 @@ def test_readings_that_their_source_has_erased_seal_after_a_roll_call_and_come_h
         desk.wait(HOUR_S / 9)
         readings.append(desk.awake()[0].offer(rng.randbytes(64)))
     assert len(pending_on(desk.hosts[0].mote)) < len(readings)
+    desk.kill(*wiped)
+    desk.wipe(*wiped)
+    desk.start(*wiped)
     desk.fly("--roll-call")
     desk.wait(2 * HOUR_S)
     source = desk.hosts[0].mote.source
-    assert (source.pending_count, source.held_count) == (0, 0)
     desk.kill(0, 1)
     desk.forget_archives()
     desk.fly("--trust-clock", out="other")
     assert desk.export("other")[0] == set(readings)
+    with promised():
+        assert (source.pending_count, source.held_count) == (0, 0)

@@ -89,6 +89,17 @@ def test_the_backlog_seals_although_the_leader_of_its_list_dies_as_it_closes(tmp
     assert not breaches(tmp_path / "run")
 
 
+@pytest.mark.long
+def test_each_stripe_seals_its_own_backlog(tmp_path, monkeypatch):
+    monkeypatch.setattr("frostline.formats.stripes.READINGS_PER_STRIPE", 30)
+    monkeypatch.setattr("frostline.formats.survey.UNSTRIPED_MOTES_MAX", 0)
+    site, slide = {"motes": 170, "k": 60, "neighbours": 20}, SLIDE | {"motes": [*range(104, 170)]}
+    run = play_mesh(tmp_path, **site, hours=8, fault=[slide], flight=[{"at": 5}, {"at": 7.9}])
+    assert run.survey.stripes == 2 and all(one.held_at_s for one in backlog_of(run, 4))
+    assert max(hours_after_roll_call(backlog_of(run, 4), 5)) < 2
+    assert not breaches(tmp_path)
+
+
 def troubles(rng):
     """Faults of the survivors during the wait, and around the rounds that have lists."""
     for _ in range(8):

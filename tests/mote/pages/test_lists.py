@@ -41,7 +41,8 @@ from tests.support.scripted_round import (
     wait_for,
     wave,
 )
-from tests.support.small_mesh import fail
+from tests.support.small_mesh import MOTES, fail
+from tests.support.stages import branch_of, is_owner
 
 FIRST_PASS = bytes([5])
 
@@ -284,3 +285,25 @@ def test_only_the_pages_that_the_outcome_names_are_sealed():
         first: True,
         second: False,
     }
+
+
+def test_a_leader_that_floods_again_keeps_the_exceptions_of_the_votes_that_it_keeps():
+    host, stored = with_open_page(None, 7)
+    wait_for(host, lambda: is_owner(host.mote))
+    name, others = branch_of(host.mote).wave.name, range(1, MOTES)
+
+    def waves(repeat):
+        return [one for one in told(host, Wave) if (one.name, one.repeat) == (name, repeat)]
+
+    wait_for(host, lambda: waves(0))
+    tell(host, CHILD, report_for(waves(0)[0], 2, others, HERE))  # more than it expected, so it calls again
+    wait_for(host, lambda: waves(1))
+    tell(host, CHILD, changed(report_for(waves(1)[0], 2, others, HERE), claim=FIRST_PASS + stored))
+    wait_for(host, lambda: branch_of(host.mote).page)
+    votes = report_for(waves(1)[0], 3, others[:40], HOLDS | SURE)
+    tell(host, CHILD, changed(votes, lacking=pack_counts([40])))
+    wait_for(host, lambda: waves(2))
+    tell(host, CHILD, report_for(waves(2)[0], 2, others[40:], HOLDS | SURE, 2))
+    wait_for(host, lambda: branch_of(host.mote).is_over())
+    outcome = host.mote.rounds._stakes.outcome_of(name)
+    assert (outcome.is_sealed, outcome.has_late, outcome.late) == (1, 1, b"")
