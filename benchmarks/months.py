@@ -201,6 +201,9 @@ class Month:
         faults = pd.read_csv(self._run / "faults.csv")
         wiped_at = faults[faults["kind"] == "wipe"].groupby("mote")["at"].max()
         ledger["is_wiped"] = ledger["at"] <= ledger["mote"].map(wiped_at)
+        ledger["is_down"] = False
+        for fault in faults[faults["until"].notna()].itertuples():
+            ledger["is_down"] |= ledger["mote"].eq(fault.mote) & ledger["at"].between(fault.at, fault.until)
         self._timeline = Timeline(planned_record(scenario, read_survey(self._run / "survey.toml")))
 
     def sealing(self) -> Iterator[str]:
@@ -261,11 +264,11 @@ class Month:
     def yields(self) -> Iterator[str]:
         ledger = self._ledger
         offered, survived = ledger["at"] <= self._flight_at, ledger["dies_at"] > self._flight_at
-        survived &= ~ledger["is_wiped"]
+        is_logged = survived & ~ledger["is_wiped"] & ~ledger["is_down"]  # by a plain logger in its place
         is_home, cost = self._decode(self._answered())
         yield f"yield: {_share(is_home[offered])} come home from all motes: {cost}"
-        yield f"plain loggers would give {_share(survived[offered])}"
-        sources = pd.DataFrame({"home": is_home, "logged": survived})[offered].groupby(ledger["mote"])
+        yield f"plain loggers would give {_share(is_logged[offered])}"
+        sources = pd.DataFrame({"home": is_home, "logged": is_logged})[offered].groupby(ledger["mote"])
         logged = sources["logged"].sum().clip(upper=self._scenario.flash_bytes // 2 // PAYLOAD_BYTES)
         worse = sources["home"].sum() < logged
         yield f"sources that do worse than a plain logger with half their flash: {_share(worse)}"

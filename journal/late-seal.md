@@ -1,12 +1,13 @@
 # A page is stored once, and seals later by votes alone
 
-**This is a design. It is modelled, and no mote runs it yet.** It replaces rules 25 to 27 of [the round](page-round.md#a-source). Rules 1 to 8 there stay as they are, and rule 9 applies again in full.
+This replaces rules 25 to 27 of [the round](page-round.md#a-source). Rules 1 to 8 there stay as they are, and rule 9 applies again in full.
+Held pages, lists and late votes are built. [Top-ups are not](#top-ups-are-not-built). Two other pages have [what the flash records](held-readings.md) and [what the drone makes of a late vote](late-votes-at-the-drone.md).
 
 ## The problem
-After a great landslide nothing seals until the drone calls the roll. Each reading is stored in a page that cannot seal, and after the roll call its source sends it again in a new page. That has two costs.
+After a great landslide nothing seals until the drone calls the roll. In release 0.5.0 each reading was stored in a page that could not seal, and after the roll call its source sent it again in a new page. That had two costs.
 
-- **The backlog needs its room twice.** Among 300 motes with a window of 720 hours, 19 days of pages take 119 KB, and the flash has 21 KB to spare.
-- **A source must keep every pending reading.** That flash holds about 500 of them, so a busy source soon refuses.
+- **The backlog needed its room twice.** Among 300 motes with a window of 720 hours, 19 days of pages take 119 KB, and the flash has 21 KB to spare.
+- **A source had to keep every pending reading.** That flash holds about 500 of them, so a busy source soon refused.
 
 The shares that are already stored would do. A page that 200 survivors hold fails the seal's test only because 100 dead motes are still on the roster.
 So the motes need only vote again. The hard part is that the drone's verdicts rest on the order of votes, and a late vote is for a page that the drone has long since passed.
@@ -15,16 +16,17 @@ So the motes need only vote again. The hard part is that the drone's verdicts re
 | --- | --- |
 | Q, R | the quorum, and the size of the roster |
 | m | a page's *bound*: no m + 1 of its shares fail to decode ([the seal](../docs/seal.md)) |
-| open page | one that was stored and has not sealed |
+| open page | one that could not seal in its own round, and has not sealed since |
 | list | the names of up to 256 open pages, which a round puts to the vote besides its own page |
 | late vote | a mote's vote in such a round. It covers each page of the list, but for its *exceptions* |
-| receipt record | a source's record of which of its readings are in which page |
+| receipt record | a source's record of which of its readings are in which held page |
+| claim | a source's request that a page be listed |
 | top-up | a share of an open page, given later to a mote that lacks it |
 
 ## The design in short
 1. While nothing can seal, the leader codes each page for the roster that a roll call would leave.
 2. If a quorum of other motes vote for it, its readings are *held*. Their source notes the page, and may then erase them for room.
-3. Once rounds can seal again, each round also carries a list. Motes read those shares back, write one small record, and vote.
+3. Once rounds can seal again, sources claim their held pages, and each round also carries a list. Motes read those shares back, write one small record, and vote.
 4. The leader counts each page of the list by the usual inequality, and the outcome says which have sealed.
 5. To the drone, that record is an ordinary vote in its place in the order. A hole in the flash, between the oldest share that it covers and itself, voids it for the pages before that hole.
 
@@ -45,9 +47,9 @@ No roster enters H1 or H2, so motes off the roster count, and nobody need be `SU
 ### The late vote
 | | rule | mutant |
 | --- | --- | --- |
-| L1 | A list is fixed when its round's page is closed, and a late vote obeys rule 6 like any vote. A round with a list and no batches still counts as a page in that order | `late-mutant-late-vote-out-of-order` |
+| L1 | A list is fixed when its round's page is closed, and a late vote obeys rule 6 like any vote. A round with a list always has a page of its own, if only of one empty batch | `late-mutant-late-vote-out-of-order` |
 | L2 | A mote votes for a listed page only if it has read its whole share back in this round. Votes from the page's own round count for nothing | `late-mutant-old-votes-count` |
-| L3 | Before it votes, it writes and syncs a *late vote record*: the round's name, and the position of the oldest share that it has read back | `late-mutant-late-vote-leaves-no-record` |
+| L3 | Before it votes, it writes and syncs a *late vote record*: the round's name, and that of the oldest page that it has read back | `late-mutant-late-vote-leaves-no-record` |
 | L4 | A list is counted only under the roster that its round had at the close. If the roster changes, the leader gives the list up, and a later round lists those pages again | `late-mutant-list-is-counted-under-a-later-roster` |
 | L5 | Each page is tested by itself, with its own m. With x exceptions for it, rule 7 is applied with x taken off the voters, the holders and the `SURE` alike | `held-mutant-one-bound-for-the-list`, `…-any-page-makes-a-voter` |
 | L6 | A source seals a reading only if its receipt record names a page of the list, and the outcome has that page's bit. A span of time is no list, since it may take in the pages of another partition | `held-mutant-outcome-is-a-span-of-time` |
@@ -65,6 +67,8 @@ Votes stay a set of ids. Exceptions are a count for each page of the list. A cou
 | X5 | A leader that floods again keeps its counts with its votes, and adds the new wave's | `lacking-mutant-new-wave-forgets-the-counts` |
 
 ### The drone
+The real drone [needs more than these](late-votes-at-the-drone.md).
+
 | | rule | mutant |
 | --- | --- | --- |
 | D1 | A late vote record is a page of the chain, and one that may have sealed | as L3 |
@@ -85,80 +89,79 @@ A mote's standing needs no new rule either. It may still be excused a page that 
 
 Promises 1 and 2 need no new proof. A late vote is a vote by rule 3, and `model/pages.pml` has always allowed a second tally of a page under any roster.
 
-## How to code a page while nothing can seal
-With V motes present, and s = `usual_slack(Q)`, the leader calls `thin_bound.choose` over **all ids, with no gaps**, for
+## How a page is coded while nothing can seal
+With V motes present, and s = `usual_slack(Q)`, the leader needs
 
     m  ≤  min(⌈3 · max(V − 1 − s, Q) / 5⌉,  Q − Q/3)  −  1
 
 The first term is H2. The second lets the page seal although a third of a quorum lack it: those that missed it, were wiped, or are silent in the late round.
-The bound holds for any subset of the places, so it holds for whichever roster a roll call leaves. Since the absent have places too, they can be topped up.
-With fewer than Q + 1 present nothing can be held, so `choose_unsealed` stays, and those readings go again as [the census](census.md) says.
+The code has a place for every member, absent or not. The bound holds for any subset of the places, so it holds for whichever roster a roll call leaves.
 
-`python -m benchmarks.held_pages` gives this table. It is arithmetic, and nothing was played. The 25 motes have records of 28 bytes, and the others of 64.
+**A held page costs no more flash than a usual one.** The usual code already spares 42% of a quorum, and so meets this bound in each survey that was worked out, from 25 motes to 3,000. Only where it does not is another chosen.
+The leader sends m with the terms, since the search for it would cost every mote more than its share does. With Q motes or fewer nothing can be held, and those readings go again as [the census](census.md) says.
 
-| motes | k | Q | alive | bytes a full batch: usual | held | m | may lack it | bytes an hour: usual | held |
-| --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
-| 25 | 240 | 12 | 13 or 15 | 162 | 162 | 7 | 4 | 2,087 | 2,103 |
-| 300 | 80 | 92 | 120 or 200 | 27 | 27 | 56 | 35 | 261 | 277 |
-| 300 | 300 | 92 | 200 | 30 | 30 | 53 | 38 | 779 | 795 |
-| 3,000 | 800 | 920 | 1,200 or 1,800 | 12 | 12 | 611 | 308 | 246 | 262 |
-| 3,000 | 800 | 920 | 950 | 12 | 12 | 540 | 379 | 246 | 262 |
-
-No code can seal at once in any of these cases. **A held page costs no more bytes of sums than a usual one.** It takes fewer motes to a row (16 for 24 among 3,000), which today's pages do too, to spare votes.
-The 16 bytes an hour are seven more in each page's record.
-
-| for 19 days among 300 motes, at k = 80 with 256 KB | today | this design |
-| --- | --: | --: |
-| pages | 1,013 | 1,013 |
-| their shares | 119 KB | 126 KB |
-| to seal them all | 119 KB more, of 21 KB to spare | about 0.2 KB of late vote records |
-| receipt records, at a source with readings in every page | none | 9 KB, at 9 bytes a page |
-
-So a busy source needs 16 KB of the 21 KB. `Room.hour_bytes` must allow for both new costs, or a long wait would eat the window. At k = 800 that shortens the longest window from 830 hours to about 724, where promise 2 asks for 720.
-If that is too close, leave the plan out of a record whenever it is the same as in the one before.
-
-Four lists of 256 cover those pages. At the hurried period of 16 minutes that is 64 minutes, and one or two more rounds for the pages that a leader lacked.
-A list is about 1.5 KB, or 14 frames on each link of the tree. The counts add up to three frames to a large subtree's report, and a few bytes to a leaf's.
+A page that could seal and then lacked its votes is neither held nor listed. Its readings go in the next round, as before, which is the quickest way to their seals.
 
 ## Progress
-None of these rules bears on safety, and none is modelled.
+None of these rules bears on safety, and none is modelled. They are in `mote/pages/claims.py` and `listing.py`.
 
-- **Claims.** A source's report names its newest open page that had a quorum of holders. Reports keep the newest claim. A source does not claim a page that was listed in the last six hours, unless the roster has changed.
-- **Lists.** A leader that expects to seal lists the open pages on its own flash, from the claim backwards. It adds the claimed page even if it has it as sealed, since the source has evidently missed that outcome. While there are claims, rounds are hurried.
-- **Fresh readings lose nothing.** The list follows the round's own batches down the tree. A mote that cannot pay for it votes with every page as an exception.
-- **Sources stop resending.** A reading in a page with a quorum of holders waits for a list. It goes again only if that page was listed and failed in a round whose own page sealed. Readings that the drone has fetched then go last.
-- **Top-ups** are for a page that fails so, and whose source has erased a reading of it. That happens when a partition heals with no roll call. The leader rebuilds the page from its holders' shares, as the old rule 26 says, checks the digests, and serves it under its old name. Build this last. Until then such a reading stays held.
+- **Claims.** A source's report names its newest held page, and reports keep the highest claim. It leaves out a page whose holders are too few for the members now present, so after a partition its readings go again at once.
+- **Lists.** A leader that expects to seal lists the claimed page, and the open pages on its own flash from there back. If it has the claimed page as sealed, the source has missed an outcome, and it lists sealed pages too.
+- **Passes.** Each source goes down its pages a list at a time. It does so three times, since each leader lacks a few pages. It then sends what it still has in new pages, and claims nothing for six hours, or twelve the next time, until the roster changes.
+  It does the same after six rounds in which no list was decided.
+- **A source that missed an outcome claims last.** Among many sources, one misses nearly every list. If its claim came first, each list would be put twice.
+- **Sources do not resend.** While a source has a claim, its held readings stay where they are. So they take no frames from fresh readings, whether or not a drone has fetched them.
+- **The list goes first.** It is the first offer to each child, and a mote takes no terms without it. So one vote serves for the page and the list, and no mote has a state between the two. That delays the round's own page by up to 12 frames on each link.
+- **One decision.** Once the round's own page has its votes, the leader waits up to one crossing of the basin for those that listed pages still lack. If its own page fails, so does the list.
+- **Every mote asks for a list's outcome,** or later leaders would list those pages again.
+- **A page that may be held is counted as patiently as one that may seal.** If half of what its code spares are missing, the leader floods again, or waits until the next round is due. It used to decide at the first lull, at times with 3 votes of 1,700.
+- **The next round is hurried** after any list, and most after a full one.
 
 ## Messages
+`formats/late.py` has the bytes.
+
 | message | gains |
 | --- | --- |
-| `Report` | before the close, a claim: a page's name (7 bytes), if there is one. After it, with any vote: the counts, as pairs of a gap in the list and a count |
-| `Terms` | the length of the list, and 4 bytes of its digest. A round with a list has an outcome, even with no batches |
-| `Offer` | the list, as a further kind of data after the batches or pieces. Each name is its tick, as a difference from the one before, and its 4 random bytes. Every mote of the stripe wants it |
-| `Outcome` | a flag for *held*, beside *sealed*. For a list, the pages that sealed, as lengths of runs. It must stay short, since each wave repeats two outcomes. So one that has over 8 runs is left out of waves |
+| `Report` | before the close, a claim of 8 bytes, if there is one. After it, with any vote: the counts, in runs |
+| `Terms` | a flag for a list, or the bound of a page that may be held |
+| `Offer` | the list, at 5 bytes a page. Each name is its tick, as a step from the one before, and its 4 random bytes |
+| `Outcome` | a flag for *held*. For a list, the pages that sealed, in runs. Each wave repeats two outcomes, so over 8 bytes of runs are left out there |
 
 The bound of each listed page does not travel. Only the leader needs it, and takes it from its own flash.
 
-## What the flash records
-| record | in the pages stream | bytes |
-| --- | --- | --- |
-| share of an open page | as today, with `CANNOT_SEAL` meaning only "not in its own round". It gains m, the number of ids and the plan's number. Its flag is set when a list seals it | 7 more |
-| late vote | a new kind: the round's name, and a position. It follows the round's own share, if there is one | 13, and an entry's framing |
-| top-up | a share with a new mark, and without `CLOSES_SHARE` | as a share |
-| receipts | a new kind, at sources only. For each of up to 16 pages: its name, whether it is held, and the numbers of the source's readings in it, as runs | about 9 a page |
+## What it gains
+`python -m benchmarks.months FOLDER third --motes 300 --hours 480` buries a third of 300 motes 19 days before the next flight, and 5% more during the wait.
+Four sources give half of the 80 readings an hour, and the others read on the hour. The radio is the ideal one, and each figure is of one run. `frostline check` passed on both runs of the new design.
 
-A reading counts as held once its receipt record is durable, and as sealed once the page's flag is, or its own. So an erased reading's fate can still be told from its number.
-A reboot forgets the receipts that were not yet written. Those readings are still on flash, and go again.
+| | 0.5.0 | now | `troubled`, on another seed |
+| --- | --: | --: | --: |
+| refused | 40.6% | 0 | 0.2%, all by motes that were down |
+| came home | 59.4% | 99.99% | 99.73% |
+| came home, of the busiest source | 10.4% | 100% | 99.79% |
+| sources that did worse than a plain logger with half their flash | 3 of 67 | 0 | 0 of 64 |
+| came home, of those offered 90 minutes before their source died | 33.9% | 100% | 99.61% |
+| backlog sealed within two hours of the roll call | 5.3% | 100% | 99.95% |
 
-## What else must change
-- `drone/runs.py`: `MoteLog.of` reads late votes by D1 and D2. A round that could not seal its own page may still have sealed a list, so it is not among `unsealed`.
-- `drone/page_cover.py`: `Starts.is_far_enough` applies D3.
-- `drone/haul.py`: a share's flag outranks an earlier word that its page did not seal, so such a page is not finished for good.
-- `drone/archive/record.py`: a missing batch that is named for hours long confirmed is now [put down to a slow clock](verdicts-from-evidence.md). One that sealed late must stand for its own hours too.
-- `frostline check`: for each reading with a `held_at`, search the real coefficients of its voters for a blind set of Q, or of three fifths of them.
-- `tests/support/ram_tables.py`: the list and each child's counts belong to `held_bytes`.
+The last row leaves out sources that the deaths had cut off, which had 2.6% and 1.3% of the readings. In `troubled`, a fifth of the motes reboot each day and one is wiped.
+The first five rows are what holding gains by itself, since they are settled by the flight, before any list. The last row is what lists gain: four rounds sealed 29,397 readings in 54 minutes.
 
-A good order is: the coding and held readings (H1 to H5), which stand by themselves; then D1 to D3; then lists; and top-ups last.
+
+## Top-ups are not built
+After a partition, a fog or a blackout, the motes that were away lack the pages, and are still on the roster. So no list can seal those pages, and their readings are sent and stored again, as before.
+A reading that its source has erased by then stays held, and comes home with the next flight. The first is what is left of S10, and the second is S30. A roll call ends in S30 too, if over a third of a quorum were down or wiped during the wait.
+
+The design had the leader rebuild such a page from its holders' shares, and serve it under its old name. It had not counted the RAM. Shares are so thin that no row can be solved by itself once motes are missing, so the leader must solve for all slices of all symbols at once.
+
+| motes | quorum | unknowns | their matrix |
+| --: | --: | --: | --: |
+| 25 | 12 | 18 | 0.3 KB |
+| 100 | 50 | 60 | 4 KB |
+| 300 | 92 | 108 | 12 KB |
+| 1,000 | 308 | 360 | 130 KB |
+| 3,000 | 920 | 666 | 444 KB |
+
+A round has 41 KB, and the page itself may take most of that. So top-ups by rebuilding would serve surveys of up to a few hundred motes, at one page a round. Pages that fewer than a quorum stored would also need a code with a place for everyone.
+Rule L7 and its model stand for whoever builds that. For larger surveys only a gateway or the drone could rebuild a page.
 
 ## The options that lost
 | option | why not |
@@ -170,6 +173,9 @@ A good order is: the coding and held readings (H1 to H5), which stand by themsel
 | A vote only from motes that have every page of the list | If motes miss 1% of pages, 8% of them have all of 256 |
 | Exceptions as a set of ids for each page | A union needs no rules X1 to X5. But 2,000 such motes have 5,000 exceptions to a list, which would all cross the trunk |
 | Seal on the first round's votes, with a census of who is still there | One small vote would cover any backlog. But those votes are weeks old: the model's third counterexample |
+| The list after the round's batches, as first designed | A mote would have to hold its vote back for the list, or vote twice. A second mark would need a second outcome too |
+| A list in a round with no page | Each part of the round would need a case for it. An empty batch costs a mote one short record |
+| Claims for each stripe side by side | They took 28 bytes a stripe, and the 64 KB had 44 to spare at ten stripes. One pass goes through the stripes in turn |
 | Code for the survivors only, with gaps for the dead | It saves bytes only for 13 survivors of 25 (144 for 162). It takes up to 64 runs in each record, and rules out top-ups |
 
 ## What the model found
@@ -203,3 +209,7 @@ These are Spin's shortest trails. There are up to four motes, a quorum is two, a
 All 21 searches with a broken rule find their breach. Four goals are reached, so the rules do not hold by doing nothing: a seal behind the frontier, a restarted voter that is `current`, an exact count, and a reading that seals after its source has erased it.
 
 They leave out time, progress, stripes, the rule of half of all motes (`verdicts-half`), and the rebuilding of a page. `late.pml` has one listed page with m = 0, and `held.pml` has no faults. Each takes the others' results as given.
+
+## The tests
+`tests/mote/pages/test_lists.py` checks the count against every quorum of a small roster, and plays X1 to X4 at one relay. `test_late_seals.py` plays whole meshes, with the leader of a list dying and with drawn faults.
+`test_late_daemons.py` seals a held reading on real daemons, on UDP and on the emulated co-processor.

@@ -36,7 +36,7 @@ R is the roster's size, Q the quorum, and n the number of places. A turn's *reac
    | all with `HOLDS` are as many as `fewest_holders` asks | promise 1 |
    | members with `SURE` are over R / 2 | closing a roster |
 8. **A source seals** a reading only on a *receipt* for it in a page, and the news that this page has sealed. A receipt is the source's place and 6 bytes of MAC over the page's name and the reading, as it lies in a batch that an authentic offer has brought.
-9. **No share is ever known to be useless,** since any owner may count its page later. It is kept as a sealed one is. As built, only its own owner counts a page, so one that it gives up never seals.
+9. **No share is ever known to be useless,** since any owner may count its page later. It is kept as a sealed one is. As built, a page that could seal in its own round is counted only there. One that could not may [seal late](late-seal.md).
 
 ## A mote in a wave
 | state | it leaves when | for |

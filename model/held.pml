@@ -1,5 +1,4 @@
-/* Held readings, and the seal of a list of pages, at the leader and the source (journal/late-seal.md). No mote
- * does this yet.
+/* Held readings, and the seal of a list of pages, at the leader and the source (journal/late-seal.md).
  *
  * There are five motes, and the last is the source of the watched reading, which is in page 1. Page 0 was closed
  * before it and page 2 after, perhaps across a partition. A page decodes from `need` shares. Any motes store any

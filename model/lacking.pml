@@ -1,4 +1,4 @@
-/* How a late vote's exceptions reach the leader (journal/late-seal.md). No mote does this yet.
+/* How a late vote's exceptions reach the leader (journal/late-seal.md).
  *
  * One vote covers a list of pages, but for those that the mote lacks. Votes travel as a set of ids, and the
  * exceptions as a count for each page. The pages do not affect each other, so one is enough here. The leader must

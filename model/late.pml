@@ -1,4 +1,4 @@
-/* The drone's verdicts and standings when a page seals late (journal/late-seal.md). No mote does this yet.
+/* The drone's verdicts and standings when a page seals late (journal/late-seal.md).
  *
  * Pages are closed in the order P, B, L and, with LONG, C. P is watched, and does not seal in its own round. L is
  * a later round that lists P. A mote's vote for L is an ordered entry on its flash, which also says from where it

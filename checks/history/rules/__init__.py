@@ -5,9 +5,7 @@ from checks.history.rules import (
     archive,
     budgets,
     flying,
-    held,
     keeping,
-    office,
     quorums,
     readings,
     room,
@@ -20,8 +18,6 @@ from checks.history.rules import (
 _SUBJECTS = (
     readings,
     room,
-    held,
-    office,
     values,
     times,
     archive,
