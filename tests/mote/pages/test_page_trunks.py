@@ -149,7 +149,7 @@ def waits_of_a_busy_source(delay_s, seed):
 @pytest.mark.long
 @pytest.mark.parametrize(
     ("delay_s", "seed"),
-    [(1, 0), (2.5, 0), (5, 0), (5, 2), (5, 8), pytest.param(5, 1, marks=known_bug("S11"))],
+    [(1, 0), (2.5, 0), (5, 0), (5, 1), (5, 2), (5, 8), pytest.param(15, 1, marks=known_bug("S11"))],
 )
 def test_a_busy_source_is_in_time_where_frames_take_a_second_and_a_quarter_are_lost(delay_s, seed):
     """Answers that came after their calls were stopped once held every mote's patience at 30 s."""
