@@ -40,6 +40,7 @@ _LATE = {f"replies {ms} ms late": {"reply_ms": float(ms)} for ms in _REPLIES_MS}
 _OTHERS = {
     "the board": {"reply_ms": _BOARD.reply_ms},
     **_DOUBLED,
+    "gains drawn anew every 4 hours": {"redraw_hours": 4.0},
     "all seven": {key: size for keys in _DOUBLED.values() for key, size in keys.items()},
 }
 # The board's bytecodes take no time, so there is nothing to double. Every mote of these runs must be counted.

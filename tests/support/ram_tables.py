@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, get_args
 
 from frostline.formats.census import GROUP_BYTES, GROUPS_MAX
-from frostline.formats.csl import MESSAGES_BYTES
+from frostline.formats.csl import CHANNELS_USED, MESSAGES_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import NONCE_BYTES
@@ -26,6 +26,7 @@ from frostline.mote.link_layers.csl.callee import HearTrain
 from frostline.mote.link_layers.csl.caller import SendTrain
 from frostline.mote.link_layers.csl.layer import ORDERS_MAX, Csl
 from frostline.mote.link_layers.csl.peers import PEERS_MAX
+from frostline.mote.link_layers.csl.sounding import HearSweep
 from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
@@ -43,7 +44,7 @@ from frostline.mote.store.entry import RECORD_BYTES_MAX
 
 _TIMED_METHODS = 40  # that are ever handed to the mote's timers with some to spare
 _OTHER_STEPS_MAX = 32  # on the agenda of `csl`: those named by wake-up frames, and a few of the mote's own
-_SAMPLING_REASONS = 5  # discovery, awaiting, sampling, helping and unsteady
+_SAMPLING_REASONS = 6  # discovery, sounding, awaiting, sampling, helping and unsteady
 _WITHIN = "an entry of"
 # The containers that are neither small tables nor columns.
 _COUNTED_ELSEWHERE = {
@@ -134,8 +135,21 @@ def _csl_tables() -> dict[str, Table]:
             20 + (40 + 9 * 32) + (30 + 22) + (3 + 1 + 9 + 8) + 5 * 30 + (8 + 9 + 30) + (30 + 2) + 14 + 1,
             lambda mote: len(_csl(mote).station.peers.table),
         ),
-        # Its place among the peers; three flags, its tries and a moment; and the aim of its next call.
-        "queues": Table(PEERS_MAX, 6 + 3 + 3 + 30 + (30 + 13 + 1), lambda mote: len(_queues(mote))),
+        # Two tables, from which the rest follows; two flags; two deadlines, in seconds; and the channels for
+        # meeting and for a reply. A new table waits for a second, in the room of the sounding that has ended.
+        "channels of links": Table(
+            PEERS_MAX,
+            2 * 4 * CHANNELS_USED + 2 + 2 * 10 + 2 * 3,
+            lambda mote: len(_csl(mote).station.peers.table),
+        ),
+        # Its peer, the sounding's start, the number of the next sweep, and the counts so far.
+        "soundings being followed": Table(
+            PEERS_MAX, 6 + 30 + 2 * 4 + 4 * CHANNELS_USED, lambda mote: len(_steps(mote, HearSweep))
+        ),
+        # Its place among the peers; three flags, two counts, a channel and a moment; and its next aim.
+        "queues": Table(
+            PEERS_MAX, 6 + 3 + 2 * 3 + 4 + 30 + (30 + 13 + 1 + 3), lambda mote: len(_queues(mote))
+        ),
         # With its length, its peer, and whether it has been sent.
         "short frames": Table(
             outbox.MESSAGES_MAX,
@@ -171,7 +185,7 @@ def _csl_tables() -> dict[str, Table]:
         "other steps": Table(
             _OTHER_STEPS_MAX,
             3 + 20 + 30 + 8 + 6,
-            lambda mote: len(_steps(mote, Step)) - len(_steps(mote, HearTrain | MeasureLink)),
+            lambda mote: len(_steps(mote, Step)) - len(_steps(mote, HearTrain | MeasureLink | HearSweep)),
         ),
     }
 
@@ -277,6 +291,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     }
     if config.link_layer == DEFAULT_SLEEPING:
         listed["Sampler._expectations"] = SmallTable(_SAMPLING_REASONS, 3 + 2 * 30)
+        listed["Sampler._waits_until"] = SmallTable(CHANNELS_USED, 30)
         listed["SendTrain.motes"] = listed["SendTrain.untold"] = SmallTable(2 * PEERS_MAX, 5)
         # The steps of the order that the radio has, and of those that were given to replace it.
         listed["Csl._steps"] = SmallTable(ORDERS_MAX, 6 + 30 + 13 + 2 * 6)
@@ -321,6 +336,7 @@ def _columns(peers: int) -> dict[str, int]:
         | dict.fromkeys(by_reading, CHOSEN_MAX)
         | dict.fromkeys(by_frame, outbox.TRAIN_FRAMES)
         | dict.fromkeys(("Peer.reply_times", "HearCall._later"), len(REPLY_WAITS))
+        | {"HearSweep._counts": CHANNELS_USED}
         | {"SendCall._parcels": outbox._MESSAGES_EACH_MAX}
     )
 

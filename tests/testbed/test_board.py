@@ -144,6 +144,17 @@ def test_each_other_channel_has_a_gain_of_2_db_that_both_ways_share() -> None:
     assert [draws.delivery(0, spoke, 0) for spoke in spokes] == pytest.approx([0.3] * len(spokes))
 
 
+def test_gains_are_drawn_anew_only_if_the_scenario_asks() -> None:
+    def deliveries(board: Board, hours: float) -> list[float]:
+        draws = LinkDraws([[(1, 0.3)], [(0, 1.0)]], board, 1)
+        return [draws.delivery(0, 1, channel, hours * HOUR_S) for channel in range(16)]
+
+    daily = Board(redraw_hours=24)
+    assert deliveries(Board(), 1_000) == deliveries(daily, 23.9) == deliveries(Board(), 0)
+    assert set(deliveries(daily, 24)) & set(deliveries(daily, 0)) == {0.3}
+    assert deliveries(daily, 24) == deliveries(daily, 47.9)
+
+
 def test_a_gain_stops_at_the_best_delivery_and_a_loss_comes_on_top() -> None:
     draws = LinkDraws([[(1, 0.7)], [(0, 0.8)]], Board(burst_ms=0), 1)
     deliveries = [draws.delivery(0, 1, channel) for channel in range(16)]

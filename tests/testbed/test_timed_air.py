@@ -4,7 +4,7 @@ import pytest
 
 from frostline.formats.cc2420 import SAMPLE_S, TURN_S, WAKE_S, air_s
 from frostline.mote.link.orders import FOREVER, LATE, Sampling
-from frostline.mote.link.timed_orders import ANYONE, Action, Receive, TimedOrder, Transmit
+from frostline.mote.link.timed_orders import ANYONE, HOP_TICKS, Action, Receive, TimedOrder, Transmit
 from frostline.sim.air import ImpossibleOrder
 from frostline.sim.channel import Duplication, OversizedFrame
 from tests.support.scripted_radios import Radios
@@ -314,12 +314,41 @@ def test_the_drone_is_heard_only_by_listening_on_its_channel(order: TimedOrder, 
         wake(wake_ups=101),
         wake(lead=65_536),
         wake(frames=[], wants_ack=True),
-        act(Action(SECOND, "tone", 0)),
+        act(Action(SECOND, "tone", 0, 0)),
+        send(channel=9, hops=7),
+        TimedOrder(Sampling((0, 1), 0, SECOND, "samples", slots=(0,)), None, None, FOREVER),
+        TimedOrder(Sampling((0, 1), 0, SECOND, "samples", slots=(5, 3)), None, None, FOREVER),
+        TimedOrder(Sampling((0, 1), 0, 1_000, "samples", slots=(0, 63)), None, None, FOREVER),
     ],
 )
 def test_what_no_radio_can_do_is_refused(order: TimedOrder) -> None:
     with pytest.raises((ImpossibleOrder, OversizedFrame)):
         play(order)
+
+
+def test_an_action_that_hops_is_repeated_on_each_next_channel_and_every_repeat_is_paid() -> None:
+    radios = play(
+        send(to=ANYONE, channel=2, hops=3), receive(for_ticks=85, channel=2, hops=3), receive(channel=4)
+    )
+    assert [round((heard.tick - SECOND) / HOP_TICKS) for heard in outcome(radios, 1).heard] == [0, 1, 2, 3]
+    assert [round((heard.tick - SECOND) / HOP_TICKS) for heard in outcome(radios, 2).heard] == [2]
+    assert outcome(radios, 0).frames_sent == 4
+    sender, listener, _ = [row for _, row in radios.close_hour()]
+    assert sender.wakes == listener.wakes == 4
+    assert sender.tx_s == pytest.approx(4 * air_s(len(FRAME)))
+
+
+def test_a_repeat_for_which_the_radio_cannot_wake_in_time_ends_the_order() -> None:
+    assert outcome(play(send(frames=[bytes(100)], hops=3)), 0).frames_sent == 1
+
+
+@pytest.mark.parametrize(("channel", "slot", "is_woken"), [(5, 9, True), (5, 32, False), (0, 9, False)])
+def test_uneven_samples_are_taken_at_their_slots_on_their_channels(channel, slot, is_woken) -> None:
+    sampling = Sampling((0, 5), 0, SECOND, "samples", slots=(0, 9))
+    at = 2 * SECOND + slot * 2 * SECOND // 64 + 5
+    radios = play(send(at, channel=channel), TimedOrder(sampling, None, None, FOREVER), until_s=4)
+    assert frames(radios, 1) == [FRAME] * is_woken
+    assert all(sampling.number_from(sampling.tick_of(number)) == number for number in range(-5, 5))
 
 
 def test_a_mote_cannot_change_an_order_that_it_has_given() -> None:

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 _Milliseconds = Annotated[float, Meta(ge=0, le=10_000, description="milliseconds, from 0 to 10,000")]
 _Microseconds = Annotated[float, Meta(ge=0, le=1_000, description="microseconds, from 0 to 1,000")]
 _Decibels = Annotated[float, Meta(ge=0, le=30, description="decibels, from 0 to 30")]
+_Hours = Annotated[float, Meta(ge=0, le=100_000, description="hours, from 0 to 100,000")]
 _Chance = Annotated[float, Meta(ge=0, le=0.5, description="a chance from 0 to 0.5")]
 _Celsius = Annotated[float, Meta(ge=-60, le=60, description="degrees Celsius, from -60 to 60")]
 _Warming = Annotated[float, Meta(ge=0, le=60, description="degrees Celsius, from 0 to 60")]
@@ -23,6 +24,9 @@ class Board(Struct, frozen=True):
     bytecode_us: _Microseconds = 0.0
     burst_ms: _Milliseconds = 100.0  # the mean life of a link's draw. With 0 each frame has its own
     channel_db: _Decibels = 2.0  # the standard deviation of a link's gain on a channel other than the drone's
+    # So often all those gains are drawn anew, as snow would move them. With 0 they never are, as the board's
+    # contract says. Set it to see the mesh follow (journal/channels.md).
+    redraw_hours: _Hours = 0.0
     noise: _Chance = 0.001  # that a sample senses something that is not there
     air_celsius: _Celsius = -5.0  # the daily mean
     daily_celsius: _Warming = 6.0  # the amplitude of the air's daily sine

@@ -1,8 +1,9 @@
-"""The three frames of the link layer `csl` (docs/design.md). README.md here has the bytes.
+"""The four frames of the link layer `csl` (docs/design.md). README.md here has the bytes.
 
 Each has a MAC that binds its sender and its receiver, so that neither costs any bytes. A *stamp* is the
 sender's link clock at the frame's first byte, and a *level* says how often the sender samples the channel. A
-sender `is_unsteady` while its clock keeps jumping.
+sender `is_unsteady` while its clock keeps jumping. A *table* has a count for each channel, of the probes
+that arrived in a sounding (mote/link_layers/csl/sounding.py).
 """
 
 from typing import Final
@@ -13,6 +14,9 @@ from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, split_integers, unpack_integers
 from frostline.formats.value import Value
 
+CHANNELS_USED: Final = 8  # the drone's, and the next seven
+SWEEPS: Final = 15  # of a sounding, so that a count fits four bits
+
 # The top three bits of the first byte. No message begins so.
 _CALL: Final = 0x20
 _ACK: Final = 0x40
@@ -20,12 +24,22 @@ _BEACON: Final = 0x60
 _KIND: Final = 0xE0
 _UNSTEADY: Final = 0x10
 _FLAG: Final = 0x08  # a call announces a train; a beacon is a search
+_SOUNDED: Final = 0x04  # a sounding follows the beacon's series. With no more to it, the frame is a probe
 _AHEAD: Final = 0x02  # a beacon has two MACs
 # The receiver that the inner MAC binds, so it never shows a key to be in use
 _ANYONE_AHEAD: Final = MOTES_MAX + 1
 _LEVEL: Final = 0x07
 _HANGS_UP: Final = 0x80  # beside a call's percentage
 _STAMP_BYTES: Final = 3
+# A call's meeting channel has two bits above the stamp, and one above the percentage, which is halved.
+_STAMPS: Final = 1 << 22
+_PERCENTS: Final = 1 << 6
+# The first bytes of the link layer's own messages in a call
+_INVITATION: Final = b"\x21"
+_TABLES: Final = b"\x22"
+_LACKS_TABLES: Final = b"\x23"
+_TABLE_BYTES: Final = CHANNELS_USED // 2
+NOTICES_BYTES: Final = 6 + _STAMP_BYTES + 2 * _TABLE_BYTES  # for all of those, with their lengths
 _NOTE_BYTES: Final = 3
 _CALL_BYTES: Final = 6  # before the train and the messages
 _TRAIN_FIELDS: Final = 4
@@ -37,15 +51,16 @@ MESSAGES_BYTES: Final = FRAME_BYTES - _CALL_BYTES - _TRAIN_BYTES_MAX - MAC_BYTES
 class Train(Value):
     """So many frames begin `delay` ticks after the call that announces them, and last for `ticks`."""
 
-    def __init__(self, frames: int, delay: int, ticks: int, reply_wait: int) -> None:
+    def __init__(self, frames: int, delay: int, ticks: int, reply_wait: int, channel: int = 0) -> None:
         self.frames = frames
         self.delay = delay
         self.ticks = ticks
         # Ticks more than usual until the callee may reply, for a line or for those who share it
         self.reply_wait = reply_wait
+        self.channel = channel
 
-    def fields(self) -> tuple[int, int, int, int]:
-        return self.frames, self.delay, self.ticks, self.reply_wait
+    def fields(self) -> tuple[int, int, int, int, int]:
+        return self.frames, self.delay, self.ticks, self.reply_wait, self.channel
 
 
 class Call(Value):
@@ -70,8 +85,12 @@ class Call(Value):
         self.train = train
         self.messages = messages
         self.hangs_up = hangs_up  # the caller will not listen for a reply
+        self.meeting = 0  # a channel that both ends are to sample for some minutes
+        self.lacks_tables = False  # the caller knows nothing of this link's channels
+        self.invitation: int | None = None  # the stamp at which the caller's sounding begins
+        self.tables = b""  # from `pack_tables`, or nothing
 
-    def fields(self) -> tuple[int, bool, int, int, int, Train | None, list[bytes], bool]:
+    def fields(self) -> tuple[object, ...]:
         return (
             self.level,
             self.is_unsteady,
@@ -81,6 +100,10 @@ class Call(Value):
             self.train,
             self.messages,
             self.hangs_up,
+            self.meeting,
+            self.lacks_tables,
+            self.invitation,
+            self.tables,
         )
 
 
@@ -112,6 +135,7 @@ class Beacon(Value):
         number: int,
         lists_all: bool,
         links: tuple[int, ...],
+        is_sounded: bool = False,
     ) -> None:
         self.is_search = is_search
         self.is_unsteady = is_unsteady
@@ -120,8 +144,9 @@ class Beacon(Value):
         self.number = number
         self.lists_all = lists_all
         self.links = links
+        self.is_sounded = is_sounded  # a sounding follows the series
 
-    def fields(self) -> tuple[bool, bool, int, int, int, bool, tuple[int, ...]]:
+    def fields(self) -> tuple[bool, bool, int, int, int, bool, tuple[int, ...], bool]:
         return (
             self.is_search,
             self.is_unsteady,
@@ -130,18 +155,38 @@ class Beacon(Value):
             self.number,
             self.lists_all,
             self.links,
+            self.is_sounded,
         )
 
 
 def pack_call(key: bytes, sender: int, receiver: int, call: Call) -> bytes:
     first = _CALL | (_UNSTEADY if call.is_unsteady else 0) | (_FLAG if call.train else 0) | call.level
-    last = call.percent_in | _HANGS_UP * call.hangs_up
-    body = bytes((first,)) + call.stamp.to_bytes(_STAMP_BYTES) + bytes((call.sequence, last))
-    if call.train:
-        body += pack_integers(call.train.fields())
-    for message in call.messages:
+    last = (call.percent_in + 1) // 2 % _PERCENTS | _PERCENTS * (call.meeting % 2) | _HANGS_UP * call.hangs_up
+    stamp = call.stamp | _STAMPS * (call.meeting // 2)
+    body = bytes((first,)) + stamp.to_bytes(_STAMP_BYTES) + bytes((call.sequence, last))
+    if train := call.train:
+        delay = train.delay * CHANNELS_USED + train.channel
+        body += pack_integers((train.frames, delay, train.ticks, train.reply_wait))
+    messages = call.messages + [_LACKS_TABLES] if call.lacks_tables else call.messages
+    if call.invitation is not None:
+        messages = messages + [_INVITATION + call.invitation.to_bytes(_STAMP_BYTES)]
+    if call.tables:
+        messages = messages + [_TABLES + call.tables]
+    for message in messages:
         body += bytes((len(message),)) + message
     return _signed(key, sender, receiver, body)
+
+
+def pack_tables(way_in: bytes, way_out: bytes) -> bytes:
+    """Either table may be empty, if it is unknown."""
+    counts = (way_in or bytes(CHANNELS_USED)) + (way_out or bytes(CHANNELS_USED))
+    return bytes([counts[at] << 4 | counts[at + 1] for at in range(0, len(counts), 2)])
+
+
+def unpack_tables(packed: bytes) -> tuple[bytes, bytes]:
+    counts = bytes([byte >> shift & 15 for byte in packed for shift in (4, 0)])
+    way_in, way_out = counts[:CHANNELS_USED], counts[CHANNELS_USED:]
+    return way_in if any(way_in) else b"", way_out if any(way_out) else b""
 
 
 def open_call(key: bytes, sender: int, receiver: int, frame: bytes) -> Call | None:
@@ -162,15 +207,23 @@ def read_call(frame: bytes) -> Call | None:
             return None
         if len(fields) < _TRAIN_FIELDS:
             return None
-        train = Train(fields[0], fields[1], fields[2], fields[3])
-    messages = []
+        delay, channel = divmod(fields[1], CHANNELS_USED)
+        train = Train(fields[0], delay, fields[2], fields[3], channel)
+    stamp, last = int.from_bytes(body[1:4]), body[5]
+    level, percent_in = body[0] & _LEVEL, 2 * (last % _PERCENTS)
+    call = Call(level, _is_unsteady(body), stamp % _STAMPS, body[4], percent_in, train, [], last >= _HANGS_UP)
+    call.meeting = stamp // _STAMPS * 2 + last // _PERCENTS % 2
     while rest:
-        messages.append(rest[1 : 1 + rest[0]])
-        rest = rest[1 + rest[0] :]
-    stamp = int.from_bytes(body[1:4])
-    hangs_up, percent_in = divmod(body[5], _HANGS_UP)
-    level = body[0] & _LEVEL
-    return Call(level, _is_unsteady(body), stamp, body[4], percent_in, train, messages, hangs_up > 0)
+        message, rest = rest[1 : 1 + rest[0]], rest[1 + rest[0] :]
+        if message == _LACKS_TABLES:
+            call.lacks_tables = True
+        elif len(message) == 1 + _STAMP_BYTES and message[:1] == _INVITATION:
+            call.invitation = int.from_bytes(message[1:])
+        elif len(message) == 1 + 2 * _TABLE_BYTES and message[:1] == _TABLES:
+            call.tables = message[1:]
+        else:
+            call.messages.append(message)
+    return call
 
 
 def pack_ack(key: bytes, sender: int, ack: Ack) -> bytes:
@@ -194,6 +247,7 @@ def open_ack(key: bytes, sender: int, frame: bytes) -> Ack | None:
 def pack_beacon(key: bytes, sender: int, beacon: Beacon, next_key: bytes = b"") -> bytes:
     """With a `next_key` it has a second MAC, for neighbours that have changed over without the sender."""
     flags = (_UNSTEADY if beacon.is_unsteady else 0) | (_FLAG if beacon.is_search else 0)
+    flags |= _SOUNDED if beacon.is_sounded else 0
     body = bytes((_BEACON | flags | (_AHEAD if next_key else 0) | int(beacon.lists_all),))
     body += beacon.stamp.to_bytes(_STAMP_BYTES) + bytes((beacon.session, beacon.number))
     body += pack_integers(beacon.links)
@@ -220,11 +274,17 @@ def open_beacon(key: bytes, sender: int, frame: bytes) -> Beacon | None:
         body[5],
         body[0] & 1 != 0,
         links,
+        body[0] & _SOUNDED != 0,
     )
 
 
+def pack_probe(key: bytes, sender: int) -> bytes:
+    """All of a mote's probes are the same. Only their times and channels matter."""
+    return _signed(key, sender, MOTES_MAX, bytes((_BEACON | _SOUNDED,)))
+
+
 def is_authentic(key: bytes, sender: int, receiver: int, frame: bytes) -> bool:
-    """Whether it is any of the three, from that sender and under that key."""
+    """Whether it is any of the four, from that sender and under that key."""
     kind = frame[0] & _KIND if frame else 0
     to = receiver if kind == _CALL else MOTES_MAX
     return kind in (_CALL, _ACK, _BEACON) and bool(_opened(key, sender, to, frame, kind))

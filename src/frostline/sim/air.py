@@ -23,6 +23,7 @@ from frostline.formats.cc2420 import (
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.orders import (
     FOREVER,
+    LAP_SLOTS,
     LATE,
     NOTHING,
     WAKE_TICKS,
@@ -116,7 +117,15 @@ def check_channel(radio: Radio, channel: int) -> None:
 
 
 def check_sampling(radio: Radio, sampling: Sampling) -> None:
-    if sampling.window_s < SAMPLE_S or sampling.period < (WAKE_S + sampling.window_s) * TICKS_PER_S:
+    closest = sampling.period
+    if slots := sampling.slots:
+        if len(slots) != len(sampling.channels) or slots[0] < 0 or slots[-1] >= LAP_SLOTS:
+            raise ImpossibleOrder(f"mote {radio.mote} asked for slots that do not fit a lap of its channels")
+        apart = LAP_SLOTS + slots[0] - slots[-1]
+        for place in range(1, len(slots)):
+            apart = min(apart, slots[place] - slots[place - 1])
+        closest *= apart * len(slots) / LAP_SLOTS
+    if sampling.window_s < SAMPLE_S or closest < (WAKE_S + sampling.window_s) * TICKS_PER_S:
         raise ImpossibleOrder(f"mote {radio.mote} asked for samples that are too short or too close")
     for channel in sampling.channels:
         check_channel(radio, channel)

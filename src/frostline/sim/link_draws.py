@@ -22,6 +22,7 @@ class _Link:
         self.draw = 0.0
         self.renewed_at_s = -math.inf
         self.odds_factors: list[float] = []  # by channel, once one is needed
+        self.redraws = 0  # of the gains, by the time of those factors
 
 
 class LinkDraws:
@@ -32,6 +33,7 @@ class LinkDraws:
         self._best = max((delivery for out in links for _, delivery in out), default=1.0)
         self._burst_s = board.burst_ms / 1_000
         self._channel_db = board.channel_db
+        self._redraw_s = board.redraw_hours * 3_600 or math.inf
         self._seed = seed
         self._random = stream(seed, "link draws").random
         self._links: dict[int, _Link] = {}
@@ -39,7 +41,7 @@ class LinkDraws:
     def passes(self, sender: int, receiver: int, delivery: float, channel: int, at_s: float) -> bool:
         """`delivery` is the link's on the drone's channel, as the faults in force leave it."""
         if channel != DRONE_CHANNEL and self._channel_db and delivery:
-            delivery *= self.delivery(sender, receiver, channel) / self._deliveries[sender][receiver]
+            delivery *= self.delivery(sender, receiver, channel, at_s) / self._deliveries[sender][receiver]
         if not self._burst_s:
             return bool(self._random() < delivery)
         link = self._link(sender, receiver)
@@ -48,11 +50,13 @@ class LinkDraws:
             link.renewed_at_s = at_s - self._burst_s * math.log(1 - self._random())
         return link.draw < delivery
 
-    def delivery(self, sender: int, receiver: int, channel: int) -> float:
+    def delivery(self, sender: int, receiver: int, channel: int, at_s: float = 0.0) -> float:
         """With no fault in force."""
         link = self._link(sender, receiver)
-        if not link.odds_factors:
-            rng = stream(self._seed, "gains", min(sender, receiver), max(sender, receiver))
+        redraws = int(at_s / self._redraw_s)
+        if not link.odds_factors or redraws != link.redraws:
+            link.redraws, name = redraws, f"gains {redraws}" if redraws else "gains"
+            rng = stream(self._seed, name, min(sender, receiver), max(sender, receiver))
             gains_db = [rng.gauss(0, self._channel_db) for _ in range(CHANNELS)]
             gains_db[DRONE_CHANNEL] = 0.0
             link.odds_factors = [math.exp(gain_db / _DB_PER_LOG_ODDS) for gain_db in gains_db]

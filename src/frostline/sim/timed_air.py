@@ -33,6 +33,7 @@ from frostline.mote.link.orders import (
 from frostline.mote.link.timed_orders import (
     ACK_BYTES_MAX,
     ANYONE,
+    HOP_TICKS,
     WAKE_UP_TICKS,
     WOKEN_QUIET_TICKS,
     Action,
@@ -86,6 +87,7 @@ def _are_alike(one: Sampling, other: Sampling) -> bool:
         one.first == other.first
         and one.period == other.period
         and one.channels == other.channels
+        and one.slots == other.slots
         and one.window_s == other.window_s
         and one.purpose == other.purpose
     )
@@ -154,6 +156,8 @@ class TimedAir(BoardAir):
     def _end(self, timed: TimedRadio, was_missed: bool = False, was_busy: bool = False) -> None:
         order = timed.order
         assert order
+        if timed.has_acted and order.action and order.action.hops > 0 and self._hop(timed, order.action):
+            return
         outcome = Outcome(order.original)
         outcome.has_acted = timed.has_acted
         outcome.was_missed = was_missed
@@ -166,6 +170,18 @@ class TimedAir(BoardAir):
         timed.frames_sent = 0
         timed.on_s = 0.0
         self._report(timed.radio, outcome)
+
+    def _hop(self, timed: TimedRadio, action: Action) -> bool:
+        """Move the radio's copy of the action on to its next channel. Return whether that can be in time."""
+        action.at, action.channel, action.hops = action.at + HOP_TICKS, action.channel + 1, action.hops - 1
+        if isinstance(action, Receive):
+            action.give_up, action.until = action.give_up + HOP_TICKS, action.until + HOP_TICKS
+        due_s = self._wake_s(timed, action)
+        if not 0 <= due_s - self._queue.now_s < HOP_TICKS / TICKS_PER_S:
+            return False
+        self._enter(timed, OFF)
+        self._queue.add(due_s, Priority.MOTE, self._end_samples, timed, timed.serial, timed.plan, False)
+        return True
 
     def _drop_order(self, timed: TimedRadio) -> None:
         """What it was sending is cut short."""
@@ -210,7 +226,8 @@ class TimedAir(BoardAir):
         if was_sampling:
             self._enter(timed, OFF)
         timed.radio.crystal.skew_s += jump_s
-        if abs(jump_s) > period_s:
+        is_between_hops = timed.state == OFF and timed.has_acted and isinstance(order.action, Receive)
+        if abs(jump_s) > period_s or is_between_hops:
             self._drop_order(timed)
             self._report(timed.radio, LATE)
         elif was_sampling:

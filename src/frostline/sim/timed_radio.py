@@ -125,7 +125,12 @@ def checked_copy(radio: Radio, order: TimedOrder) -> CopiedOrder:
     if sampling:
         check_sampling(radio, sampling)
         sampling = Sampling(
-            tuple(sampling.channels), sampling.first, sampling.period, sampling.purpose, sampling.window_s
+            tuple(sampling.channels),
+            sampling.first,
+            sampling.period,
+            sampling.purpose,
+            sampling.window_s,
+            tuple(sampling.slots),
         )
     action = _checked_action(radio, order.action) if order.action else None
     return CopiedOrder(order, sampling, _checked_ack(radio, order.ack), action)
@@ -139,9 +144,11 @@ def _checked_ack(radio: Radio, ack: bytes | None) -> bytes | None:
 
 def _checked_action(radio: Radio, a: Action) -> Action:
     check_channel(radio, a.channel)
+    check_channel(radio, a.channel + a.hops)
     if isinstance(a, Receive):
         ack = _checked_ack(radio, a.ack)
-        return Receive(int(a.at), int(a.give_up), int(a.until), a.sender, a.purpose, a.count, ack, a.channel)
+        at, give_up, until = int(a.at), int(a.give_up), int(a.until)
+        return Receive(at, give_up, until, a.sender, a.purpose, a.count, ack, a.channel, int(a.hops))
     if not isinstance(a, Transmit):
         raise ImpossibleOrder(f"mote {radio.mote} ordered an action that the radio does not know")
     _check_transmit(radio, a)
@@ -156,6 +163,7 @@ def _checked_action(radio: Radio, a: Action) -> Action:
         int(a.wake_ups),
         int(a.lead),
         a.channel,
+        int(a.hops),
     )
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from frostline.formats.csl import (
     MESSAGES_BYTES,
+    NOTICES_BYTES,
     Ack,
     Beacon,
     Call,
@@ -17,6 +18,9 @@ from frostline.formats.csl import (
     pack_ack,
     pack_beacon,
     pack_call,
+    pack_probe,
+    pack_tables,
+    unpack_tables,
 )
 from frostline.formats.survey import FRAME_BYTES, MOTES_MAX
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX, NeighbourTable
@@ -33,7 +37,7 @@ def call_with(**fields: object) -> Call:
     return Call(**zeros | {"train": None, "messages": []} | fields)
 
 
-LONGEST_TRAIN = Train(56, ticks(7), ticks(0.25), ticks(7))
+LONGEST_TRAIN = Train(56, ticks(7), ticks(0.25), ticks(7), channel=7)
 CALL = call_with(level=STANDBY, stamp=CYCLE - 1, sequence=255, train=LONGEST_TRAIN, messages=[b"a", b"bc"])
 ACK = Ack(3, True, CYCLE - 1)
 BEACON = Beacon(True, False, CYCLE - 1, session=255, number=33, lists_all=False, links=(MOTES_MAX - 2, 100))
@@ -72,6 +76,24 @@ def test_a_frame_that_is_changed_or_cut_short_or_from_another_does_not_open(fram
     assert is_authentic(KEY, SENDER, RECEIVER, frame)
 
 
+@pytest.mark.parametrize("tables", [(bytes(range(8, 16)), b""), (b"", bytes([1] + [0] * 7))])
+def test_a_call_carries_what_its_ends_tell_each_other_of_channels(tables: tuple[bytes, bytes]) -> None:
+    call = call_with(stamp=CYCLE - 1, train=Train(3, 700, 400, 0, channel=7), messages=[b"a"])
+    call.meeting, call.lacks_tables = 5, True
+    call.invitation, call.tables = CYCLE - 1, pack_tables(*tables)
+    frame = pack_call(KEY, SENDER, RECEIVER, call)
+    assert opened(frame) == [call] and unpack_tables(call.tables) == tables
+    assert (
+        len(frame) - len(pack_call(KEY, SENDER, RECEIVER, call_with(train=call.train))) == 2 + NOTICES_BYTES
+    )
+
+
+def test_a_probe_is_authentic_and_opens_as_no_other_frame() -> None:
+    assert is_authentic(KEY, SENDER, RECEIVER, pack_probe(KEY, SENDER)) and not opened(
+        pack_probe(KEY, SENDER)
+    )
+
+
 def test_a_call_opens_only_at_its_callee() -> None:
     assert not opened(FRAMES["call"], receiver=RECEIVER + 1)
 
@@ -91,4 +113,4 @@ def test_the_longest_of_each_fits_the_radio(rng: random.Random) -> None:
     for mote in range(MOTES_MAX - 1 - NEIGHBOURS_MAX, MOTES_MAX - 1):
         table.meet(mote).note_beacons(90, 90)
     links, _ = table.links_to_tell()
-    assert len(pack_beacon(KEY, SENDER, Beacon(*BEACON.fields()[:-1], links), NEXT_KEY)) <= FRAME_BYTES
+    assert len(pack_beacon(KEY, SENDER, Beacon(*BEACON.fields()[:-2], links), NEXT_KEY)) <= FRAME_BYTES

@@ -19,7 +19,7 @@ from frostline.device.coprocessor.orders import (
 )
 from frostline.device.eui64 import EUI64_BYTES
 
-VERSION = 3
+VERSION = 4
 
 # A radio that has heard the drone is *alert*: it samples often, so that a short train reaches it.
 ALERT_S = 30.0  # after the drone's last wake-up frame. A drone that is silent for longer calls again

@@ -12,7 +12,7 @@ from msgspec.structs import astuple
 from frostline.formats.cc2420 import CHANNELS, ON_S_PER_HOUR
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link import timed_orders as timed
-from frostline.mote.link.orders import FOREVER, LATE, Result, Sampling
+from frostline.mote.link.orders import FOREVER, LAP_SLOTS, LATE, Result, Sampling
 
 FRAMES_MAX = 64  # in one message: the longest reply to the drone
 
@@ -28,6 +28,7 @@ _Ack = Annotated[bytes, Meta(max_length=timed.ACK_BYTES_MAX)]
 _Channel = Annotated[int, Meta(ge=0, lt=CHANNELS)]
 _Count = Annotated[int, Meta(ge=0, lt=1 << 16)]
 _Purpose = Annotated[str, Meta(max_length=32)]
+_Slot = Annotated[int, Meta(ge=0, lt=LAP_SLOTS)]
 _Span = Annotated[float, Meta(ge=0, le=FOREVER)]
 
 
@@ -38,11 +39,12 @@ class Fields(Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
 class SamplingFields(Fields, frozen=True):
     """Of a `Sampling`."""
 
-    channels: Annotated[tuple[_Channel, ...], Meta(min_length=1, max_length=CHANNELS)]
+    channels: Annotated[tuple[_Channel, ...], Meta(min_length=1, max_length=LAP_SLOTS)]
     first: Annotated[float, Meta(ge=-FOREVER, le=FOREVER)]
     period: Annotated[float, Meta(ge=1, le=FOREVER)]
     purpose: _Purpose
     window_s: _Span
+    slots: Annotated[tuple[_Slot, ...], Meta(max_length=LAP_SLOTS)]
 
 
 class TransmitFields(Fields, frozen=True, tag=0):
@@ -57,6 +59,7 @@ class TransmitFields(Fields, frozen=True, tag=0):
     wake_ups: _Count
     lead: _Count
     channel: _Channel
+    hops: _Channel
 
 
 class ReceiveFields(Fields, frozen=True, tag=1):
@@ -70,6 +73,7 @@ class ReceiveFields(Fields, frozen=True, tag=1):
     count: _Count
     ack: _Ack | None
     channel: _Channel
+    hops: _Channel
 
 
 class OrderFields(Fields, frozen=True):
@@ -140,7 +144,8 @@ def unpack_outcome(fields: OutcomeFields, order: timed.TimedOrder) -> timed.Outc
 
 def _is_possible(fields: OutcomeFields, order: timed.TimedOrder) -> bool:
     """A faulty co-processor must not spend its mote's budget for good, or overfill its tables."""
-    heard_max = order.action.count if isinstance(order.action, timed.Receive) else FRAMES_MAX
+    action = order.action
+    heard_max = action.count + action.hops if isinstance(action, timed.Receive) else FRAMES_MAX
     is_within_budget = fields.frames_sent <= FRAMES_MAX and fields.on_s <= ON_S_PER_HOUR
     return is_within_budget and len(fields.heard) <= max(heard_max, 1)
 

@@ -54,7 +54,7 @@ class Discovery:
     def _call_a_few(self, hello: Hello) -> None:
         """The rest will learn of a roster from the next beacon, and of a repair when they retry their own."""
         radio = self._radio
-        sound = filter(radio.neighbours.is_sound, radio.neighbours.worth_calling())
+        sound = filter(radio.neighbours.is_sound_asleep, radio.neighbours.worth_calling())
         awake = [mote for mote in sound if not radio.layer.failures(mote)]
         count = 0 if radio.budget.is_nearly_spent else min(len(awake), _CALLED_MAX)
         for mote in self._rng.sample(awake, count):

@@ -38,6 +38,8 @@ class LinkEstimator:
         self.silent_hours = 0  # that have ended since it was heard
         self.shared = -1  # neighbours that the two have in common, if it has listed its own
         self.best = 0.0  # the most that `prr_min` has surely been, by bursts
+        # The estimates are of the link's best channel. On the drone's, it delivers this share of them.
+        self.asleep_share = 1.0
         self.told = 0.0  # how well it thinks that we hear it
         self.sent = 1.0 + min(missed, _FEW_FRAMES)
         self._heard = 1.0

@@ -159,11 +159,16 @@ class NeighbourTable:
         return self[mote].prr_min >= _USABLE * self.typical_prr
 
     def is_good(self, mote: int) -> bool:
-        return self[mote].prr_min >= _GOOD * self.typical_prr
+        """On the drone's channel too, so that silence says something of the weather."""
+        return self[mote].prr_min * self[mote].asleep_share >= _GOOD * self.typical_prr
 
     def is_sound(self, mote: int) -> bool:
         """Good, or at least such that promise 7 counts on it."""
         return self[mote].prr_min >= min(_GOOD * self.typical_prr, _PROMISED)
+
+    def is_sound_asleep(self, mote: int) -> bool:
+        """Sound on the drone's channel, which is all that a neighbour on standby samples."""
+        return self[mote].prr_min * self[mote].asleep_share >= min(_GOOD * self.typical_prr, _PROMISED)
 
     def usable(self) -> list[int]:
         return list(filter(self.is_usable, self.table))

@@ -27,29 +27,54 @@ def air_ticks(payload_bytes: int) -> int:
 WAKE_TICKS: Final = ticks(WAKE_S)
 TURN_TICKS: Final = ticks(TURN_S)
 SAMPLE_TICKS: Final = ticks(SAMPLE_S)
+LAP_SLOTS: Final = 64  # into which the lap of an uneven `Sampling` is cut
 
 
 class Sampling:
     """Channel samples on a fixed period. The n-th begins at tick ⌊first + n × period⌋, for any integer n.
 
     It is on the n-th of `channels`, which repeat. It listens for `window_s`, unless it senses something.
+
+    With `slots` the samples are uneven, and `period` is their mean. A *lap* is one turn through the channels,
+    and each channel's sample begins at its slot, which is so many 64ths into the lap.
     """
 
     def __init__(
-        self, channels: tuple[int, ...], first: float, period: float, purpose: str, window_s: float = SAMPLE_S
+        self,
+        channels: tuple[int, ...],
+        first: float,
+        period: float,
+        purpose: str,
+        window_s: float = SAMPLE_S,
+        slots: tuple[int, ...] = (),
     ) -> None:
         self.channels = channels
         self.first = first
         self.period = period
         self.purpose = purpose
         self.window_s = window_s
+        self.slots = slots
 
     def number_from(self, tick: int) -> int:
         """The number of the first sample that begins at this tick or later."""
-        return ceil((tick - self.first) / self.period)
+        periods, count = (tick - self.first) / self.period, len(self.slots)
+        if not count:
+            return ceil(periods)
+        laps, slot = divmod(ceil(periods * LAP_SLOTS / count), LAP_SLOTS)
+        place = 0
+        while place < count and self.slots[place] < slot:
+            place += 1
+        return laps * count + place
 
     def tick_of(self, number: int) -> int:
-        return int((self.first + number * self.period) // 1)
+        periods, count = float(number), len(self.slots)
+        if count:
+            periods = (number // count + self.slots[number % count] / LAP_SLOTS) * count
+        return int((self.first + periods * self.period) // 1)
+
+    def channel_at(self, tick: int) -> int:
+        """The channel of the last sample that has begun by this tick."""
+        return self.channels[(self.number_from(tick + 1) - 1) % len(self.channels)]
 
 
 class Order:

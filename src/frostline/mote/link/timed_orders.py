@@ -22,15 +22,21 @@ ACK_BYTES_MAX: Final = 16
 WAKE_UP_BYTES: Final = 4  # the callee, and the time left until the rendezvous in units of WAKE_UP_TICKS
 WAKE_UP_TICKS: Final = 32  # from one wake-up frame to the next, which leaves a gap shorter than a sample
 WOKEN_QUIET_TICKS: Final = 48  # so that one wake-up frame may be lost
+HOP_TICKS: Final = 128  # from an action to its repeat on the next channel
 
 
 class Action:
-    """The radio wakes in time to be ready at the tick `at`. If it cannot, the action is missed."""
+    """The radio wakes in time to be ready at the tick `at`. If it cannot, the action is missed.
 
-    def __init__(self, at: int, purpose: str, channel: int) -> None:
+    It is then repeated `hops` times, each HOP_TICKS later and on the next channel, with the radio off in
+    between. The outcome has all that was heard. The first repeat that cannot begin in time ends the order.
+    """
+
+    def __init__(self, at: int, purpose: str, channel: int, hops: int) -> None:
         self.at = at
         self.purpose = purpose
         self.channel = channel
+        self.hops = hops
 
 
 class Transmit(Action):
@@ -54,8 +60,9 @@ class Transmit(Action):
         wake_ups: int = 0,
         lead: int = 0,
         channel: int = DRONE_CHANNEL,
+        hops: int = 0,
     ) -> None:
-        super().__init__(at, purpose, channel)
+        super().__init__(at, purpose, channel, hops)
         self.to = to
         self.frames = frames
         self.assess = assess
@@ -82,8 +89,9 @@ class Receive(Action):
         count: int = 1,
         ack: bytes | None = None,
         channel: int = DRONE_CHANNEL,
+        hops: int = 0,
     ) -> None:
-        super().__init__(at, purpose, channel)
+        super().__init__(at, purpose, channel, hops)
         self.give_up = give_up
         self.until = until
         self.sender = sender

@@ -78,7 +78,7 @@ class Ways:
     def unlisted(self) -> list[int]:
         """Those that are worth asking for their lists."""
         links = self._radio.neighbours
-        found = [mote for mote in links.table if mote not in self._lists and links.is_sound(mote)]
+        found = [mote for mote in links.table if mote not in self._lists and links.is_sound_asleep(mote)]
         best = self.own_list() if found else {}
         return sorted([mote for mote in found if mote in best and self._is_working(mote)])
 

@@ -8,8 +8,10 @@ Otherwise wake-up frames span the *window* in which the sample may lie, and name
 from math import ceil
 from typing import Final
 
+from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.mote.link.orders import SAMPLE_TICKS
 from frostline.mote.link.timed_orders import WAKE_UP_TICKS
+from frostline.mote.link_layers.csl.channels import phase_of
 from frostline.mote.link_layers.csl.clock_model import ClockModel
 from frostline.mote.link_layers.csl.timing import GAP
 
@@ -21,8 +23,9 @@ PREAMBLE_GUARD: Final = WAKE_UP_TICKS // 2 - 1
 class Aim:
     """The radio first sends at `start`. That is the call, or the first of so many wake-up frames."""
 
-    def __init__(self, start: float, wake_ups: int) -> None:
+    def __init__(self, start: float, wake_ups: int, channel: int = DRONE_CHANNEL) -> None:
         self.start = start
+        self.channel = channel
         self.wake_ups = wake_ups
         # From `start` to the call, in units of WAKE_UP_TICKS
         self.lead = lead = wake_ups + GAP // WAKE_UP_TICKS if wake_ups > 1 else wake_ups
@@ -34,14 +37,22 @@ def wake_ups_for(window: float) -> int:
     return ceil(window / WAKE_UP_TICKS) + (2 if window > WAKE_UP_TICKS else 1)
 
 
-def aim_at(clock: ClockModel, period: int, earliest: float, guard: float, shift: float = 0.0) -> Aim:
+def aim_at(
+    clock: ClockModel,
+    period: int,
+    earliest: float,
+    guard: float,
+    shift: float = 0.0,
+    channel: int = DRONE_CHANNEL,
+) -> Aim:
     """At the first sample that can be reached, give or take `guard`, and `shift` later than foreseen."""
     guard = min(guard, period / 2)
+    shift += phase_of(channel)
     ahead = clock.offset_at(earliest) - shift
     sample = ceil((earliest + guard + ahead) / period) * period - ahead
     sample += ahead + shift - clock.offset_at(sample)
     if guard <= _DIRECT_GUARD:
-        return Aim(sample + _INTO_SAMPLE, 0)
+        return Aim(sample + _INTO_SAMPLE, 0, channel)
     if guard <= PREAMBLE_GUARD:
-        return Aim(sample - WAKE_UP_TICKS // 2, 1)
-    return Aim(sample - guard + _INTO_SAMPLE, wake_ups_for(2 * guard))
+        return Aim(sample - WAKE_UP_TICKS // 2, 1, channel)
+    return Aim(sample - guard + _INTO_SAMPLE, wake_ups_for(2 * guard), channel)

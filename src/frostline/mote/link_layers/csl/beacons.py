@@ -3,7 +3,8 @@
 The first few are *calling* beacons. Each follows wake-up frames for one dense period, so any mote that
 samples densely hears it. The rest are *measuring* beacons, for which those motes listen by appointment. They
 are seconds apart, because frames that are close together are lost together. The last few say how well the
-others were heard.
+others were heard. When all motes boot together, a sounding (sounding.py) takes the place of most measuring
+beacons.
 
 A sweep (search.py) is a series whose first wake-up frames last longer, and a partial one is a last beacon
 alone.
@@ -11,15 +12,22 @@ alone.
 
 from typing import Final
 
-from frostline.coding.primitives import crc32
 from frostline.formats.csl import Beacon, open_beacon, pack_beacon
 from frostline.mote.link.orders import SAMPLE_TICKS, ticks
 from frostline.mote.link.timed_orders import ANYONE, Action, Heard, Outcome, Receive, Transmit
 from frostline.mote.link_layers.csl.agenda import Step
 from frostline.mote.link_layers.csl.aim import Aim, wake_ups_for
 from frostline.mote.link_layers.csl.peers import Peer
+from frostline.mote.link_layers.csl.sounding import Soundings
 from frostline.mote.link_layers.csl.station import Station
-from frostline.mote.link_layers.csl.timing import DENSE, FRAME_TICKS, ROUNDING, STANDBY_PERIOD, period_of
+from frostline.mote.link_layers.csl.timing import (
+    DENSE,
+    FRAME_TICKS,
+    ROUNDING,
+    STANDBY_PERIOD,
+    period_of,
+    place_in_series,
+)
 
 CALLING: Final = 10  # so that a link which delivers half is seldom missed
 BEACONS: Final = CALLING + 24  # enough to tell a good link from a grey one
@@ -27,6 +35,8 @@ _REPORTING: Final = 4
 _CALLING_EVERY: Final = ticks(7)  # so that the wake-up frames of a neighbourhood seldom overlap
 _MEASURING_EVERY: Final = ticks(2.5)
 CALLING_TICKS: Final = CALLING * _CALLING_EVERY
+_BEFORE_SOUNDING: Final = 4  # measuring beacons, which give the sender's rate
+SOUNDING_AFTER: Final = CALLING_TICKS + _BEFORE_SOUNDING * _MEASURING_EVERY  # from the start of its series
 _ANSWER: Final = ticks(2)  # from a search until the answers begin
 _SWEEP_TRIES: Final = 8  # on average, while the channel is busy
 _ERRORS: Final = 3  # standard deviations of a beacon's time for which a mote listens, either way
@@ -36,11 +46,13 @@ _FAINT_AFTER: Final = 8  # so many beacons, is measured no further
 
 
 def time_in_series(sender: int, number: int) -> int:
-    """Each beacon has a place of its own in its interval, so that two series never keep colliding."""
-    draw = crc32(bytes((number,)), sender) * 0x9E37_79B1 >> 16
     if number < CALLING:
-        return number * _CALLING_EVERY + draw % (_CALLING_EVERY * 7 // 8)
-    return CALLING_TICKS + (number - CALLING) * _MEASURING_EVERY + draw % (_MEASURING_EVERY * 7 // 8)
+        return place_in_series(sender, number, _CALLING_EVERY)
+    return CALLING_TICKS - CALLING * _MEASURING_EVERY + place_in_series(sender, number, _MEASURING_EVERY)
+
+
+def _number_after(number: int, is_sounded: bool) -> int:
+    return BEACONS - _REPORTING if is_sounded and number + 1 == CALLING + _BEFORE_SOUNDING else number + 1
 
 
 class SendBeacon(Step):
@@ -59,6 +71,7 @@ class SendBeacon(Step):
         self._began = began
         self._number = number
         self._window = window
+        self._is_sounded = abs(began + SOUNDING_AFTER - station.sounds_at) < 1
         self._report: tuple[tuple[int, ...], bool] = (), False
         if number >= BEACONS - _REPORTING and not wake_ups:
             station.links.refresh()
@@ -79,6 +92,7 @@ class SendBeacon(Step):
             self._number,
             lists_all,
             links,
+            self._is_sounded,
         )
         frame = pack_beacon(station.key, station.mote, beacon, station.next_key)
         return Transmit(at, ANYONE, [frame], "discovery", aim.wake_ups > 0, False, aim.wake_ups, aim.lead)
@@ -107,11 +121,8 @@ class SendBeacon(Step):
             station.sampler.expect(
                 "discovery", DENSE, station.clock.now, station.clock.now + CALLING_TICKS + _ANSWER
             )
-        if self._number + 1 < BEACONS:
-            following = SendBeacon(
-                self._station, self._session, self._is_search, self._began, self._number + 1
-            )
-            self._station.agenda.add(following)
+        if (number := _number_after(self._number, self._is_sounded)) < BEACONS:
+            station.agenda.add(SendBeacon(station, self._session, self._is_search, self._began, number))
 
 
 def take_beacon(station: Station, heard: Heard) -> tuple[Peer, Beacon] | None:
@@ -142,6 +153,7 @@ class MeasureLink(Step):
         heard_at: float,
         heard_number: int,
         tally: tuple[int, int],
+        soundings: Soundings | None = None,
     ) -> None:
         wait = time_in_series(peer.mote, number) - time_in_series(peer.mote, heard_number)
         clock = peer.clock
@@ -153,6 +165,7 @@ class MeasureLink(Step):
         self._number = number
         self._last = heard_at, heard_number
         self._tally = tally  # of beacons heard, and listened for
+        self._soundings = soundings  # if a sounding follows the series
 
     def action(self) -> Action:
         clock = self._station.clock
@@ -167,15 +180,20 @@ class MeasureLink(Step):
         if is_heard:
             self._last = station.clock.during(outcome.heard[0].tick), self._number
         self._tally = heard, listened = self._tally[0] + int(is_heard), self._tally[1] + 1
-        if link := station.links.table.get(self.peer.mote):
+        if (link := station.links.table.get(self.peer.mote)) and not self.peer.channels.best:
             link.note_beacons(int(is_heard), 1)
         if listened < _FAINT_AFTER or heard >= _FAINT * listened:
             self.miss()
 
     def miss(self) -> None:
-        if self._number + 1 < BEACONS and self._station.peers.table.get(self.peer.mote) is self.peer:
-            heard_at, heard_number = self._last
-            station = self._station
+        station, peer, soundings = self._station, self.peer, self._soundings
+        heard_at, heard_number = self._last
+        if station.peers.table.get(peer.mote) is not peer:
+            return
+        if (number := _number_after(self._number, soundings is not None)) < BEACONS:
             station.agenda.add(
-                MeasureLink(station, self.peer, self._number + 1, heard_at, heard_number, self._tally)
+                MeasureLink(station, peer, number, heard_at, heard_number, self._tally, soundings)
             )
+        if soundings and number > self._number + 1:
+            began = heard_at + peer.clock.offset_at(heard_at) - time_in_series(peer.mote, heard_number)
+            soundings.follow(peer, began + SOUNDING_AFTER)

@@ -11,6 +11,7 @@ from frostline.mote.link.timed_orders import Action, Heard, Outcome, Receive
 from frostline.mote.link_layers.csl.agenda import Step
 from frostline.mote.link_layers.csl.outbox import TRAIN_FRAMES, Outbox
 from frostline.mote.link_layers.csl.peers import Peer
+from frostline.mote.link_layers.csl.sounding import Soundings
 from frostline.mote.link_layers.csl.station import Station
 from frostline.mote.link_layers.csl.timing import (
     CALL_TICKS,
@@ -41,22 +42,24 @@ class Callee:
         outbox: Outbox,
         deliver: Callable[[int, list[bytes], list[bytes]], None],
         layer: LinkLayer,
+        soundings: Soundings,
     ) -> None:
+        self.soundings = soundings
         self.station = station
         self.outbox = outbox
         self.layer = layer
         self._deliver = deliver
 
-    def await_call(self, sender: int, at: float) -> None:
+    def await_call(self, sender: int, at: float, channel: int) -> None:
         """A wake-up frame has named that time."""
-        self.station.agenda.add(HearCall(self, sender, at, self.station.clock.now, None))
+        self.station.agenda.add(HearCall(self, sender, at, self.station.clock.now, None, channel))
 
-    def await_reply(self, sender: int, times: list[float], agreed_at: float) -> None:
+    def await_reply(self, sender: int, times: list[float], agreed_at: float, channel: int) -> None:
         """The later times are kept only if nothing has come by then."""
         if times:
-            self.station.agenda.add(HearCall(self, sender, times[0], agreed_at, times[1:]))
+            self.station.agenda.add(HearCall(self, sender, times[0], agreed_at, times[1:], channel))
 
-    def take_call(self, heard: Heard, asked_at: float = -inf) -> bool:
+    def take_call(self, heard: Heard, channel: int, asked_at: float = -inf) -> bool:
         """Return whether it is one. A reply shows that the call of `asked_at` has arrived."""
         station = self.station
         call = open_call(station.key, heard.sender, station.mote, heard.frame)
@@ -69,9 +72,12 @@ class Callee:
             return False
         peer.level = call.level
         station.take_report(peer.mote, call.percent_in)
+        self.soundings.take_call(call, peer, time)
+        station.agree_on(peer, call.meeting, time)
         if asked_at >= peer.called_at and (queue := self.outbox.queues.get(peer.mote)) and queue.sent:
             queue.note_acknowledged()
         train = call.train
+        peer.reply_times, peer.reply_channel = [], train.channel if train else channel
         if train is None:
             self.deliver(peer, call, [], time + CALL_TICKS)
         elif train.delay + train.reply_wait < STANDBY_PERIOD and train.ticks < _TRAIN_MAX:
@@ -98,7 +104,13 @@ class HearCall(Step):
     """Listen for a call at a rendezvous, or at a reply time after which come the `later` ones."""
 
     def __init__(
-        self, callee: Callee, sender: int, at: float, agreed_at: float, later: list[float] | None
+        self,
+        callee: Callee,
+        sender: int,
+        at: float,
+        agreed_at: float,
+        later: list[float] | None,
+        channel: int,
     ) -> None:
         guard = guard_after(at - agreed_at)
         super().__init__(at - guard, at + guard + CALL_TICKS)
@@ -108,6 +120,7 @@ class HearCall(Step):
         self._at = at
         self._guard = guard
         self._later = later
+        self._channel = channel
 
     def action(self) -> Action:
         station = self._callee.station
@@ -119,15 +132,15 @@ class HearCall(Step):
             ack = station.ack_for(self._sender, round(self._at) % CYCLE) if is_named else station.last_ack
         give_up = max(at + self._guard + 1, start + SAMPLE_TICKS)
         purpose = "woken" if self._later is None else "replies"
-        return Receive(start, give_up, give_up + FRAME_TICKS, self._sender, purpose, ack=ack)
+        return Receive(start, give_up, give_up + FRAME_TICKS, self._sender, purpose, 1, ack, self._channel)
 
     def finish(self, outcome: Outcome) -> None:
         asked_at = -inf if self._later is None else self._agreed_at
-        if not (outcome.heard and self._callee.take_call(outcome.heard[0], asked_at)):
+        if not (outcome.heard and self._callee.take_call(outcome.heard[0], self._channel, asked_at)):
             self.miss()
 
     def miss(self) -> None:
-        self._callee.await_reply(self._sender, self._later or [], self._agreed_at)
+        self._callee.await_reply(self._sender, self._later or [], self._agreed_at, self._channel)
 
 
 class HearTrain(Step):
@@ -144,6 +157,7 @@ class HearTrain(Step):
         is_shared = train.delay > CALL_TICKS + GAP + 2 * train.reply_wait
         self._patience = train.ticks + 2 * guard if is_shared else _FRAMES_UNHEARD_MAX * FRAME_TICKS
         self._ticks = train.ticks
+        self._channel = train.channel
         self._ends = called_at + train.delay + train.ticks + train.reply_wait
 
     def action(self) -> Action:
@@ -152,11 +166,12 @@ class HearTrain(Step):
         clock = self._callee.station.clock
         start, until = clock.tick(self.start), clock.tick(self.end)
         give_up = min(start + self._patience, until)
-        return Receive(start, give_up, until, self.peer.mote, "trains", self._frames)
+        return Receive(start, give_up, until, self.peer.mote, "trains", self._frames, None, self._channel)
 
     def finish(self, outcome: Outcome) -> None:
         links = self._callee.station.links
-        if outcome.heard and (link := links.table.get(self.peer.mote)):
+        is_on_best = self._channel == self.peer.channels.best or not self.peer.channels.has_choice
+        if outcome.heard and is_on_best and (link := links.table.get(self.peer.mote)):
             if link.has_fallen:
                 links.watch_for_recovery(
                     link, round(_TRAIN_WEIGHT * len(outcome.heard)), round(_TRAIN_WEIGHT * self._frames)

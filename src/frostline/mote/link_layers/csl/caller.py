@@ -9,12 +9,14 @@ from collections.abc import Sequence
 from math import inf
 from typing import Final
 
-from frostline.formats.csl import Call, open_ack, pack_call
+from frostline.formats.cc2420 import DRONE_CHANNEL
+from frostline.formats.csl import MESSAGES_BYTES, Call, open_ack, pack_call
 from frostline.mote.link.orders import ticks
 from frostline.mote.link.timed_orders import WAKE_UP_TICKS, Action, Outcome, Transmit
 from frostline.mote.link_layers.csl.agenda import NOTICE, Step
 from frostline.mote.link_layers.csl.aim import PREAMBLE_GUARD, Aim, aim_at, wake_ups_for
 from frostline.mote.link_layers.csl.callee import Callee
+from frostline.mote.link_layers.csl.channels import AWAKE, LAP, best_for_all, channels_at, next_sample
 from frostline.mote.link_layers.csl.jumps import UNSTEADY_LEVEL
 from frostline.mote.link_layers.csl.keep_alive import GUARD_FREE, KeepAlive
 from frostline.mote.link_layers.csl.outbox import TRAIN_FRAMES, Outbox, Queue
@@ -22,6 +24,7 @@ from frostline.mote.link_layers.csl.peers import Peer
 from frostline.mote.link_layers.csl.station import Station
 from frostline.mote.link_layers.csl.timing import (
     CALL_TICKS,
+    DENSE,
     FOLLOW_UP,
     FOLLOW_UP_SAMPLES,
     GAP,
@@ -43,6 +46,8 @@ _UNSTEADY_FAILURES: Final = 3  # in a row, until which a keep-alive also tries w
 _FRESH_TIMED_TRIES: Final = 4  # where clocks keep jumping, but the neighbour has just been heard
 _BUSY_TRIES: Final = 4  # that find the channel busy count as one, or jamming would hold frames for ever
 _FOLLOWED_FAILURES: Final = 2  # in a row, after which a collision is an unlikely reason for silence
+_FOLLOWED_DELIVERY: Final = 0.5  # and likewise over a link that delivers less
+_FUTILE_SHARE: Final = 0.45  # of what the link delivers on its best channel
 _UNTIMED_SPREAD: Final = 8  # periods, so that calls which need no aim seldom overlap
 _GUARD_ERRORS: Final = 2.0  # standard deviations of a sample's time that a first try spans, either way
 _PREAMBLE_STRETCH: Final = 1.4  # a first try spans less by so much, if that spares it the wake-up frames
@@ -61,6 +66,7 @@ _WIDE_BACK_OFF: Final = 1_000
 _WIDE_BACK_OFF_MAX: Final = ticks(120)
 _NOTICE_PERIODS: Final = 6  # of sampling, for each neighbour to be told of a shared train
 _NOTICE_MAX: Final = ticks(3)
+_LEVEL_KEPT: Final = ticks(20)
 _TO_TRAIN: Final = CALL_TICKS + GAP  # from its call
 _FOLLOW_UP_PERIOD: Final = period_of(FOLLOW_UP)
 
@@ -80,9 +86,10 @@ class Caller:
         known = station.peers.table
         motes = [mote for mote in motes if mote in known]
         period = period_of(max([station.sampler.level_of(known[mote]) for mote in motes] + [0]))
+        channel = best_for_all([known[mote].channels for mote in motes])
         free: float | None = station.clock.now + min(_NOTICE_PERIODS * period + 4 * GAP, _NOTICE_MAX)
         while free is not None:
-            shared = SendTrain(station, motes, cars[:TRAIN_FRAMES], free + 1)
+            shared = SendTrain(station, motes, cars[:TRAIN_FRAMES], free + 1, channel)
             free = station.agenda.clash(shared.start, shared.end)
         self.shared = shared
         station.agenda.add(shared)
@@ -111,7 +118,7 @@ class Caller:
                 replies = peer.reply_times
                 while replies and replies[0] < earliest:
                     replies.pop(0)
-                aim = Aim(replies[0], 0) if replies else queue.aim
+                aim = Aim(replies[0], 0, peer.reply_channel) if replies else queue.aim
                 if aim is None or aim.start < earliest:
                     aim = queue.aim = self._aim(peer, queue, max(station.clock.now + GAP, queue.not_before))
                 # What waits for one who shares a train goes with the call that tells it so, or after it.
@@ -142,7 +149,7 @@ class Caller:
         station = self.station
         tries, is_last = 0, False
         if queue.tries or peer.failures:
-            tries = queue.tries // self._repeats(peer)
+            tries = queue.tries // self._repeats(peer, queue.missed_on)
             is_last = queue.tries + 1 >= self._tries_for(peer)
             if self._may_be_unsteady(peer, queue, tries, is_last):
                 period = period_of(UNSTEADY_LEVEL)
@@ -150,9 +157,11 @@ class Caller:
                 return Aim(earliest + _UNTIMED_SPREAD * period * station.rng.random(), wake_ups_for(period))
         first = queue.parcels[0] if queue.parcels else None
         level = level_for(first.period_s) if first and first.period_s else station.sampler.level_of(peer)
-        if (queue.is_keep_alive and not first) or (is_last and not (first and first.tries)):
+        if queue.is_keep_alive and not first:
+            level = AWAKE if earliest + LAP < peer.awake_until else STANDBY
+        elif is_last and not (first and first.tries):
             level = STANDBY
-        elif tries:
+        elif tries and not (first and first.period_s and self._is_futile(peer, DRONE_CHANNEL)):
             is_told = first is not None and first.period_s > 0
             is_known = (is_told or station.sampler.knows_level(peer)) and not peer.failures
             level = min(level + (tries // 2 if is_known else 2 * tries), STANDBY)
@@ -160,6 +169,7 @@ class Caller:
         if queue.slow_try_at > -inf:
             left = int((queue.slow_try_at - earliest) // _FOLLOW_UP_PERIOD) + FOLLOW_UP_SAMPLES
         queue.is_slow = left <= 0 and level >= SLOW
+        channel = DRONE_CHANNEL
         if left > 0:
             period = _FOLLOW_UP_PERIOD
             earliest += period * station.rng.randrange(left)
@@ -168,6 +178,8 @@ class Caller:
             if queue.has_missed or peer.failures:  # or two callers would meet at every sample
                 samples = min(_BACK_OFF // period, _BACK_OFF_SAMPLES)
                 earliest += period * station.rng.randrange(max(samples, 2))
+            if level < STANDBY and not (peer.is_unsteady or station.jumps.is_unsteady):
+                channel, period = self._choose_channel(peer, queue, level, earliest)
         error = peer.clock.error_at(earliest + period)
         guard, shift = error * _GUARD_ERRORS, 0.0
         if tries or peer.failures:
@@ -186,7 +198,26 @@ class Caller:
             if left <= 0 and guard > _WIDE_GUARD:
                 earliest += min(_WIDE_BACK_OFF * guard, _WIDE_BACK_OFF_MAX) * station.rng.random()
                 period, queue.is_slow = STANDBY_PERIOD if is_steady else period, False
-        return aim_at(peer.clock, period, earliest, guard, shift)
+                channel = DRONE_CHANNEL
+        return aim_at(peer.clock, period, earliest, guard, shift, channel)
+
+    def _choose_channel(self, peer: Peer, queue: Queue, level: int, earliest: float) -> tuple[int, int]:
+        """The channel of the sample to call at, and the period of the neighbour's samples there."""
+        shared, latest = self.shared, inf
+        if shared and peer.mote in shared.untold:  # which leaves time for a second try
+            latest = (shared.start - earliest) / 2
+        # After a miss, a neighbour that has not been heard for a while may have slowed its samples.
+        is_guess = bool(queue.parcels) and not queue.parcels[0].period_s
+        is_doubted = is_guess and queue.tries > 0 and earliest > peer.heard_at + _LEVEL_KEPT
+        sampled = channels_at(STANDBY if is_doubted and peer.channels.has_choice else level)
+        if earliest + LAP < peer.meets_until and level > DENSE:
+            sampled |= 1 << peer.meeting
+        its_time = earliest + peer.clock.offset_at(earliest) + GAP / 2
+        return next_sample(peer.channels.delays, level, sampled, its_time, latest)
+
+    def _is_futile(self, peer: Peer, channel: int) -> bool:
+        """Whether the link is so much worse there that a call at a guess is not worth repeating."""
+        return peer.channels.share_on(channel) < _FUTILE_SHARE
 
     def _may_be_unsteady(self, peer: Peer, queue: Queue, tries: int, is_last: bool) -> bool:
         jumps = self.station.jumps
@@ -197,24 +228,26 @@ class Caller:
         return peer.failures > 0 or tries >= (_FRESH_TIMED_TRIES if jumps.is_fresh(peer.heard_at) else 1)
 
     def _tries_for(self, peer: Peer) -> int:
+        """They suffice on the drone's channel, in case what it knows of the others is stale."""
         is_spent = not self.station.budget.bulk_left()  # its last frames are for answers
-        return BRIEF_TRIES if peer.failures or is_spent else _TRIES * self._repeats(peer)
+        return BRIEF_TRIES if peer.failures or is_spent else _TRIES * self._repeats(peer, DRONE_CHANNEL)
 
-    def _repeats(self, peer: Peer) -> int:
+    def _repeats(self, peer: Peer, channel: int) -> int:
         """On a poor link silence is mostly loss, so a try is repeated before it says anything of the aim."""
         if peer.failures:
             return 1
-        repeats = round(_GOOD_ROUND_TRIP / self.station.links[peer.mote].prr_round_trip)
+        share = peer.channels.share_on(channel)
+        repeats = round(_GOOD_ROUND_TRIP / (self.station.links[peer.mote].prr_round_trip * share * share))
         return min(max(repeats, 1), _REPEATS_MAX)
 
     # What came of a call
 
     def on_unanswered(self, peer: Peer, queue: Queue, aim: Aim, was_sent: bool) -> None:
-        follows_up = (
-            aim is queue.aim and queue.is_slow and (peer.failures < _FOLLOWED_FAILURES or not was_sent)
-        )
+        delivery = self.station.links[peer.mote].prr_out * peer.channels.share_on(aim.channel)
+        may_have_collided = peer.failures < _FOLLOWED_FAILURES and delivery >= _FOLLOWED_DELIVERY
+        follows_up = aim is queue.aim and queue.is_slow and (may_have_collided or not was_sent)
         queue.aim = None
-        queue.has_missed = True
+        queue.has_missed, queue.missed_on = True, aim.channel
         if was_sent:
             self._keep_alive.note_unanswered(peer, aim.wake_ups * WAKE_UP_TICKS)
             queue.slow_try_at = -inf
@@ -224,9 +257,14 @@ class Caller:
         if was_sent or not self.station.rng.randrange(_BUSY_TRIES):
             queue.tries += 1
         first = queue.parcels[0] if queue.parcels else None
-        if first and 0 < first.tries <= queue.tries // self._repeats(peer):
+        is_futile = was_sent and self._is_futile(peer, aim.channel)
+        is_spent = first and 0 < first.tries <= queue.tries // self._repeats(peer, aim.channel)
+        if first and (is_spent or (is_futile and first.period_s)):
             queue.withdraw(first)
             first.end(False)
+            return
+        if not first and queue.tries_max:
+            queue.is_keep_alive = queue.tries < queue.tries_max
             return
         if queue.tries < self._tries_for(peer):
             return
@@ -251,13 +289,15 @@ class SendCall(Step):
         self._wants_reply = False
         self._reply_after = CALL_TICKS
         self._action: Transmit | None = None
+        self._call: Call | None = None
         self._packed_with = b"", 0  # the mote's acknowledgement and clock, of which a call says as much
         if caller.shared and peer.mote in caller.shared.motes:
             self._train = caller.shared
         elif parcels and parcels[0].cars:
             cars = with_repeats(station, peer.mote, parcels[0].cars)[: station.budget.bulk_left()]
             if cars:
-                self._train = train = SendTrain(station, [peer.mote], cars, aim.call_at + _TO_TRAIN)
+                channel = peer.channels.best if peer.channels.has_choice else aim.channel
+                self._train = train = SendTrain(station, [peer.mote], cars, aim.call_at + _TO_TRAIN, channel)
                 self.done_at, self.frames = train.end, 1 + train.frames
 
     def action(self) -> Action:
@@ -266,16 +306,18 @@ class SendCall(Step):
         if self._action and packed_with == self._packed_with:
             return self._action
         mote, aim = self._peer.mote, self.aim
-        messages = []
+        messages, room, goes_on = [], MESSAGES_BYTES, False
         for parcel in self._parcels:
             self._wants_reply |= parcel.wants_reply
+            goes_on |= not parcel.period_s  # it is no mere guess, as a flood's is
+            room -= len(parcel.frame) + 1
             if parcel.frame:
                 messages.append(parcel.frame)
         train = self._train.announcement(mote, aim.call_at) if self._train else None
         if train:
             self._reply_after = train.delay + train.ticks + train.reply_wait
         at = station.clock.tick(aim.call_at)
-        call = Call(
+        self._call = call = Call(
             station.sampler.level,
             station.jumps.is_unsteady,
             station.clock.stamp(at),
@@ -285,9 +327,11 @@ class SendCall(Step):
             messages,
             not self._wants_reply,
         )
+        call.meeting = self._peer.channels.meeting if goes_on else 0
+        self._caller.callee.soundings.add_to(call, self._peer, room)
         frame = pack_call(station.key, station.mote, mote, call)
         purpose = "calling" if messages or train else "keep-alive"
-        self._action = Transmit(at, mote, [frame], purpose, True, True, aim.wake_ups, aim.lead)
+        self._action = Transmit(at, mote, [frame], purpose, True, True, aim.wake_ups, aim.lead, aim.channel)
         self._packed_with = packed_with
         return self._action
 
@@ -301,23 +345,31 @@ class SendCall(Step):
         peer.sequence_out = self._sequence
         queue.note_sent(self._parcels)
         ends = called_at + self._reply_after
+        call = self._call
+        assert call
+        channel = call.train.channel if call.train else aim.channel  # of any reply
         ack = open_ack(station.key, mote, outcome.heard[0].frame) if outcome.heard else None
         if ack is None:
             if self._wants_reply and not train:  # it may have arrived
-                caller.callee.await_reply(mote, [ends + REPLY_WAITS[0]], called_at)
+                caller.callee.await_reply(mote, [ends + REPLY_WAITS[0]], called_at, channel)
             caller.on_unanswered(peer, queue, aim, was_sent=True)
             return
         stamp = ack.stamp if aim.wake_ups > 1 else None
         if stamp is not None and station.meet(mote, called_at, stamp, ack.is_unsteady):
             station.take_report(mote, ack.percent_in)
         peer.heard_at, peer.failures, peer.level, peer.reply_times = called_at, 0, ack.level, []
+        station.agree_on(peer, call.meeting, called_at)
+        peer.is_uninvited &= call.invitation is None
+        peer.channels.owes_tables &= not call.tables
         queue.note_acknowledged(ack.note)
         if train and mote in train.untold:
             train.untold.remove(mote)
             if train is not caller.shared:
                 station.agenda.add(train)
         if self._wants_reply:
-            caller.callee.await_reply(mote, [ends + REPLY_WAITS[0], ends + REPLY_WAITS[1]], called_at)
+            caller.callee.await_reply(
+                mote, [ends + REPLY_WAITS[0], ends + REPLY_WAITS[1]], called_at, channel
+            )
 
     def miss(self) -> None:
         self._peer.reply_times = [at for at in self._peer.reply_times if at > self.start]

@@ -15,6 +15,7 @@ from frostline.mote.link_layers.csl.beacons import (
     BEACONS,
     CALLING,
     CALLING_TICKS,
+    SOUNDING_AFTER,
     MeasureLink,
     SendBeacon,
     take_beacon,
@@ -23,6 +24,7 @@ from frostline.mote.link_layers.csl.beacons import (
 from frostline.mote.link_layers.csl.keep_alive import KeepAlive
 from frostline.mote.link_layers.csl.on_time import OnTime
 from frostline.mote.link_layers.csl.search import Search
+from frostline.mote.link_layers.csl.sounding import Soundings
 from frostline.mote.link_layers.csl.station import Station
 from frostline.mote.link_layers.csl.timing import (
     DENSE,
@@ -38,13 +40,17 @@ _SWEEP_WITHIN: Final = ticks(30)  # at random, for each mote in range, so that s
 _ANSWERED_WITHIN: Final = ticks(3 * 60)  # of a sweep, when the series that answer it are over too
 _SWEEP_BEACONS: Final = 3  # for which a mote listens once the sweep has woken it
 _CALL_BACK: Final = ticks(20)  # at random, so that those who heard one beacon seldom call together
+_CALL_BACK_TRIES: Final = 3
 _MEASURED_FRAMES: Final = 16  # a link with more evidence is not measured again
 
 
 class Discovery:
     """Sends series of beacons, and follows those of others."""
 
-    def __init__(self, station: Station, keep_alive: KeepAlive, on_time: OnTime) -> None:
+    def __init__(
+        self, station: Station, keep_alive: KeepAlive, on_time: OnTime, soundings: Soundings
+    ) -> None:
+        self._soundings = soundings
         self.search = Search(station.peers)
         self._station = station
         self._keep_alive = keep_alive
@@ -61,7 +67,9 @@ class Discovery:
             self.search.boot_with_all(self._station.clock.now)
         else:
             self.search.boot_alone(self._station.clock.now)
-        self._send_series(is_search=True)
+        began = self._send_series(is_search=True)
+        if is_with_all:
+            self._soundings.begin(began + SOUNDING_AFTER)
         now = self._station.clock.now
         self._station.sampler.expect("discovery", DENSE, now, now + CALLING_TICKS)
 
@@ -74,6 +82,7 @@ class Discovery:
             return
         if not self.search.wants_sweep(now):
             self._sweep_at = inf
+            self._soundings.poll()
             if (window := self.search.take_partial(now)) and not station.budget.is_half_spent:
                 self._sweep_partly(window)
             return
@@ -97,13 +106,15 @@ class Discovery:
         began = at - time_in_series(station.mote, last)
         station.agenda.add(SendBeacon(station, self._session, False, began, last, window))
 
-    def _send_series(self, is_search: bool, window: int = 0) -> None:
+    def _send_series(self, is_search: bool, window: int = 0) -> float:
+        """Return the time from which `time_in_series` counts."""
         station = self._station
         now = station.clock.now
         began = now + window + 8 * GAP
         if window:
             began -= time_in_series(station.mote, 0)
         station.agenda.add(SendBeacon(station, self._session, is_search, began, 0, window))
+        return began
 
     def await_beacon(self, sender: int, at: float) -> None:
         """A wake-up frame for anyone has named that time."""
@@ -137,11 +148,15 @@ class Discovery:
             if not is_news and beacon.number < CALLING:  # two stamps give its rate
                 peer.followed_until = time + CALLING_TICKS - time_in_series(peer.mote, beacon.number)
             number = max(beacon.number + 1, CALLING)
-            station.agenda.add(MeasureLink(station, peer, number, time, beacon.number, (0, 0)))
+            soundings = self._soundings if beacon.is_sounded else None
+            station.agenda.add(MeasureLink(station, peer, number, time, beacon.number, (0, 0), soundings))
         if is_news and beacon.is_search and not self._is_sending():
             self._send_series(is_search=False)
         elif is_news and beacon.number == BEACONS - 1:
             self._keep_alive.call_back(peer, _CALL_BACK * station.rng.random())
+        elif beacon.is_search and not beacon.number and not self._is_sending():
+            # This mote knows the searcher's clock, but the searcher may have lost this mote's.
+            self._keep_alive.call_back(peer, _CALL_BACK * station.rng.random(), _CALL_BACK_TRIES)
 
 
 class HearBeacon(Step):

@@ -12,6 +12,9 @@ _BEFORE: Final = 2 * GAP  # a step, in which the radio takes no samples
 # The radio has a new order within so long even if the processor erases flash, and any listening so shortly
 # before a sample will do in its place.
 _SLACK: Final = ticks(0.35)
+_OVERDUE: Final = ticks(
+    0.1
+)  # after which an extra sample goes before any call, which may be on another channel
 
 
 def cover_for_drone(station: Station, busy_since: float) -> None:
@@ -21,20 +24,25 @@ def cover_for_drone(station: Station, busy_since: float) -> None:
     if sample < busy_since - _BEFORE or station.listened_at >= sample - _SLACK:
         return
     if not any(isinstance(step, ExtraSample) for step in station.agenda.steps):
-        station.agenda.add(ExtraSample(station))
+        station.agenda.add(ExtraSample(station, sample))
 
 
 class ExtraSample(Step):
     """It listens for nobody, since the drone's call needs only to be sensed."""
 
-    def __init__(self, station: Station) -> None:
+    def __init__(self, station: Station, due_at: float) -> None:
         at = station.clock.now + 2 * GAP
-        super().__init__(at, at + SAMPLE_TICKS, is_firm=False)
+        if is_overdue := at > due_at + _OVERDUE:
+            at -= GAP
+            while (free := station.agenda.clash(at, at + SAMPLE_TICKS)) is not None:
+                at = free + 1
+        super().__init__(at, at + SAMPLE_TICKS, is_firm=is_overdue)
         self._station = station
+        self._due_at = due_at
 
     def action(self) -> Action:
         at = self._station.clock.tick(self.start)
         return Receive(at, at + SAMPLE_TICKS, at + SAMPLE_TICKS, self._station.mote, "standby")
 
     def miss(self) -> None:
-        self._station.agenda.add(ExtraSample(self._station))
+        self._station.agenda.add(ExtraSample(self._station, self._due_at))

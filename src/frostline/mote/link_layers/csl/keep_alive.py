@@ -79,11 +79,11 @@ class KeepAlive:
         peer.keep_alive_at = station.clock.now + wait * (1 - _JITTER * station.rng.random())
         self.due_at = min(self.due_at, peer.keep_alive_at)
 
-    def call_back(self, peer: Peer, wait: float) -> None:
-        """However poor the link seems, since it may only be unmeasured."""
+    def call_back(self, peer: Peer, wait: float, tries: int = 0) -> None:
+        """However poor the link seems, since it may only be unmeasured. `tries` are as a `Parcel`'s."""
         queue = self._outbox.queue_for(peer.mote)
-        if not queue.parcels:
-            queue.is_keep_alive = True
+        if not (queue.parcels or (tries and queue.is_keep_alive)):
+            queue.is_keep_alive, queue.tries_max = True, tries
             queue.not_before = self._station.clock.now + wait
 
     def _is_worth_a_call(self, peer: Peer) -> bool:
@@ -106,5 +106,6 @@ class KeepAlive:
                 is_wanted = not peer.failures or self._is_worth_a_call(peer)
                 is_urgent = peer.failures > 0 and now <= self._in_reach_until and station.budget.bulk_left()
                 if is_wanted and (is_urgent or not station.budget.is_nearly_spent):
-                    self._outbox.queue_for(mote).is_keep_alive = True
+                    queue = self._outbox.queue_for(mote)
+                    queue.is_keep_alive, queue.tries_max = True, 0
             self.due_at = min(self.due_at, peer.keep_alive_at)

@@ -3,6 +3,7 @@
 timing.py       the times on which motes agree
 link_clock.py   this mote's clock;  clock_model.py  a neighbour's;  peers.py  all that is known of a neighbour
 sampler.py      how often to sample
+channels.py     when each channel is sampled, and which suit a link;  sounding.py  measuring them
 agenda.py       the steps that have been agreed with neighbours
 outbox.py       what waits;  aim.py  where a call is put;  caller.py, trains.py, callee.py  an exchange
 keep_alive.py   calls to idle and to silent neighbours
@@ -16,7 +17,7 @@ from collections.abc import Callable, Sequence
 from math import inf
 from typing import ClassVar, Final
 
-from frostline.formats.cc2420 import BYTE_S, TICKS_PER_S
+from frostline.formats.cc2420 import BYTE_S, DRONE_CHANNEL, TICKS_PER_S
 from frostline.formats.csl import is_authentic, read_call
 from frostline.formats.frames import Copy, Hello
 from frostline.formats.hops import is_car
@@ -37,6 +38,7 @@ from frostline.mote.link_layers.csl.jumps import UNSTEADY_FOR
 from frostline.mote.link_layers.csl.keep_alive import KeepAlive
 from frostline.mote.link_layers.csl.on_time import OnTime, frames_for
 from frostline.mote.link_layers.csl.outbox import Outbox
+from frostline.mote.link_layers.csl.sounding import Soundings
 from frostline.mote.link_layers.csl.station import Station
 from frostline.mote.link_layers.csl.timing import (
     FRAME_TICKS,
@@ -78,15 +80,17 @@ class Csl(LinkLayer):
         self._is_first_boot = context.is_first_boot
         self._on_time = OnTime(context.budget)
         self._keep_alive = KeepAlive(station, self.waiting)
-        self._callee = Callee(station, self.waiting, self._take_exchange, self)
+        self.soundings = Soundings(station, self._keep_alive, context.config.deployed)
+        self._callee = Callee(station, self.waiting, self._take_exchange, self, self.soundings)
         self._caller = Caller(station, self._keep_alive, self.waiting, self._callee)
-        self.discovery = Discovery(station, self._keep_alive, self._on_time)
+        self.discovery = Discovery(station, self._keep_alive, self._on_time, self.soundings)
         station.peers.on_doubt = self._doubt_clock
         self._steps: dict[Action, Step] = dict_in_order()  # of the orders that the radio may have
         self._frames_ordered = 0  # at most, by any of those
         self._committed_at = inf  # when the radio begins the action of the last order
         self._busy_since = inf  # the start of a step that has just ended
         self._has_news = True
+        self._has_listened = False  # in the order that has just ended, so a neighbour may be waiting
         self._hint: tuple[int, ...] = ()
         self._hint_until = -inf
         self._hint_celsius: int | None = None
@@ -122,6 +126,7 @@ class Csl(LinkLayer):
 
     def start(self, deliver: Callable[[int, bytes], None]) -> None:
         self._deliver = deliver
+        self.soundings.boot()
         if self._hint:
             self.note_connected(lacks_motes=True)
             self._note_absence(-inf)
@@ -239,7 +244,15 @@ class Csl(LinkLayer):
             station.clock.note_temperature(outcome.celsius)
         action, heard = outcome.order.action, outcome.heard
         step = self._steps.get(action) if action else None
-        if heard:
+        sampling, channel = outcome.order.sampling, DRONE_CHANNEL
+        if outcome.has_acted and action:
+            channel = action.channel
+        elif heard and sampling:
+            channel = sampling.channel_at(heard[0].tick)
+        self._has_listened = bool(heard) or (
+            outcome.has_acted and (not isinstance(action, Transmit) or action.wants_ack or outcome.was_busy)
+        )
+        if self._has_listened and channel == DRONE_CHANNEL:
             station.listened_at = station.clock.now
         if step and (outcome.has_acted or outcome.was_missed):
             station.agenda.remove(step)
@@ -248,16 +261,16 @@ class Csl(LinkLayer):
                 step.finish(outcome)
             else:
                 step.miss()
+        if station.clock.now >= self.soundings.read_at and not self._has_listened:
+            self.soundings.read_tables()
         if outcome.has_acted:
-            if not isinstance(action, Transmit) or action.wants_ack or outcome.was_busy:
-                station.listened_at = station.clock.now
-            elif isinstance(step, SendBeacon):
+            if isinstance(step, SendBeacon) and not self._has_listened:
                 self.discovery.poll()
             return
         if outcome.was_busy or (heard and heard[0].to != ANYONE):
             station.sampler.follow_up()
         if heard and (outcome.frames_sent or station.budget.frames_left()):
-            self._take_sampled(heard[0])
+            self._take_sampled(heard[0], channel)
         if station.clock.now >= self.discovery.due_at + (_ORDER_MAX if heard else 0):
             self.discovery.poll()
 
@@ -265,7 +278,7 @@ class Csl(LinkLayer):
         """The mote was paused or its clock has jumped, so nobody can say what the radio did."""
         self._on_time.charge_unknown(self._frames_ordered)
         self.station.agenda.steps.clear()
-        self.station.agenda.add(ExtraSample(self.station))
+        self.station.agenda.add(ExtraSample(self.station, inf))
         self._caller.shared = None
         for queue in self.waiting.queues.values():
             queue.aim = None
@@ -283,13 +296,13 @@ class Csl(LinkLayer):
             self._deliver(sender, frame)
         self.train = []
 
-    def _take_sampled(self, heard: Heard) -> None:
+    def _take_sampled(self, heard: Heard, channel: int) -> None:
         station = self.station
         if heard.rendezvous is None:
             if heard.to == ANYONE:
                 self.discovery.on_beacon(heard)
             else:
-                self._callee.take_call(heard)
+                self._callee.take_call(heard, channel)
             return
         at = station.clock.during(heard.rendezvous)
         awaited = 0
@@ -303,7 +316,7 @@ class Csl(LinkLayer):
         if heard.to == ANYONE:
             self.discovery.await_beacon(heard.sender, at)
         else:
-            self._callee.await_call(heard.sender, at)
+            self._callee.await_call(heard.sender, at, channel)
 
     def poll(self) -> None:
         """Give an order if the radio has none, or if anything has changed and there is time to tell it."""
@@ -314,7 +327,7 @@ class Csl(LinkLayer):
         if now >= self._committed_at:
             return
         station.key, station.next_key, station.ack_note = self.mesh_key, self.next_key, self.ack_note
-        has_time = station.listened_at < now  # so no neighbour waits
+        has_time, self._has_listened = not self._has_listened, False
         if self._keep_alive.due_at <= now + TICKS_PER_S:
             self._keep_alive.poll()
         has_frames = station.budget.frames_left() > 0
@@ -324,7 +337,7 @@ class Csl(LinkLayer):
         sampler.update(has_frames)
         cover_for_drone(station, min(self._busy_since, now))
         longest = _UNSTEADY_ORDER_MAX if now < station.jumps.unsteady_until else _ORDER_MAX
-        until = min(now + longest, sampler.changes_at, self._keep_alive.due_at)
+        until = min(now + longest, sampler.changes_at, self._keep_alive.due_at, self.soundings.read_at)
         ack = station.ack() if has_frames else None
         self.order = order = TimedOrder(sampler.sampling, ack, None, station.clock.tick(until) + 1, True)
         on_ticks, frames, self._committed_at = 0.0, 1, inf
@@ -334,7 +347,7 @@ class Csl(LinkLayer):
             if step.is_firm and until < now + _ENGAGED:
                 order.sampling = None
         # What the order may spend is reserved on flash, so that no crash can make the budget forget it.
-        on_ticks += (until - now) / sampler.period * SAMPLE_TICKS + _JAMMED_SAMPLE
+        on_ticks += (until - now) / sampler.sampling.period * SAMPLE_TICKS + _JAMMED_SAMPLE
         self._frames_ordered = frames = max(self._frames_ordered, frames, frames_for(on_ticks))
         station.budget.planned = frames + _EXCHANGE_FRAMES * has_time
         self._has_news, self._busy_since = False, inf

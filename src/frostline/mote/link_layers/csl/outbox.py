@@ -14,7 +14,7 @@ TRAIN_FRAMES: Final = 56  # so that a train is over within a quarter of a second
 MESSAGES_MAX: Final = 28
 MESSAGES_BYTES_MAX: Final = 1_000  # in those
 TRAIN_FRAMES_MAX: Final = 128  # that could be made again as they go
-RELAYED_FRAMES_MAX: Final = 32  # that could not
+RELAYED_FRAMES_MAX: Final = 24  # that could not
 _MESSAGES_EACH_MAX: Final = 6
 
 
@@ -26,9 +26,11 @@ class Queue:
         self.sent = 0  # the first so many were in a call that has yet to be acknowledged
         self.is_keep_alive = False  # the call is due even if nothing waits
         self.tries = 0
+        self.tries_max = 0  # of such a call, if it matters little. Failing then says nothing of the neighbour
         self.has_missed = False  # a try has failed, or found the channel busy
         self.aim: Aim | None = None  # of the next try at a sample
         self.call: Step | None = None  # that try, until anything changes
+        self.missed_on = 0  # the channel of the last try that failed
         self.is_slow = False  # it is at a slow sample
         self.slow_try_at = -inf  # the last such that has failed, until its follow-up samples have been tried
         self.not_before = -inf

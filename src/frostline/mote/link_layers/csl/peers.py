@@ -7,6 +7,7 @@ from typing import Final
 from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.link.orders import ticks
+from frostline.mote.link_layers.csl.channels import LinkChannels
 from frostline.mote.link_layers.csl.clock_model import BARE, ClockModel
 from frostline.mote.link_layers.csl.timing import REBOOT_ERROR, ROUNDING, STANDBY, guard_after, signed
 
@@ -40,6 +41,12 @@ class Peer:
         self.sequence_in = -1  # of the last call whose messages were delivered
         self.sequence_in_at = -inf
         self.reply_times: list[float] = []  # at which it samples for a reply to its last call
+        self.reply_channel = 0
+        self.channels = LinkChannels()
+        self.meeting = 0  # a channel that both ends sample too, unless they are on standby,
+        self.meets_until = -inf  # until then
+        self.awake_until = -inf  # it has just sounded, and samples every channel until then
+        self.is_uninvited = False  # to this mote's coming sounding
 
     def hope(self, now: float) -> float:
         """The share of the usual effort that it is still worth, since the long lost are mostly dead."""
@@ -140,7 +147,8 @@ class Peers:
 
     def is_kept(self, mote: int) -> bool:
         """Whether the link is worth keeping in step while nothing uses it."""
-        return self.links.is_sound(mote) or self.links[mote].has_fallen
+        link = self.links[mote]
+        return self.links.is_sound_asleep(mote) or (link.has_fallen and 2 * link.asleep_share > 1)
 
     def is_lost(self, peer: Peer) -> bool:
         """A neighbour that the drone has written off is left to call by itself."""

@@ -4,11 +4,19 @@ from math import inf
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
+from frostline.formats.csl import CHANNELS_USED
 from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.orders import Sampling, ticks
+from frostline.mote.link_layers.csl.channels import AWAKE, LAP, channels_at, lap_of
 from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.peers import Peer
-from frostline.mote.link_layers.csl.timing import FOLLOW_UP, FOLLOW_UP_SAMPLES, SLOW, STANDBY, period_of
+from frostline.mote.link_layers.csl.timing import (
+    FOLLOW_UP,
+    FOLLOW_UP_SAMPLES,
+    SLOW,
+    STANDBY,
+    period_of,
+)
 
 _JUST_HEARD: Final = ticks(2)
 _SLOW_PERIOD: Final = period_of(SLOW - 1)  # whose callers, once they have collided, take it to be slow
@@ -25,6 +33,8 @@ class Sampler:
         self._clock = clock
         # A level, from when and until when
         self._expectations: dict[str, tuple[int, float, float]] = dict_in_order()
+        self._waits_until = [-inf] * CHANNELS_USED  # for a neighbour whose meeting channel that is
+        self._sampled = 0  # a bit for each channel of `sampling`
         self._awake_since = inf
         self._may_answer = True
         self._clock_changes = -1  # when `sampling` was worked out
@@ -40,6 +50,12 @@ class Sampler:
             return False
         self.changes_at = -inf
         return True
+
+    def wait_on(self, channel: int, until: float) -> None:
+        """Sample that channel too until then, whenever the mote is not on standby."""
+        self._waits_until[channel] = until
+        if not self._sampled >> channel & 1:
+            self.changes_at = -inf
 
     def follow_up(self) -> None:
         """A slow sample has sensed something, so others may be calling too."""
@@ -60,16 +76,28 @@ class Sampler:
             changes_at = min(changes_at, start if now < start else end)
             if start <= now and its_level < level and may_answer:
                 level, reason = its_level, its_reason
-        period = period_of(level)
+        pace = level
         if now < self._follows_up_until and level > FOLLOW_UP and may_answer:
-            period, reason = period_of(FOLLOW_UP), "woken"
+            pace, reason = FOLLOW_UP, "woken"
             changes_at = min(changes_at, self._follows_up_until)
-        if period != self.period or reason != self.sampling.purpose or clock.changes != self._clock_changes:
-            first = clock.exact_tick(now - now % period) + 0.5  # the radio rounds down
-            self.sampling = Sampling((DRONE_CHANNEL,), first, period / (1 + clock.rate), reason)
+        period, sampled = period_of(pace), channels_at(pace)
+        if AWAKE < pace < STANDBY and now < max(self._waits_until):
+            for channel, until in enumerate(self._waits_until):
+                if now < until:
+                    sampled, changes_at = sampled | 1 << channel, min(changes_at, until)
+        is_same = period == self.period and sampled == self._sampled and reason == self.sampling.purpose
+        if not is_same or clock.changes != self._clock_changes:
+            self.sampling, self._sampled = self._sampling_of(pace, sampled, reason), sampled
         self._awake_since = min(self._awake_since, now) if level < STANDBY else inf
         self._may_answer, self._clock_changes = may_answer, clock.changes
         self.level, self.period, self.changes_at = level, period, changes_at
+
+    def _sampling_of(self, level: int, sampled: int, reason: str) -> Sampling:
+        clock = self._clock
+        every = period_of(level) if sampled == 1 else LAP
+        channels, slots = ((DRONE_CHANNEL,), ()) if sampled == 1 else lap_of(level, sampled)
+        first = clock.exact_tick(clock.now - clock.now % every) + 0.5  # the radio rounds down
+        return Sampling(channels, first, every / len(channels) / (1 + clock.rate), reason, slots=slots)
 
     def knows_level(self, peer: Peer) -> bool:
         """Neighbours expect calls at about the same times, so what one says holds until this one sleeps."""

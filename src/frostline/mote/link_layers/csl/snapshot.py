@@ -31,7 +31,7 @@ _UNWATCHED_ERRORS: Final = 2.5  # both errors are so many times as large
 def take(station: Station) -> tuple[int, ...]:
     clock, known = station.clock, station.peers.table
     ranked = [
-        (not known[mote].was_in_tree, -link.prr_min, mote)
+        (not known[mote].was_in_tree, -link.prr_min * link.asleep_share, mote)
         for mote, link in station.links.table.items()
         if link.prr_in * _PRRS >= 1 and mote in known
     ]
@@ -45,7 +45,9 @@ def _pack(station: Station, peer: Peer) -> int:
     link = station.links[peer.mote]
     offset = round(peer.clock.offset_at(station.clock.now) / _OFFSET_UNIT) % _OFFSETS
     rate = min(max(round(peer.clock.rate_ppm) + _RATES // 2, 0), _RATES - 1)
-    prr_in, prr_out = (min(int(prr * _PRRS), _PRRS - 1) for prr in (link.prr_in, link.prr_out))
+    steps = _PRRS * link.asleep_share  # since a boot forgets the other channels
+    prr_in, prr_out = (min(int(prr * steps), _PRRS - 1) for prr in (link.prr_in, link.prr_out))
+    prr_in = max(prr_in, 1)
     return ((((peer.mote + 1) * _OFFSETS + offset) * _RATES + rate) * _PRRS + prr_in) * _PRRS + prr_out
 
 

@@ -15,6 +15,7 @@ from frostline.mote.link_layers.csl.peers import Peer, Peers
 from frostline.mote.link_layers.csl.sampler import Sampler
 
 _MEASURED_FRAMES: Final = 8  # an estimate from fewer is not worth telling
+_MEETS_FOR: Final = ticks(8 * 60)  # after a call, which is as long as a round mostly lasts
 
 _LINE_BYTES_PER_FRAME = 20  # besides its own: addresses, a tick, and framing
 
@@ -38,7 +39,8 @@ class Station:
         self.peers = self.peers_type(self.links, context.is_member)
         self.agenda = Agenda()
         self.line_s_per_byte = 0.0  # between the processor and its radio
-        self.listened_at = -inf  # as far as an outcome has shown
+        self.listened_at = -inf  # on the drone's channel, as far as an outcome has shown
+        self.sounds_at = -inf  # when its latest sounding begins
         self.ack_note = 0
         # Of its recent acknowledgements. Where loss comes in bursts few are, however poor the links.
         self.acks_lost = 0.0
@@ -59,6 +61,12 @@ class Station:
         if is_unsteady:
             self.jumps.note_unsteady_neighbour()
         return peer
+
+    def agree_on(self, peer: Peer, channel: int, called_at: float) -> None:
+        """A call between the two has named that meeting channel."""
+        if channel:
+            peer.meeting, peer.meets_until = channel, called_at + _MEETS_FOR
+            self.sampler.wait_on(channel, peer.meets_until)
 
     def report_on(self, mote: int) -> int:
         """The percentage of its frames that this mote hears, or 0 if unknown."""

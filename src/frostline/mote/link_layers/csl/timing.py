@@ -7,6 +7,7 @@ period of the one below, so a caller who guesses too slow a level is never wrong
 from collections.abc import Sequence
 from typing import Final
 
+from frostline.coding.primitives import crc32
 from frostline.formats.cc2420 import BYTE_S, TURN_S, air_s
 from frostline.formats.limits import FRAME_BYTES
 from frostline.mote.link.orders import TURN_TICKS, air_ticks, ticks
@@ -50,6 +51,11 @@ def level_for(period_s: float) -> int:
 def signed(ticks_ahead: float) -> float:
     """The difference of two stamps, as the shorter way round the cycle."""
     return (ticks_ahead + CYCLE / 2) % CYCLE - CYCLE / 2
+
+
+def place_in_series(sender: int, number: int, every: int) -> int:
+    """Each frame has a place of its own in its interval, so that two series never keep colliding."""
+    return number * every + (crc32(bytes((number,)), sender) * 0x9E37_79B1 >> 16) % (every * 7 // 8)
 
 
 def train_ticks(frames: Sequence[bytes]) -> int:

@@ -28,7 +28,10 @@ def with_repeats(station: Station, to: int, cars: Sequence[bytes]) -> Sequence[b
 class SendTrain(Step):
     """It is ordered by `start`. On a line it goes later, by twice the time that its bytes take there."""
 
-    def __init__(self, station: Station, motes: list[int], cars: Sequence[bytes], start: float) -> None:
+    def __init__(
+        self, station: Station, motes: list[int], cars: Sequence[bytes], start: float, channel: int
+    ) -> None:
+        self._channel = channel
         self._line = line = station.line_ticks(cars)
         self._at = at = start + 2 * line
         self._ticks = ticks = train_ticks(cars)
@@ -41,16 +44,15 @@ class SendTrain(Step):
 
     def announcement(self, mote: int, call_at: float) -> Train:
         wait = self._line + _TICKS_PER_TRAIN + _TICKS_PER_CAR * self.frames + self.motes.index(mote) * _TURN
-        return Train(self.frames, round(self._at - call_at), self._ticks, wait)
+        return Train(self.frames, round(self._at - call_at), self._ticks, wait, self._channel)
 
     def action(self) -> Action | None:
         station = self._station
         cars = list(self._cars[: station.budget.bulk_left()])
         if not cars or len(self.untold) == len(self.motes):
             return None
-        return Transmit(
-            station.clock.tick(self._at), ANYONE if self.motes[1:] else self.motes[0], cars, "trains"
-        )
+        to = ANYONE if self.motes[1:] else self.motes[0]
+        return Transmit(station.clock.tick(self._at), to, cars, "trains", channel=self._channel)
 
     def finish(self, outcome: Outcome) -> None:
         self.miss()

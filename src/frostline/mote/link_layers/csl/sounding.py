@@ -1,0 +1,323 @@
+"""A *sounding*, by which a mote lets its neighbours measure its link to each of them on every channel.
+
+It sends 15 *sweeps*, each of one short *probe* on every channel in turn. The probes of a sweep are only
+milliseconds apart, so they meet the same weather, and few sweeps are enough to rank the channels. A neighbour
+that knows when the sounding begins counts the probes that it hears, and then tells the sender its table.
+
+Motes that boot together sound within their series of beacons. Later, a mote first *invites* each neighbour
+with a call. It sounds when it lacks most tables, when a neighbour's sounding shows that the gains have
+changed, and otherwise every few days. So once one mote has noticed a change, the whole mesh measures again.
+"""
+
+from math import inf
+from typing import Final
+
+from frostline.formats.cc2420 import DRONE_CHANNEL
+from frostline.formats.csl import (
+    CHANNELS_USED,
+    NOTICES_BYTES,
+    SWEEPS,
+    Call,
+    pack_probe,
+    pack_tables,
+    unpack_tables,
+)
+from frostline.mote.link.orders import SAMPLE_TICKS, air_ticks, ticks
+from frostline.mote.link.timed_orders import ANYONE, HOP_TICKS, Action, Outcome, Receive, Transmit
+from frostline.mote.link_layers.csl.agenda import Step
+from frostline.mote.link_layers.csl.channels import AWAKE
+from frostline.mote.link_layers.csl.keep_alive import KeepAlive
+from frostline.mote.link_layers.csl.peers import Peer
+from frostline.mote.link_layers.csl.station import Station
+from frostline.mote.link_layers.csl.timing import CYCLE, ROUNDING, place_in_series
+
+_SWEEP_EVERY: Final = ticks(2.5)  # on average, so that the sweeps of a neighbourhood seldom overlap
+_SWEEP_TICKS: Final = CHANNELS_USED * HOP_TICKS
+_PROBE_TICKS: Final = air_ticks(5)
+_LASTS: Final = SWEEPS * _SWEEP_EVERY
+_INVITING: Final = ticks(100)  # in which a neighbour on standby can be called about ten times
+_INVITING_TRIES: Final = 6
+_TELLING_TRIES: Final = 4
+_READ_AFTER: Final = ticks(1)  # from a table's arrival, by when its exchange is over
+_TELL_AFTER: Final = 6 * _SWEEP_EVERY  # from a sounding's end, by when any beacons after it are over
+_TELL_WITHIN: Final = ticks(25)  # over which the calls that tell the tables are spread
+_AWAKE_FOR: Final = ticks(45)  # for which the sender samples every channel, to take those calls
+_ERRORS: Final = 3  # standard deviations of a probe's time for which a mote listens, either way
+_GUARD_MAX: Final = 28  # ticks, beyond which the radio could not sleep between two probes
+_SWEEPS_MIN: Final = 8  # to which a mote must have listened, for its counts to make a table
+_SILENT_SWEEPS: Final = 6  # with no probe at all, after which the mote stops listening
+_FAINTEST: Final = 0.12  # the delivery of a link that is worth an invitation
+# Channels differ if the tables vary by this many times as much as chance alone would make them.
+_UNLIKE: Final = 1.6
+_KEPT: Final = 0.97  # of that evidence, at each new table
+_SQUARED: Final = bytes([2] * CHANNELS_USED)
+_CHANGED: Final = 5  # probes. The gains have changed if the old best channel is so far behind the new best
+_RATED_FRAMES: Final = 24  # of evidence, that a table stands for in the link's estimate
+_UNTOLD: Final = 0.7  # of the way in on the drone's channel: the way out, if nothing is known of it
+_DRONE_SHARE: Final = 0.12  # of a link's rating, since some calls can only go on the drone's channel
+_HOUR: Final = ticks(3_600)
+_FIRST_RETRY: Final = ticks(20 * 60)  # after a boot, until missing tables are a reason to sound
+_FRESH_FOR: Final = 2 * _HOUR  # after a sounding, in which a change is no reason for another
+_ON_CHANGE_WITHIN: Final = ticks(5 * 60)
+# Any one sounding finds a change for the whole mesh, so in a large mesh each mote sounds seldom.
+_HOURS_FOR_EACH_MOTE: Final = 2
+_HOURS_MIN: Final = 48
+_HOURS_MAX: Final = 160
+_RARER_IF_ALIKE: Final = 16  # times, where the channels have shown no difference
+
+
+def time_of_sweep(sender: int, number: int) -> int:
+    return place_in_series(sender, number, _SWEEP_EVERY)
+
+
+class Soundings:
+    """Decides when this mote sounds, follows its neighbours' soundings, and keeps what they show."""
+
+    def __init__(self, station: Station, keep_alive: KeepAlive, motes: int) -> None:
+        self.station = station
+        self.are_alike = False  # the tables show no difference between the channels
+        self.read_at = inf  # when to take in the tables that have come
+        self._keep_alive = keep_alive
+        self._every = _HOUR * min(max(_HOURS_FOR_EACH_MOTE * motes, _HOURS_MIN), _HOURS_MAX)
+        self._varied = 0.0  # the summed variances of recent tables
+        self._by_chance = 0.0  # what that sum would be if all channels were alike
+        self._due_at = inf  # its next sounding
+        self._skipped = 0  # soundings in a row that were due, while the channels are alike
+        self._retry_at = inf  # when it may next sound for want of tables
+        self._retry_wait = _FIRST_RETRY
+
+    def boot(self) -> None:
+        now, rng = self.station.clock.now, self.station.rng
+        self._due_at = now + _FRESH_FOR + self._every * rng.random()
+        self._retry_at = now + _FIRST_RETRY * (1 + rng.random())
+
+    # This mote's soundings
+
+    def poll(self) -> None:
+        """Begin one if it is due. Call this every few minutes."""
+        station = self.station
+        now = station.clock.now
+        if now < min(self._due_at, self._retry_at) or now < station.sounds_at + _LASTS:
+            return
+        if station.budget.is_half_spent or station.jumps.is_unsteady:
+            return
+        peers = [
+            peer
+            for mote, peer in station.peers.table.items()
+            if not peer.failures and station.links[mote].prr_min >= _FAINTEST
+        ]
+        if now >= self._due_at:
+            self._due_at = now + self._every * (0.5 + station.rng.random())
+            self._skipped = (self._skipped + 1) % _RARER_IF_ALIKE if self.are_alike else 0
+            if self._skipped:
+                return
+        elif self.are_alike or not self._lacks_most_tables(peers):
+            self._retry_at = now + _FIRST_RETRY
+            return
+        self._retry_wait *= 3
+        self._retry_at = now + self._retry_wait
+        if peers:
+            self.begin(now + _INVITING)
+        for peer in peers:
+            peer.is_uninvited = True
+            self._keep_alive.call_back(peer, _TELL_WITHIN * station.rng.random(), _INVITING_TRIES)
+
+    def _lacks_most_tables(self, peers: list[Peer]) -> bool:
+        """Of the ways out. Those of faint links do not count, since they often fail to arrive."""
+        tables = [peer.channels.told for peer in peers if self.station.links.is_usable(peer.mote)]
+        return 2 * tables.count(b"") > len(tables)
+
+    def begin(self, at: float) -> None:
+        self.station.sounds_at, ends = at, at + _LASTS + _TELL_AFTER - _SWEEP_EVERY
+        self.station.sampler.expect("sounding", AWAKE, ends, ends + _AWAKE_FOR)
+        self.station.agenda.add(SendSweep(self, at, 0))
+
+    def stop_inviting(self) -> None:
+        for peer in self.station.peers.table.values():
+            peer.is_uninvited = False
+
+    # Calls
+
+    def add_to(self, call: Call, peer: Peer, room: int) -> None:
+        """Add what the neighbour has yet to be told, if the call has room for it."""
+        channels = peer.channels
+        if room >= NOTICES_BYTES:
+            call.lacks_tables = not (channels.heard or channels.told)
+            if peer.is_uninvited:
+                call.invitation = round(self.station.sounds_at) % CYCLE
+            if channels.owes_tables:
+                call.tables = pack_tables(channels.heard, channels.told)
+
+    def take_call(self, call: Call, peer: Peer, time: float) -> None:
+        """The call began at that time. A stamp that does not fit may be a replay's."""
+        channels = peer.channels
+        if peer.stray:
+            return
+        if call.tables:
+            channels.unread, self.read_at = call.tables, min(self.read_at, time + _READ_AFTER)
+        if call.lacks_tables and (channels.heard or channels.told):
+            self._tell(peer, 0)
+        if call.invitation is not None and (wait := (call.invitation - call.stamp) % CYCLE) <= _INVITING:
+            self.follow(peer, time + wait + peer.clock.offset_at(time))
+
+    def read_tables(self) -> None:
+        """Take in the new ones. That is too much work to do while a neighbour may be waiting for a reply."""
+        self.read_at = inf
+        for peer in self.station.peers.table.values():
+            channels = peer.channels
+            if channels.counted:
+                self._take_counted(peer, channels.counted)
+            if channels.unread:
+                told, heard = unpack_tables(channels.unread)
+                told, heard = told or channels.told, channels.heard or heard
+                if (told, heard) != (channels.told, channels.heard):
+                    channels.told, channels.heard = told, heard
+                    self._judge(peer, told or heard)
+            channels.counted = channels.unread = b""
+
+    def _tell(self, peer: Peer, wait: float) -> None:
+        """Where the channels are alike or all are poor, the tables are not worth a call of their own."""
+        channels = peer.channels
+        channels.owes_tables = True
+        if not self.are_alike and 3 * max(channels.heard or channels.told) > SWEEPS:
+            self._keep_alive.call_back(peer, wait, _TELLING_TRIES)
+
+    # The soundings of neighbours
+
+    def follow(self, peer: Peer, begins_at: float) -> None:
+        """Its sounding begins at that time of its own clock."""
+        agenda, known = self.station.agenda, self.station.peers.table
+        for step in list(agenda.steps):
+            if isinstance(step, HearSweep) and (step.peer is peer or step.peer.mote not in known):
+                agenda.remove(step)
+        agenda.add(HearSweep(self, peer, begins_at, 0, 0, [0] * CHANNELS_USED))
+
+    def note_counted(self, peer: Peer, table: bytes) -> None:
+        """The neighbour's sounding is over."""
+        now = self.station.clock.now
+        peer.channels.counted, self.read_at = table, min(self.read_at, now + _READ_AFTER)
+        peer.awake_until = now + _TELL_AFTER + _AWAKE_FOR - _SWEEP_EVERY
+
+    def _take_counted(self, peer: Peer, table: bytes) -> None:
+        station, channels = self.station, peer.channels
+        now, old = station.clock.now, channels.heard
+        if channels.has_choice and old and table[list(old).index(max(old))] + _CHANGED <= max(table):
+            if link := station.links.table.get(peer.mote):
+                link.best = 0.0
+            if now > station.sounds_at + _FRESH_FOR:
+                channels.told = b""
+                self._due_at = min(self._due_at, now + _ON_CHANGE_WITHIN * station.rng.random())
+        channels.heard = table
+        self._judge(peer, table)
+        self._tell(peer, _TELL_AFTER + _TELL_WITHIN * station.rng.random())
+
+    def _judge(self, peer: Peer, table: bytes) -> None:
+        """That table of the link is new. The tables of all links show whether the channels differ."""
+        mean = sum(table) / CHANNELS_USED
+        variance = (sum(map(pow, table, _SQUARED)) - CHANNELS_USED * mean * mean) / (CHANNELS_USED - 1)
+        self._varied = _KEPT * self._varied + variance
+        self._by_chance = _KEPT * self._by_chance + mean * (1 - mean / SWEEPS)
+        were_alike, self.are_alike = self.are_alike, self._varied <= _UNLIKE * self._by_chance
+        for each in self.station.peers.table.values() if self.are_alike != were_alike else [peer]:
+            each.channels.judge(self.are_alike)
+            if each.channels.heard or each.channels.told:
+                self._rate(each)
+
+    def _rate(self, peer: Peer) -> None:
+        """From now on the link's estimate is of its best channel."""
+        channels, link = peer.channels, self.station.links.table.get(peer.mote)
+        if link:
+            link.asleep_share = share = channels.share_on(DRONE_CHANNEL)
+            prr_in = self._delivery(channels.heard, peer) or link.prr_in
+            prr_out = self._delivery(channels.told, peer) or link.reported
+            link.recall(prr_in, _RATED_FRAMES, prr_out or (_UNTOLD * share * prr_in if share < 1 else 0.0))
+
+    def _delivery(self, table: bytes, peer: Peer) -> float:
+        """By that table, or 0 if there is none."""
+        if not table:
+            return 0.0
+        if self.are_alike:
+            return (sum(table) + 0.5) / (SWEEPS * CHANNELS_USED + 1)
+        share = _DRONE_SHARE if peer.channels.is_reachable() else 0.5
+        return ((1 - share) * table[peer.channels.best] + share * table[0] + 0.5) / (SWEEPS + 1)
+
+
+class SendSweep(Step):
+    """One sweep of this mote's sounding. It puts the next on the agenda."""
+
+    def __init__(self, soundings: Soundings, began: float, number: int) -> None:
+        at = began + time_of_sweep(soundings.station.mote, number)
+        super().__init__(at, at + _SWEEP_TICKS)
+        self.frames = CHANNELS_USED
+        self._soundings = soundings
+        self._began = began
+        self._number = number
+
+    def action(self) -> Action | None:
+        station = self._soundings.station
+        if station.budget.bulk_left() < CHANNELS_USED:
+            return None
+        probe = pack_probe(station.key, station.mote)
+        return Transmit(station.clock.tick(self.start), ANYONE, [probe], "sounding", hops=CHANNELS_USED - 1)
+
+    def finish(self, outcome: Outcome) -> None:
+        self.miss()
+
+    def miss(self) -> None:
+        self._soundings.stop_inviting()
+        if self._number + 1 < SWEEPS:
+            self._soundings.station.agenda.add(SendSweep(self._soundings, self._began, self._number + 1))
+
+
+class HearSweep(Step):
+    """Listen for one sweep. `began` is of the sender's clock, and `counts` are of the `listened` before."""
+
+    def __init__(
+        self, soundings: Soundings, peer: Peer, began: float, number: int, listened: int, counts: list[int]
+    ) -> None:
+        clock = peer.clock
+        self._its_time = began + time_of_sweep(peer.mote, number)
+        at = self._its_time - clock.offset_at(self._its_time - clock.offset)
+        guard = min(ROUNDING + _ERRORS * clock.error_at(at), _GUARD_MAX)
+        super().__init__(at - guard, at + _SWEEP_TICKS, is_firm=False)
+        self.peer = peer
+        self._soundings = soundings
+        self._began = began
+        self._number = number
+        self._listened = listened
+        self._counts = counts
+        self._window = max(round(2 * guard), SAMPLE_TICKS)
+
+    def action(self) -> Action | None:
+        """It takes so long that it gives way to any appointment, such as this mote's own sweep."""
+        if self._soundings.station.agenda.clash(self.start, self.end) is not None:
+            return None
+        start = self._soundings.station.clock.tick(self.start)
+        give_up, hops = start + self._window, CHANNELS_USED - 1
+        return Receive(start, give_up, give_up + _PROBE_TICKS, self.peer.mote, "sounding", hops=hops)
+
+    def finish(self, outcome: Outcome) -> None:
+        station, clock = self._soundings.station, self.peer.clock
+        probe, time = pack_probe(station.key, self.peer.mote), 0.0
+        first = station.clock.tick(self.start) - HOP_TICKS // 4
+        for heard in outcome.heard:
+            channel = (heard.tick - first) // HOP_TICKS
+            if heard.frame == probe and 0 <= channel < CHANNELS_USED:
+                self._counts[channel] += 1
+                time = time or station.clock.during(heard.tick) - channel * HOP_TICKS
+        if time:  # a probe's time is known, so it serves as a stamp
+            clock.observe(time, self._its_time - time)
+        self._listened += 1
+        if self._listened < _SILENT_SWEEPS or any(self._counts):
+            self.miss()
+
+    def miss(self) -> None:
+        soundings, peer, listened = self._soundings, self.peer, self._listened
+        if soundings.station.peers.table.get(peer.mote) is not peer:
+            return
+        if self._number + 1 < SWEEPS:
+            following = HearSweep(soundings, peer, self._began, self._number + 1, listened, self._counts)
+            soundings.station.agenda.add(following)
+        elif listened >= _SWEEPS_MIN:
+            table = [min(round(SWEEPS * count / listened), SWEEPS) for count in self._counts]
+            soundings.note_counted(peer, bytes(table))
