@@ -151,8 +151,8 @@ def _checked_action(radio: Radio, a: Action) -> Action:
         return Receive(at, give_up, until, a.sender, a.purpose, a.count, ack, a.channel, int(a.hops))
     if not isinstance(a, Transmit):
         raise ImpossibleOrder(f"mote {radio.mote} ordered an action that the radio does not know")
-    _check_transmit(radio, a)
     frames = [bytes(frame) for frame in a.frames]
+    _check_transmit(radio, a, frames)
     return Transmit(
         int(a.at),
         int(a.to),
@@ -167,8 +167,8 @@ def _checked_action(radio: Radio, a: Action) -> Action:
     )
 
 
-def _check_transmit(radio: Radio, action: Transmit) -> None:
-    for frame in action.frames:
+def _check_transmit(radio: Radio, action: Transmit, frames: list[bytes]) -> None:
+    for frame in frames:
         if len(frame) > FRAME_BYTES:
             raise OversizedFrame(radio.mote, len(frame))
     if not 0 <= action.to <= ANYONE:
@@ -177,5 +177,5 @@ def _check_transmit(radio: Radio, action: Transmit) -> None:
         raise ImpossibleOrder(
             f"mote {radio.mote} ordered {action.wake_ups} wake-up frames with a lead of {action.lead}"
         )
-    if not action.frames and (action.wants_ack or not action.wake_ups):
+    if not frames and (action.wants_ack or not action.wake_ups):
         raise ImpossibleOrder(f"mote {radio.mote} ordered a transmission that lacks a frame")

@@ -114,9 +114,11 @@ def _fields_of(thing: object, kind: type[Fields], **changed: object) -> Any:
 
 
 def pack_order(order: timed.TimedOrder) -> OrderFields:
-    action_kind = TransmitFields if isinstance(order.action, timed.Transmit) else ReceiveFields
     sampling = _fields_of(order.sampling, SamplingFields) if order.sampling else None
-    action = _fields_of(order.action, action_kind) if order.action else None
+    if isinstance(order.action, timed.Transmit):
+        action = _fields_of(order.action, TransmitFields, frames=list(order.action.frames))
+    else:
+        action = _fields_of(order.action, ReceiveFields) if order.action else None
     return OrderFields(sampling, order.ack, action, order.until, order.tells_busy)
 
 

@@ -11,6 +11,7 @@ names its order, and voids any other that was given before the mote learned of i
 These are plain classes because the simulator makes millions of them.
 """
 
+from collections.abc import Sequence
 from typing import Final
 
 from frostline.formats.cc2420 import DRONE_CHANNEL
@@ -53,7 +54,7 @@ class Transmit(Action):
         self,
         at: int,
         to: int,
-        frames: list[bytes],
+        frames: Sequence[bytes],
         purpose: str,
         assess: bool = False,
         wants_ack: bool = False,

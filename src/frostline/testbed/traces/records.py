@@ -24,13 +24,13 @@ BOOT, CALL, FLASH, END, ORDER, HOUR = range(6)
 ORDERS_KEPT: Final = 8  # an outcome names its order by its place among the last so many
 
 FIELDS: Final[dict[type, str]] = {
-    Sampling: "channels first period purpose window_s",
+    Sampling: "channels first period purpose window_s slots",
     Sleep: "samplings until",
     Listen: "channel quiet most purpose peek",
     Send: "channel tone frames purpose",
     TimedOrder: "sampling ack action until tells_busy",
-    Transmit: "at to frames purpose assess wants_ack wake_ups lead channel",
-    Receive: "at give_up until sender purpose count ack channel",
+    Transmit: "at to frames purpose assess wants_ack wake_ups lead channel hops",
+    Receive: "at give_up until sender purpose count ack channel hops",
     Result: "sensed sender frame is_partial is_late",
     Heard: "sender to frame tick rendezvous",
     Outcome: "has_acted was_missed was_busy heard frames_sent on_s celsius",
@@ -38,7 +38,10 @@ FIELDS: Final[dict[type, str]] = {
 
 
 def _listed(value: Any) -> list[Any]:
-    """An order or a result is its kind's name, and then its fields."""
+    """An order or a result is its kind's name, and then its fields. A train that makes its frames as they go
+    is listed as those."""
+    if type(value) not in FIELDS:
+        return list(value)
     return [type(value).__name__] + [getattr(value, field) for field in FIELDS[type(value)].split()]
 
 

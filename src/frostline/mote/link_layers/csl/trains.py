@@ -48,7 +48,7 @@ class SendTrain(Step):
 
     def action(self) -> Action | None:
         station = self._station
-        cars = list(self._cars[: station.budget.bulk_left()])
+        cars = self._cars[: station.budget.bulk_left()]
         if not cars or len(self.untold) == len(self.motes):
             return None
         to = ANYONE if self.motes[1:] else self.motes[0]
