@@ -26,13 +26,26 @@ def shorten_names(trees: list[ast.Module], programs: list[ast.Module]) -> None:
 
     # A member that is reached other than through `self` may be of any class.
     fixed = in_strings | attributes
-    classes = [node for node in nodes if isinstance(node, ast.ClassDef)]
+    linked = [node for tree in trees for node in tree.body if isinstance(node, ast.ClassDef)]
+    for family in _families([node for node in nodes if isinstance(node, ast.ClassDef)]):
+        if all(one in linked for one in family):
+            _shorten_members(family, fixed)
+
+
+def _families(classes: list[ast.ClassDef]) -> list[list[ast.ClassDef]]:
+    """The classes in groups that inheritance joins. Two of one name are in one group."""
     names = {one.name for one in classes}
-    bases = {name for one in classes for base in one.bases for name in re.findall(r"\w+", ast.unparse(base))}
-    for one in (node for tree in trees for node in tree.body if isinstance(node, ast.ClassDef)):
-        has_parent = any(names & set(re.findall(r"\w+", ast.unparse(base))) for base in one.bases)
-        if not has_parent and one.name not in bases:
-            _shorten_members(one, fixed)
+    families: list[tuple[set[str], list[ast.ClassDef]]] = []
+    for one in classes:
+        kin = {one.name} | names & {
+            name for base in one.bases for name in re.findall(r"\w+", ast.unparse(base))
+        }
+        members = [one]
+        for other in [other for other in families if other[0] & kin]:
+            families.remove(other)
+            kin, members = kin | other[0], members + other[1]
+        families.append((kin, members))
+    return [members for _, members in families]
 
 
 def _is_own(node: ast.Attribute) -> bool:
@@ -63,13 +76,13 @@ def _shorten_parameters(function: ast.FunctionDef, fixed: set[str]) -> None:
             node.id = short.get(node.id, node.id)
 
 
-def _shorten_members(kind: ast.ClassDef, fixed: set[str]) -> None:
-    """The class has no parent or child, so its private fields and methods are its own."""
-    nodes = list(ast.walk(kind))
-    if sum(isinstance(node, ast.ClassDef) for node in nodes) > 1:
+def _shorten_members(family: list[ast.ClassDef], fixed: set[str]) -> None:
+    """No other class shares the private fields and methods of these."""
+    nodes = [node for kind in family for node in ast.walk(kind)]
+    if sum(isinstance(node, ast.ClassDef) for node in nodes) > len(family):
         return
     uses = [node for node in nodes if isinstance(node, ast.Attribute) and _is_own(node)]
-    methods = [node for node in kind.body if isinstance(node, ast.FunctionDef)]
+    methods = [node for kind in family for node in kind.body if isinstance(node, ast.FunctionDef)]
     as_variables = {node.id for node in nodes if isinstance(node, ast.Name)}
     short = _short_names({use.attr for use in uses} - fixed - as_variables, "_m")
     for use in uses:
