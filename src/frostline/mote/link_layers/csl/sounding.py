@@ -57,7 +57,7 @@ _UNTOLD: Final = 0.7  # of the way in on the drone's channel: the way out, if no
 _DRONE_SHARE: Final = 0.12  # of a link's rating, since some calls can only go on the drone's channel
 _HOUR: Final = ticks(3_600)
 _FIRST_RETRY: Final = ticks(20 * 60)  # after a boot, until missing tables are a reason to sound
-_FRESH_FOR: Final = 2 * _HOUR  # after a sounding, in which a change is no reason for another
+_APART: Final = _HOUR  # two soundings of one mote, at least
 _ON_CHANGE_WITHIN: Final = ticks(5 * 60)
 # Any one sounding finds a change for the whole mesh, so in a large mesh each mote sounds seldom.
 _HOURS_FOR_EACH_MOTE: Final = 2
@@ -68,6 +68,10 @@ _RARER_IF_ALIKE: Final = 16  # times, where the channels have shown no differenc
 
 def time_of_sweep(sender: int, number: int) -> int:
     return place_in_series(sender, number, _SWEEP_EVERY)
+
+
+def _is_outdated(old: bytes, new: bytes) -> bool:
+    return new[list(old).index(max(old))] + _CHANGED <= max(new)
 
 
 class Soundings:
@@ -88,7 +92,7 @@ class Soundings:
 
     def boot(self) -> None:
         now, rng = self.station.clock.now, self.station.rng
-        self._due_at = now + _FRESH_FOR + self._every * rng.random()
+        self._due_at = now + 2 * _APART + self._every * rng.random()
         self._retry_at = now + _FIRST_RETRY * (1 + rng.random())
 
     # This mote's soundings
@@ -200,13 +204,18 @@ class Soundings:
 
     def _take_counted(self, peer: Peer, table: bytes) -> None:
         station, channels = self.station, peer.channels
-        now, old = station.clock.now, channels.heard
-        if channels.has_choice and old and table[list(old).index(max(old))] + _CHANGED <= max(table):
+        now = station.clock.now
+        if channels.has_choice and channels.heard and _is_outdated(channels.heard, table):
             if link := station.links.table.get(peer.mote):
                 link.best = 0.0
-            if now > station.sounds_at + _FRESH_FOR:
+            # The table of the way out shows whether this mote has sounded since the change.
+            is_stale = (
+                _is_outdated(channels.told, table) if channels.told else now > station.sounds_at + _HOUR
+            )
+            if is_stale and now > station.sounds_at + _ON_CHANGE_WITHIN:
                 channels.told = b""
-                self._due_at = min(self._due_at, now + _ON_CHANGE_WITHIN * station.rng.random())
+                soonest = max(now, station.sounds_at + _APART)
+                self._due_at = min(self._due_at, soonest + _ON_CHANGE_WITHIN * station.rng.random())
         channels.heard = table
         self._judge(peer, table)
         self._tell(peer, _TELL_AFTER + _TELL_WITHIN * station.rng.random())
