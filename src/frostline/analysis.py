@@ -204,7 +204,7 @@ class SurveyData:
 
     @cached_property
     def temperatures(self) -> pd.DataFrame:
-        """By the sensor's own time, if it gave one. A value that it lacked is NaN."""
+        """Each temperature by time and depth. The time is the sensor's own, if it gave one. A gap is NaN."""
         profiles, values_c, depths_m = self._profiles
         order = profiles.index.argsort(kind="stable")
         table = profiles.take(np.repeat(order, len(depths_m)))
@@ -360,7 +360,7 @@ class SurveyData:
 
     @cached_property
     def _measurements(self) -> _Measurements:
-        """With an object for each, which only a dataset needs."""
+        """The measurements with an object for each, which only a dataset needs."""
         found, lacking = [], []
         for mote, readings in self._readings.items():
             left_out: LeftOut = Counter()
@@ -460,7 +460,7 @@ class SurveyData:
 
 
 def _by_column(rows: Sequence[Sequence[Any]], names: Sequence[str]) -> pd.DataFrame:
-    """Of counts, and a verdict."""
+    """A table of these rows, in which every column but `verdict` is a count."""
     return pd.DataFrame(
         {
             name: np.fromiter(map(itemgetter(place), rows), object if name == "verdict" else int)
@@ -470,7 +470,10 @@ def _by_column(rows: Sequence[Sequence[Any]], names: Sequence[str]) -> pd.DataFr
 
 
 def _compact(readings: Readings) -> Readings:
-    """So that only an id and a payload are objects of their own. No table names a batch."""
+    """The same readings in less memory, with an object only for each id and each payload.
+
+    Their batches are left out, since no table names one.
+    """
     count = len(readings.state)
     states: Any = list(map(sys.intern, readings.state)) if "pending" in readings.state else ["sealed"] * count
     return Readings(

@@ -53,7 +53,10 @@ def check_history(
     archive: Path | None = None,
     on_evidence: Callable[[FlightEvidence], None] = lambda _: None,
 ) -> dict[str, Finding]:
-    """Only the answers of `flights` are opened, and `on_evidence` is shown those of each."""
+    """Check every promise against the history, and return the findings by promise.
+
+    Only the answers of `flights` are opened, and `on_evidence` is called with the evidence of each.
+    """
     checkers: list[Checker] = [
         *(checker(history, jobs) for checker in _CHECKERS),
         ArchiveIntegrity(history, jobs, archive),

@@ -108,7 +108,7 @@ class FlightEvidence:
         return {number: row.stored_by for row in latest_first for number in self.symbols.get(row.reading, ())}
 
     def decode(self, label: str, motes: Iterable[int], also: Iterable[bytes] = ()) -> DecodeAttempt:
-        """Every attempt is kept, so that each can be held to promise 4."""
+        """Decode the answers of these motes. Every attempt is kept, to be checked against promise 4."""
         return self.begin_decode(label, motes, also)()
 
     def begin_decode(

@@ -8,7 +8,10 @@ PromiseVerdict = Literal["kept", "BREACHED", "untested"]
 
 @dataclass
 class Finding:
-    """`margin` stays empty if the run gave the promise no test, which is not the same as keeping it."""
+    """What a checker has found of one promise.
+
+    `margin` stays empty if the run gave the promise no test, which is not the same as keeping it.
+    """
 
     promise: str
     title: str
@@ -23,7 +26,7 @@ class Finding:
         return "BREACHED" if self.breaches else "kept" if self.margin else "untested"
 
     def breach(self, what: str, cases: list[str]) -> None:
-        """One line for all the cases of a kind, if there are any."""
+        """Record one breach for all these cases, if there are any."""
         if cases:
             more = f" (and {len(cases) - 1:,} more)" if len(cases) > 1 else ""
             self.breaches.append(f"{what}: {cases[0]}{more}")

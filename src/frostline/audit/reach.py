@@ -10,7 +10,7 @@ from frostline.audit.share_matrix import bits_of
 
 
 class Reach:
-    """A mote may be a holder if it was up, and not cut off from the source, while the reading waited."""
+    """Finds the motes that were up, and not cut off from a reading's source, while the reading waited."""
 
     def __init__(self, history: History) -> None:
         self._history = history

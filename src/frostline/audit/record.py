@@ -116,7 +116,10 @@ class Record:
 
     @property
     def was_recovered(self) -> bool:
-        """Then the drone gave up its rosters and keys, from which the checkers work out what was owed."""
+        """Whether the drone has flown a recovery.
+
+        It then gave up its rosters and keys, from which the checkers work out what was owed.
+        """
         return self.flights_by_recovery is not None
 
     @property
@@ -140,7 +143,7 @@ class Record:
         return self.mask([mote for fault in during for mote in fault.motes])
 
     def unread_by(self, flight: FlightRow) -> Mask:
-        """Those of them that may give a flight less than they hold. A mote that is `current` may not."""
+        """The motes that may give this flight less than they hold, being unreadable and also `behind`."""
         behind = [mote for mote, current in flight.current.items() if not current]
         return self.unreadable_at(flight.at) & self.mask(behind)
 
@@ -183,7 +186,7 @@ def read_unfinished(path: Path) -> Record:
 
 
 def read_flights(path: Path, survey: Survey) -> list[FlightRow]:
-    """Those that a run has flown so far."""
+    """The flights that a run has flown so far."""
     return _Reader(path, survey.motes).flights()
 
 
@@ -198,7 +201,7 @@ def planned_record(scenario: ResolvedScenario, survey: Survey) -> Record:
 
 
 def fault_row(fault: Fault) -> FaultRow:
-    """With the end that is meant for it."""
+    """The fault as a row of the record, with the end that is planned for it."""
     until = "" if fault.until_s is None else fault.until_s / HOUR_S
     cells = {"kind": fault.kind, "at": fault.at_s / HOUR_S, "until": until, **fault.began(fault.at_s).keys}
     return _fault({key: str(cell) for key, cell in cells.items()})._replace(motes=list(fault.motes))
@@ -281,7 +284,7 @@ class _Reader:
 
 
 def _fault(row: dict[str, str]) -> FaultRow:
-    """With no mote yet."""
+    """Parse one row of faults.csv. The list of motes is left empty."""
     to, loss, hours = (float(row.get(key) or 0) for key in ("to", "loss", "hours"))
     fading = None
     if row["kind"] == "fade":

@@ -76,7 +76,7 @@ class Timeline:
 
     @cached_property
     def running(self) -> Mask:
-        """As `up`, with the motes whose flash is failing."""
+        """The same as `up`, but a mote whose flash is failing counts as up."""
         return self._up_for([span for span in self._outages if span[0].kind in OUTAGES], 0)
 
     @cached_property
@@ -139,7 +139,7 @@ class Timeline:
         return bool(self.losses_of(mote, written, by))
 
     def losses_of(self, mote: int, written: float, by: float) -> list[FaultRow]:
-        """Those faults."""
+        """The faults up to hour `by` that may have taken what the mote wrote at hour `written`."""
         return [
             fault
             for fault in self.faults_of(mote, DATA_LOSSES, by)
@@ -157,7 +157,7 @@ class Timeline:
         return (self.deliveries(interval, among) > 0).astype(float)
 
     def deliveries(self, interval: int, among: Mask) -> csr_array:
-        """As `graph`, with the delivery of each link's worse direction."""
+        """The links of `graph`, each with the delivery of its worse direction."""
         one, other = self._ends
         living = among & self.up[interval]
         keys = self.keys.used_at(self.starts[interval])
@@ -177,7 +177,10 @@ class Timeline:
         return (graph + graph.T).tocsr()
 
     def labels(self, interval: int, among: Mask) -> Motes:
-        """By mote, a number for its part of `graph`. A reboot loop asks the same thousands of times."""
+        """For each mote, the number of its connected part of `graph`.
+
+        The result is cached, since a reboot loop asks the same thousands of times.
+        """
         start = self.starts[interval]
         changes = bisect_right(self._link_changes, start) + bisect_right(self.keys.changes, start)
         key = changes, (among & self.up[interval]).tobytes()

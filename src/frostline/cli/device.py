@@ -103,7 +103,7 @@ def provision(
 
 
 def _known_to_the_drone(path: Path, survey: Survey) -> dict[int, bool]:
-    """By id that the archive has: whether its mote has answered."""
+    """For each id that the archive has, whether its mote has ever answered the drone."""
     from frostline.drone.archive import open_archive
     from frostline.drone.whereabouts import find_archive
 
@@ -115,7 +115,10 @@ def _known_to_the_drone(path: Path, survey: Survey) -> dict[int, bool]:
 
 
 def _require_unknown_to_the_drone(path: Path, survey: Survey, first_id: int | None, ids: int) -> None:
-    """The archive has the ids that another copy of the survey's folder gave out, once it has met them."""
+    """Refuse to give out an id that the archive already has.
+
+    The archive has the ids that another copy of the survey's folder gave out, once it has met those motes.
+    """
     if ids > max(survey.motes, first_id or 0):
         raise UserError(
             f"the archive has mote {ids - 1}, which this {path.name} lacks; add motes in the folder that"

@@ -17,7 +17,10 @@ from frostline.sites.versions import keep_versions
 
 
 def make_drone_folder(folder: Path) -> None:
-    """Before take-off, so that no flight ends by adding to a team's own file, or deleting one."""
+    """Make the drone's folder, and refuse one in which a flight would change a team's own file.
+
+    Call this before take-off, so that no flight ends with that refusal.
+    """
     require_replaceable(folder / VISITS_CSV, rb"flight,at,order,mote,")
     require_own_next_route(folder)
     with writing(folder):
@@ -25,7 +28,10 @@ def make_drone_folder(folder: Path) -> None:
 
 
 def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
-    """Only what flights over that survey left there. Another's archive may be a season's only copy."""
+    """Delete what flights over that survey left in the folder.
+
+    Another survey's archive is refused, since it may be a season's only copy.
+    """
     if (folder / ARCHIVE).exists():
         with open_archive(folder / ARCHIVE) as archive:
             if not survey or not archive.is_of(survey):
@@ -39,12 +45,18 @@ def delete_drone_folder(folder: Path, survey: Survey | None) -> None:
 
 
 def keep_site_file(source: Path, archive: Archive) -> None:
-    """Before take-off, so that no record comes home before the version of the site file that reads it."""
+    """Store the site file's versions in the archive.
+
+    Call this before take-off, so that no record comes home before the version that reads it.
+    """
     keep_versions(source, archive, lambda words: click.echo(f"frostline: {words}", err=True))
 
 
 def keep_note(home: Path, survey: Survey, folder: Path) -> None:
-    """The survey's file may be on a card that takes no writes, which is no reason to stay on the ground."""
+    """Note beside the survey's file where the drone's folder is, or warn if that fails.
+
+    The survey's file may be on a card that takes no writes, which is no reason to stay on the ground.
+    """
     try:
         note_folder(home, survey, folder)
     except OSError as error:

@@ -174,7 +174,7 @@ def _mote_named(text: str, archive: Archive, metadata: SurveyMetadata) -> int:
 
 
 def _origin(given: Origin | None, known: Origin | None) -> Origin | None:
-    """`known` came with the motes' places, and no option may contradict it."""
+    """The origin of the map. `known` came with the motes' places, and `given` may not contradict it."""
     if known and given and math.hypot(*known.metres(given.longitude, given.latitude)) > SAME_PLACE_M:
         degrees = f"{known.longitude:.5f},{known.latitude:.5f}"
         raise UserError(f"--origin is elsewhere, but x = y = 0 is known to be at {degrees}; leave it out")
@@ -182,7 +182,10 @@ def _origin(given: Origin | None, known: Origin | None) -> Origin | None:
 
 
 def _origin_of(path: Path, known: Origin | None, places_m: list[Point]) -> Origin:
-    """Any outline has a corner to count metres from, so only motes outside it show that it is wrong."""
+    """The origin of the map by the outline at `path`, which is refused if motes lie outside it.
+
+    Any outline has a corner to count metres from, so only such motes show that it is the wrong one.
+    """
     import shapely
 
     from frostline.inputs.outlines import load_outline

@@ -71,7 +71,7 @@ def _progress_of(flight: Flight, quorum: int) -> str:
 def facts_of(
     flight: Flight, outcome: FlightResult, archive: Archive, survey: Survey, now_s: float
 ) -> dict[str, Any]:
-    """Those that do not depend on the link."""
+    """The facts that `fly` reports of a flight, apart from those that depend on the link."""
     roster = flight.rosters.members.standing
     states = Counter(visit.state for visit in flight.visits.values())
     accounts, judged = accounts_of(archive), archive.judged()
@@ -215,7 +215,7 @@ def some_motes(motes: Iterable[int], geography: Geography) -> str:
 def add_visits(
     folder: Path, flight: Flight, setup: FlightSetup, costs_of: Callable[[int], Iterable[object]]
 ) -> None:
-    """`costs_of` gives a mote's bytes received, bytes sent and energy."""
+    """Append the flight's visits to visits.csv. `costs_of` gives a mote's bytes in, bytes out and energy."""
     path = folder / VISITS_CSV
     when = flight.number, round(flight.at_s / HOUR_S, 6)
     rows = []

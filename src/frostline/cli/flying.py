@@ -32,7 +32,10 @@ class FlightRoute(NamedTuple):
 
 
 def plan_route(names: Sequence[str], setup: FlightSetup, reach_m: float, rng: random.Random) -> FlightRoute:
-    """There is a name for each sortie. No mote is met on the way from one's end to the next one's start."""
+    """The order in which the drone meets the motes, given the name of each sortie's route.
+
+    No mote is met on the way from one sortie's end to the next one's start.
+    """
     positions_m = list(setup.placed.values())  # the testbed knows all
     if list(names) == ["random"]:
         return FlightRoute(rng.sample(range(len(positions_m)), len(positions_m)), {})

@@ -169,7 +169,7 @@ def _state_facts(flight: Flight, survey: Survey, epoch_before: int, to_name: set
 
 
 def _link_to(spec: str, survey: Survey, clock: SurveyClock) -> tuple[DroneTraffic, float]:
-    """With the survey seconds to one of its own."""
+    """The drone's link to the motes, and how many survey seconds pass in one second of that link's."""
     if survey.link_layer == DIRECT:
         return DroneRadio(lambda: open_radio(spec, DRONE), clock), clock.speed
     return CoprocessorDrone(line_opener(spec), clock), 1.0
@@ -219,9 +219,10 @@ def _with_layout(known: Places, survey_path: Path, motes: int, orders: Orders) -
 
 @contextmanager
 def _noting_signals() -> Iterator[Callable[[], float]]:
-    """A flight that lands is sure of what it has heard so far, and one that is killed is sure of nothing.
+    """Catch the signals that ask for a landing, so that they do not kill the flight.
 
-    It yields the real time since the first signal, which is negative until there has been one.
+    A flight that lands is sure of what it has heard so far, and one that is killed is sure of nothing. The
+    function that is yielded gives the real time since the first signal, and is negative before that.
     """
     noted_s: list[float] = []
     before = [signal.signal(number, lambda *_: noted_s.append(uptime_s())) for number in _LANDING_SIGNALS]

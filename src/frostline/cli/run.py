@@ -265,7 +265,10 @@ def refresh(folder: Path) -> None:
 
 
 def _stop(_number: int, _frame: object) -> None:
-    """`timeout` and `make` may send a signal twice, and the second must not cut the writing of the ledger."""
+    """Stop the run, and ignore further signals.
+
+    `timeout` and `make` may send a signal twice, and the second must not cut the writing of the ledger.
+    """
     for number in _STOP_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
     raise KeyboardInterrupt

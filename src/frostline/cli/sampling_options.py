@@ -84,7 +84,7 @@ def _mean_of(lengths: list[int]) -> int:
 
 
 class Words(NamedTuple):
-    """None where the command was not given it."""
+    """The options that say what a site logs. Each is None if the command was not given it."""
 
     boreholes: int | None
     every: float | None  # hours, as is the next
@@ -137,7 +137,7 @@ class Words(NamedTuple):
 
     @property
     def motes(self) -> int | None:
-        """That have a sensor."""
+        """The number of motes that have a sensor, if the options say."""
         from frostline.sites.site_file import read_site
 
         return read_site(self.site_file).traffic().motes if self.site_file else self.boreholes

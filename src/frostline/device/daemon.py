@@ -76,7 +76,10 @@ def run_daemon(
     battery: Path | None = None,
     gateway: "GatewayOptions | None" = None,
 ) -> NoReturn:
-    """Nothing is written until this process has the folder, the flash and the socket to itself."""
+    """Run the mote in the folder `path` until the process is stopped.
+
+    Nothing is written until this process has the folder, the flash and the socket to itself.
+    """
     folder = MoteFolder(path)
     settings = read_settings(folder.settings)
     open_radio = _opener_for(settings, radio)
@@ -227,7 +230,7 @@ class Daemon:
         return open_radio()
 
     def _note_fates(self) -> None:
-        """All that the mote has yet to tell, before any call can erase those readings."""
+        """Take every fate that the mote has yet to tell, before any call can erase those readings."""
         has_more = self._mote.source.late.has_untold or bool(self._mote.notices)
         with suppress(OSError):
             while has_more:
@@ -236,9 +239,10 @@ class Daemon:
                 self._mote.notices.clear()
 
     def _has_lost_time(self) -> bool:
-        """At the boot. A clock with no battery starts again from 1970, or from a time that was saved.
+        """Whether the system's clock has lost its time since the drone set the mote. Ask at the boot.
 
-        The drone's correction is then of a clock that is no longer there.
+        A clock with no battery starts again from 1970, or from a time that was saved. The drone's correction
+        is then of a clock that is no longer there.
         """
         clock = self._mote.clock
         has_gone_back = self._mote.state.down_s < -_SET_BACK_REAL_S_MAX * self._settings.clock.speed
@@ -255,7 +259,10 @@ class Daemon:
         return self._is_clock_stopped() or self._mote.state.is_on_another_board
 
     def _is_clock_stopped(self) -> bool:
-        """Then it keeps out of the mesh. It would answer but never report, and all would wait for it."""
+        """Whether the mote's clock stands still, in which case the mote keeps out of the mesh.
+
+        It would answer but never report, and all the others would wait for it.
+        """
         return bool(self._standstill and self._standstill.is_on())
 
     def notify(self, notices: list[ReadingEvent]) -> None:
@@ -304,7 +311,10 @@ class Daemon:
             begin_life(mote.state, mote.config)
 
     def _checked_s(self, read_clock: Callable[[], float]) -> float:
-        """For a reading or a visit. A mote cannot see its clock stop, or take a small step."""
+        """Read the clock for a reading or a visit, and tell the mote if the clock has stopped or stepped.
+
+        The mote itself cannot see its clock stop, or take a small step.
+        """
         clock_s, is_steady = self._pace.read(read_clock)
         if self._keeps_pace and not is_steady:
             self._mote.source.stamps.end_run()

@@ -39,7 +39,7 @@ class Run(NamedTuple):
 
 
 def runs_of(fates: Iterable[tuple[str, str]], known: Iterable[Run] = ()) -> list[Run]:
-    """As few as hold both, the longest first."""
+    """The fewest runs that hold both these fates and the `known` runs, the longest first."""
     parts = list(known)
     for reading, state in fates:
         with suppress(ValueError, IndexError, OverflowError):  # it is no id

@@ -36,9 +36,10 @@ _log = logging.getLogger("frostline.mote")
 
 
 class Fates:
-    """`states` maps the newest readings' ids to their fates, oldest first.
+    """The fates of a daemon's readings, which it keeps in the file at `path`.
 
-    `on_flash` is what was last given to `put_on_flash`, which may raise `OSError`.
+    `states` maps the newest readings' ids to their fates, oldest first. `on_flash` is what was last given to
+    `put_on_flash`, which may raise `OSError`.
     """
 
     def __init__(
@@ -57,7 +58,10 @@ class Fates:
         self.add(())
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
-        """Also tries again whatever has failed, even with no notices."""
+        """Record the fates in these notices.
+
+        Any write that has failed is tried again, even with no notices.
+        """
         new = _news(self.states, self._by_id(list(notices)))
         self.states |= new
         self._unwritten |= new
@@ -167,12 +171,12 @@ class Fates:
 
 
 def _tail_of(file: BinaryIO, most_bytes: int) -> tuple[int, bytes]:
-    """Its last bytes, and where they begin."""
+    """The offset at which the file's last `most_bytes` begin, and those bytes."""
     return file.seek(max(file.seek(0, os.SEEK_END) - most_bytes, 0)), file.read()
 
 
 def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, str]:
-    """Those that outrank what is known."""
+    """Those of `fates` that outrank what is `known` of the same readings."""
     news: dict[str, str] = {}
     for reading, state in fates:
         if _best(state, old := news.get(reading) or known.get(reading)) != old:
@@ -198,10 +202,13 @@ def _runs_in(text: bytes) -> Iterator[Run]:
 
 
 def _run_line(packed: bytes) -> bytes:
-    """With a checksum, since one wrong digit could give its fate to other readings."""
+    """The file's line for a packed run.
+
+    It has a checksum, since one wrong digit could give the run's fate to other readings.
+    """
     return b"\n#%s%06x" % (packed.hex().encode(), crc32(packed) >> 8)
 
 
 def _lines(fates: Iterable[tuple[str, str]]) -> bytes:
-    """Each line comes after its newline, so that it never runs on from a torn one."""
+    """The file's lines for these fates. Each begins with its newline, so it never runs on from a torn one."""
     return "".join(f"\n{reading} {state}" for reading, state in fates).encode()

@@ -59,7 +59,7 @@ class OwnIndex:
 
 
 class _Index:
-    """It is made at the first question. Any call may raise `OSError`."""
+    """The flash positions of readings by id, found at the first question. Any call may raise `OSError`."""
 
     def __init__(self, source: Source, readings: Readings, is_of_pending: bool) -> None:
         self.bad: set[int] = set()  # blocks that could not be read whole
@@ -89,7 +89,10 @@ class _Index:
             self._read.pop(self._short.pop(), None)
 
     def _catch_up(self) -> None:
-        """It begins anew if it is stale, or if to read on does not find all that were accepted since."""
+        """Add the readings that were accepted since the last call.
+
+        The index is made anew if it is stale, or if reading on does not find all of them.
+        """
         accepted = self._source.next_number - self._next_number
         if len(self._positions) > self._ids_max or self._read_on() < accepted:
             self._positions, self._read, self.bad, self._ids_max = {}, {}, set(), -1

@@ -13,7 +13,10 @@ _LATE_HOURS = 3  # the longest that promise 7 lets a reading wait
 
 
 class SealWatch:
-    """For the daemon's status. The age of a reading is on the flash, so a restart hides no wait."""
+    """Finds out, for the daemon's status, whether the mote's readings seal in time.
+
+    A reading's age is on the flash, so a restart hides no wait.
+    """
 
     def __init__(self, mote: Mote) -> None:
         self._mote = mote
@@ -24,7 +27,7 @@ class SealWatch:
             self._sealed_s = self._mote.state.now_s
 
     def neighbours(self) -> int:
-        """Those that it has heard lately. A living neighbour is heard in every round."""
+        """The number of neighbours that the mote has heard lately. A living one is heard in every round."""
         return sum(link.silent_hours < _LATE_HOURS for link in self._mote.radio.neighbours.table.values())
 
     def trouble(self) -> str:
@@ -37,7 +40,7 @@ class SealWatch:
         return self._stall()
 
     def _stall(self) -> str:
-        """Empty unless a reading has waited too long, and none has sealed in as long."""
+        """A warning if a reading has waited too long and none has sealed in as long, or else ""."""
         state, late_s = self._mote.state, _LATE_HOURS * HOUR_S
         if state.now_s - self._sealed_s <= late_s:
             return ""

@@ -72,7 +72,10 @@ class Sensor:
         return str(reply["reading"])
 
     def fate(self, reading: str, timeout_s: float = inf) -> Fate:
-        """It is `fetched` if a drone has archived the reading, and a full mote has erased it unsealed."""
+        """What has become of the reading.
+
+        The fate is `fetched` if a drone has archived the reading, and a full mote has erased it unsealed.
+        """
         reply = self._ask({"do": "fate", "reading": reading}, timeout_s)
         return (
             "fetched"
@@ -122,7 +125,10 @@ class Sensor:
 
 
 def _connect(link: socket.socket, path: Path, until_s: float) -> None:
-    """A socket that has a timeout does not wait for a place in a full queue."""
+    """Connect to the socket, trying until `until_s` while its queue is full.
+
+    A socket that has a timeout does not itself wait for a place in that queue.
+    """
     while True:
         try:
             return link.connect(os.fspath(path))

@@ -100,7 +100,10 @@ def fill_batches(bodies: Iterable[bytes], generation_size: int, symbol_bytes: in
 
 
 def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], generation_size: int) -> bytes:
-    """It is trimmed only if that makes it shorter, so `batch_capacity` holds either way."""
+    """The content of a batch of these readings.
+
+    The batch is trimmed only if that makes it shorter, so `batch_capacity` holds either way.
+    """
     if any(len(reading) != READING_BYTES for reading in readings):
         raise ValueError(f"a reading has {READING_BYTES} bytes")
     bodies = [reading[:BODY_BYTES] for reading in readings]
@@ -183,7 +186,7 @@ class Layout:
 
 
 def bodies_of(content: bytes) -> list[bytes]:
-    """Its readings without their MACs, by its own word."""
+    """The batch's readings without their MACs. Nothing is verified."""
     return Layout(content).bodies()
 
 

@@ -21,11 +21,11 @@ from frostline.formats.waves import Links, Offer, Outcome, Report, Seek, Wave
 
 
 class Fragment:
-    """Its body is a car, where the link layer has no trains."""
+    """The kind of hop whose body is one fragment of a long message, where the link layer has no bursts."""
 
 
 class Missing:
-    """It answers a message. Its body is the digest, and a bit for each fragment that has yet to come."""
+    """The kind of hop that answers a message, with its digest and a bit for each fragment yet to come."""
 
 
 KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing, Seek
@@ -82,7 +82,7 @@ def is_car(frame: bytes) -> bool:
 
 
 def open_hop(key: bytes, sender: int, receiver: int, frame: bytes) -> Hop | None:
-    """Of a frame that `is_hop`. None unless it is authentic, and for that receiver."""
+    """Parse a frame for which `is_hop` is true. Returns None unless it is authentic, and for `receiver`."""
     if len(frame) <= 2 * _WAY_MAX:
         return None
     motes, at = frame[1] >> 4, frame[1] & 1

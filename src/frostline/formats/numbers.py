@@ -23,7 +23,7 @@ def follows_refusal(salt: int) -> bool:
 
 
 def surely_before(number: int) -> int:
-    """Its boot had accepted at least so many readings before this one."""
+    """The least number of readings that the same boot had accepted before the one with this number."""
     return number % (BASE_STEP // 2)
 
 

@@ -80,7 +80,7 @@ def share_record(name: bytes, share: bytes, marks: int) -> bytes:
 
 
 def copy_record(mote: int, record: bytes) -> bytes:
-    """Of that mote's share."""
+    """The record in which a copy of that mote's share is stored."""
     marks = record[0] & (OPENS_SHARE | CLOSES_SHARE)
     owner = mote.to_bytes(COPY_HEAD_BYTES - NAMED_BYTES, "big")
     return bytes((COPY | marks,)) + name_in(record) + owner + record[NAMED_BYTES:]
@@ -132,7 +132,7 @@ def tick_in(name: bytes) -> int:
 
 
 def head_of(record: bytes) -> bytes:
-    """Of a record of the pages stream."""
+    """A record of the pages stream without a share's sums, for which their length stands."""
     if not record or record[0] & KIND_BITS != SHARE:
         return record
     try:
@@ -166,7 +166,7 @@ def row_in(record: bytes) -> bytes:
 
 
 def with_row(head: bytes, row: bytes) -> bytes:
-    """With none, it is what is alike on all motes that stored the whole page."""
+    """A share's head with another row. With an empty row, the head is alike on all who stored the page."""
     if head[0] & KIND_BITS != SHARE or len(head) <= NAMED_BYTES + 1:
         return head
     start, end = row_place(head[NAMED_BYTES + 1 :])
@@ -202,20 +202,20 @@ class Section:
 
 
 def parse_section(record: bytes) -> tuple[int, int, bytes]:
-    """Its position, its entries and its digest."""
+    """A section's position, its number of entries and its digest."""
     if len(record) != _SECTION_BYTES or not 0 < record[1] <= SECTION_ENTRIES_MAX:
         raise Malformed("a section has the wrong size")
     return int.from_bytes(record[2 : 2 + _POSITION_BYTES], "big"), record[1], record[-_DIGEST_BYTES:]
 
 
 def cut_reading(raw: bytes) -> bytes:
-    """Its head and its MAC, and then its payload without trailing zeros."""
+    """A reading in its short form: its head and its MAC, and then its payload without trailing zeros."""
     payload_end = _READING_HEAD_BYTES + PAYLOAD_BYTES
     return raw[:_READING_HEAD_BYTES] + raw[payload_end:] + raw[_READING_HEAD_BYTES:payload_end].rstrip(b"\0")
 
 
 def whole_reading(cut: bytes) -> bytes:
-    """It has a reading's size whatever `cut` is."""
+    """Undo `cut_reading`. The result has a reading's size, whatever `cut` is."""
     cut = (cut + bytes(CUT_READING_BYTES_MAX))[:CUT_READING_BYTES_MAX]
     return cut[:_READING_HEAD_BYTES] + cut[_PAYLOAD_START:] + cut[_READING_HEAD_BYTES:_PAYLOAD_START]
 

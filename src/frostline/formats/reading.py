@@ -59,9 +59,10 @@ def reading_id(raw: bytes) -> str:
 
 
 def describe_reading(raw: bytes) -> tuple[str, int, float, bytes]:
-    """Its id, source, time and payload, in one pass, for a decode does this by the ten thousand.
+    """A reading's id, source, time and payload.
 
-    The id is the source, then time, salt and MAC in hex.
+    They are parsed in one pass, since a decode does this by the ten thousand. The id is the source, and then
+    the time, salt and MAC in hex.
     """
     head, tick, payload, source_mac = unpack(_FIELDS, raw)
     source, salt = divmod(int.from_bytes(head), SALTS)

@@ -87,21 +87,21 @@ class FreshnessRequest(NamedTuple):
 
 @named("unused")
 class HealthRequest(NamedTuple):
-    """The reply is `Data`: the mote's vitals and battery (formats/health.py)."""
+    """Asks for the mote's vitals and battery (formats/health.py). The reply is `Data`."""
 
     unused: int = 0
 
 
 @named("neighbour")
 class LinksRequest(NamedTuple):
-    """The reply is `Data`: the first of its links, in order of the neighbours' ids, from this id on."""
+    """Asks for the mote's first few links from this neighbour's id on, in order. The reply is `Data`."""
 
     neighbour: int
 
 
 @named("unused")
 class RefusalsRequest(NamedTuple):
-    """The reply is `Data`: when the mote has refused readings, and how many (formats/refusals.py)."""
+    """Asks when the mote has refused readings, and how many (formats/refusals.py). The reply is `Data`."""
 
     unused: int = 0
 
@@ -293,7 +293,7 @@ def pack_reply(reply: VisitReply) -> Iterator[bytes]:
 
 
 def pack_data(items: Iterable[bytes]) -> Iterator[bytes]:
-    """`Data` piece by piece, each made only when it is about to be sent."""
+    """Yield a `Data` reply piece by piece, each made only when it is about to be sent."""
     yield REPLIES.pack(Data(b""))
     yield from items
 

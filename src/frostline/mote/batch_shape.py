@@ -17,7 +17,7 @@ class BatchShape:
 
     @property
     def coefficient_bytes(self) -> int:
-        """This is also the generation size as the drone sees it, over GF(256)."""
+        """The bytes of a codeword's coefficients. Over GF(256), that is the drone's generation size."""
         return self.generation_size * self.degree
 
     @property

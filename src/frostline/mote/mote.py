@@ -174,13 +174,16 @@ class Mote:
         return order
 
     def _follow_key(self, sender: int, frame: bytes) -> None:
-        """Only the drone can have told the first mote to use the next key."""
+        """Switch to the next mesh key if a neighbour's frame is under it.
+
+        Only the drone can have told the first mote to use that key.
+        """
         next_key = self._layer.next_key
         if next_key and self._layer.is_under(next_key, sender, frame):
             self.keys.use_next()
 
     def _deliver(self, sender: int, frame: bytes) -> None:
-        """A reply that is due at once can go while the sender still listens."""
+        """Take a frame, and fire any timer that it makes due, so a reply can go while the sender listens."""
         if self._take_frame(sender, frame):
             self._timers.fire()
 
@@ -211,7 +214,7 @@ class Mote:
         will_retry: bool = False,
         is_urgent: bool = False,
     ) -> str:
-        """It was offered `ago_s` before that."""
+        """Accept a reading that was offered `ago_s` before `clock_s`, and return its id."""
         self._read_clock(clock_s)
         self.state.save_minute()
         try:
@@ -225,7 +228,7 @@ class Mote:
         return self.submit_reading(payload, clock_s, is_urgent=True)
 
     def doubt_clock(self) -> None:
-        """The host may have set it wrong. Readings are marked until the drone has set it."""
+        """Mark readings as in doubt until the drone sets the clock, which the host may have set wrong."""
         self.clock.is_in_doubt = True
         self.source.stamps.end_run()
         succeeds(self.state.save_setting, tries=1)  # or else a heartbeat does

@@ -21,7 +21,7 @@ def id_in(record: bytes) -> str:
 
 
 class LateNotices:
-    """It appends to `notices`. Any call may raise `OSError`."""
+    """Appends to `notices` the fates that the sensor may not have heard. Any call may raise `OSError`."""
 
     def __init__(self, readings: Readings, notices: list[ReadingEvent]) -> None:
         self.has_untold = True
@@ -56,7 +56,10 @@ class LateNotices:
         return self.has_untold
 
     def tell_of(self, segment: Segment) -> None:
-        """All that may be untold. A segment that `settled` has passed over may have been hidden until now."""
+        """Tell every fate in this segment that may be untold.
+
+        A segment that `settled` has passed over may have been hidden until now.
+        """
         readings, first = self._readings, self._stream.start_of(segment)
         is_passed_over = readings.unsettled_from(segment) == first < readings.settled
         seals = self._seals_in(segment, 0 if is_passed_over else self._seals_from)

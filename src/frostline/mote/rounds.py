@@ -65,7 +65,7 @@ class Round:
     """One mote's part in all the rounds of one boot. This base class does nothing, so nothing seals."""
 
     def __init__(self, parts: RoundParts) -> None:
-        """It may read the flash, but must send nothing before `start`."""
+        """Set the round up. It may read the flash, but must send nothing before `start`."""
 
     @staticmethod
     def period_s(config: MoteConfig, shape: BatchShape) -> int:
@@ -73,7 +73,10 @@ class Round:
         return HOUR_S
 
     def resume(self) -> bool:
-        """Before the link layer starts. Return whether it has taken up its timing from before the boot."""
+        """Take up the timing from before the boot, and return whether that worked.
+
+        The link layer starts later.
+        """
         return False
 
     def start(self, has_resumed: bool) -> None:

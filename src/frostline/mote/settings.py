@@ -65,7 +65,7 @@ def is_accepted(survey: Survey) -> bool:
 
 
 def most_readings_per_hour(survey: Survey) -> int:
-    """That it could seal and hold if all else stayed as it is: its batches, stripes, quorum and window."""
+    """The highest k that the survey could seal and hold with its batches, stripes, quorum and window."""
     fixed = replace(survey, shape=astuple(shape_of(survey.config_of(0))), chosen_quorum=survey.quorum)
 
     def can_take(k: int) -> bool:
@@ -86,13 +86,16 @@ def most_in_service(deployed: int) -> int:
 
 
 def shaped(survey: Survey) -> Survey:
-    """With narrower batches, if its own quorum or holders would not seal through the deaths of promise 7."""
+    """The survey, with narrower batches if it could not otherwise seal through the deaths of promise 7.
+
+    That applies only if the survey has chosen its own quorum or holders.
+    """
     survey = replace(survey, shape=None)
     return (_is_chosen(survey) and _narrowed(survey, survey.deployed)) or survey
 
 
 def shaped_to_grow(survey: Survey) -> Survey:
-    """Likewise for a basin that has grown as far as it may, and so has larger blind sets.
+    """The survey, shaped for a basin that has grown as far as it may, and so has larger blind sets.
 
     It gets no room to grow if the rounds or the flash could not take such batches.
     """
@@ -144,7 +147,7 @@ def _plan(
 
 
 def _narrowed(survey: Survey, motes: int) -> Survey | None:
-    """With the widest batches that suit so many in service. None if the rounds cannot carry those."""
+    """The survey with the widest batches that suit so many `motes`, or None if rounds cannot carry those."""
     if _has_room(survey, motes):
         return survey
     config = survey.config_of(0)
@@ -166,9 +169,10 @@ def _has_few_batches(survey: Survey) -> bool:
 
 
 def _has_room(survey: Survey, motes: int = 0) -> bool:
-    """For as many silent as promise 7 allows, with so many in service, or those deployed.
+    """Whether the survey can seal with as many motes silent as promise 7 allows.
 
-    Wide batches then take several rows on each mote, and so spare holders, which a small basin lacks.
+    `motes` are in service, or else those deployed. With so many silent, wide batches take several rows on
+    each mote, and so need spare holders, which a small basin lacks.
     """
     config, motes = survey.config_of(0), motes or survey.deployed
     shape, quorum, members = shape_of(config), config.quorum, -(-motes // survey.stripes)
@@ -183,7 +187,7 @@ def _has_room(survey: Survey, motes: int = 0) -> bool:
 
 
 def _highest_quorum(survey: Survey) -> int:
-    """A seal takes a majority, which must be left when as many are silent as promise 7 allows."""
+    """The highest quorum at which a majority is left when as many are silent as promise 7 allows."""
     return last_that(1, survey.deployed, lambda quorum: 2 * most_silent(quorum) < survey.deployed)
 
 
@@ -198,7 +202,7 @@ def _quorum_too_high(survey: Survey) -> str | None:
 
 
 def _stripes_too_small(survey: Survey) -> str | None:
-    """The default quorum is large enough to rule them out."""
+    """Why the survey's stripes have too few motes, or None. The default quorum rules that out."""
 
     def fits(k: int) -> bool:
         stripes = replace(survey, readings_per_hour=k).stripes

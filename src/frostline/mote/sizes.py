@@ -12,7 +12,10 @@ from frostline.mote.store.room import Room
 
 
 def shape_of(config: MoteConfig) -> BatchShape:
-    """Unless the settings have it, this is a search, which provisioning makes for a real mote."""
+    """The shape of the survey's batches.
+
+    Unless the settings have it, this is a search, which provisioning makes for a real mote.
+    """
     if config.shape:
         return BatchShape(*config.shape)
     return search_shape(config.stripe_motes, config.quorum, config.stripe_readings_per_hour)

@@ -112,7 +112,7 @@ class State:
         return None
 
     def _newest_keys(self) -> KeyRecord:
-        """Of every history of the registers. A later key has a higher epoch."""
+        """The keys with the highest epoch in any history of the registers."""
         newest = _FIRST_KEYS
         for packed in self._registers.of_every_history(registers.KEYS):
             with suppress(Malformed):
@@ -122,7 +122,10 @@ class State:
         return newest
 
     def save_keys(self, keys: KeyRecord) -> None:
-        """With any doubt of them. No other value of them stays on flash, so no misread can bring one back."""
+        """Save the keys, and any doubt of them.
+
+        No other value of the keys stays on flash, so no misread can bring one back.
+        """
         saved, packed = self._registers, RECORDS.pack(keys)
         if self.store.are_keys_in_doubt:
             saved.update(registers.KEYS_IN_DOUBT, b"\x01")
@@ -135,7 +138,10 @@ class State:
         saved.update(registers.KEYS_IN_DOUBT, b"\x01" * self.store.are_keys_in_doubt)
 
     def _resume_clock(self, saved_s: int, elapsed_s: float, hardware_s: float, setting: int) -> Clock:
-        """Only a short outage counts as time, since a long one may be a jump of the clock."""
+        """The mote's clock after a boot.
+
+        Only a short outage counts as time that has passed, since a long one may be a jump of the clock.
+        """
         resumed_s = saved_s + (max(elapsed_s - 1, 0) if saved_s and elapsed_s < SHORT_OUTAGE_S else 0)
         resumed_s = max(resumed_s, self.store.newest_stamp_s, SHORT_OUTAGE_S)
         if (
@@ -173,18 +179,21 @@ class State:
         self._saved_s = self.now_s
 
     def save_minute(self) -> None:
-        """Before a reading is dated by it, so that no boot resumes from an earlier one."""
+        """Save the clock's minute before it dates a reading, so that no boot resumes from an earlier one."""
         if self.now_s // 60 > self._saved_s // 60 and not self.is_failing:
             succeeds(self.save_state, tries=1)  # or else `works` does, or says that it cannot
 
     def tidy(self) -> None:
-        """At each heartbeat, so that short boots add up to an age. It may raise `OSError`."""
+        """Save the state if that is due, and tidy the store. May raise `OSError`.
+
+        Call this at each heartbeat, so that short boots add up to an age.
+        """
         if _UNSAVED_SHARE * (self.now_s - self._saved_s) > self.clock.monotonic_s - self.booted_s:
             self.save_state()
         self.store.tidy(self.now_s)
 
     def save_setting(self) -> None:
-        """As `save_state`, and leave what only a wipe may undo in two blocks, so that it outlasts either."""
+        """Save the state, and put what only a wipe may undo in two blocks, so that it outlasts either."""
         self.save_state()
         self._copy_lasting()
 
@@ -197,7 +206,10 @@ class State:
             self._copied = lasting
 
     def tell_of_damage(self, is_at_boot: bool = False) -> None:
-        """Once in a boot, since every reader finds it again. But each loss of its newest reading is told."""
+        """Report damage to the flash, once in a boot, since every reader finds it again.
+
+        But each loss of the mote's newest reading is reported.
+        """
         with suppress(OSError):
             if not self.is_failing and self.store.has_just_lost_newest():
                 self._tell_of_damage(is_at_boot)
@@ -214,7 +226,7 @@ class State:
         return self.overloaded_s >= max(self.now_s - within_s, 0)
 
     def room_bytes(self) -> int:
-        """For pages. It is 0 while the mote is too full to take every reading."""
+        """The flash that is free for pages. It is 0 while the mote is too full to take every reading."""
         return 0 if self.store.is_full(self.now_s) else self.store.page_room_bytes(self.now_s)
 
     def works(self) -> bool:
@@ -227,7 +239,7 @@ class State:
         return not self.is_failing
 
     def write(self, record: HintRecord | KeyRecord | OwnerRecord | RosterPart) -> None:
-        """Every write is durable when it returns."""
+        """Write the record to flash. It is durable when this returns."""
         if isinstance(record, RosterPart):
             self._enter_part(self.store.add_to_roster(RECORDS.pack(record), self.now_s), record)
             self._drop_old_rosters()

@@ -94,7 +94,10 @@ def _keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int, he
 
 
 def spare_holders(holders: int, coding: Coding) -> int:
-    """With one row of GF(256) each, every sum has weight on every slice. Otherwise two terms may cancel."""
+    """The holders that a seal needs in addition, in case some shares have no weight on a reading.
+
+    With one row of GF(256) each, every sum has weight on every slice. Otherwise two terms may cancel.
+    """
     return 0 if coding.rows_each == coding.degree == 1 else spare_for_zeros(holders)
 
 
@@ -130,7 +133,7 @@ def choose(
 def choose_with_slack(
     motes: int, absent: int, shape: BatchShape, quorum: int, most_bytes: int, has_spares: bool = True
 ) -> Plan | None:
-    """One that still seals if `usual_slack` more motes fail before they vote, or as many as can."""
+    """A plan that still seals if `usual_slack` more motes fail before they vote, or as many as can."""
     allowed = quorum - 1 - absent
     low, high = allowed - usual_slack(quorum), allowed
     if best := choose(motes, low, shape, quorum, most_bytes, has_spares):
@@ -158,10 +161,11 @@ def batch_bytes(motes: int, absent: int, shape: BatchShape, quorum: int) -> int:
 
 
 def choose_unsealed(motes: int, roster: int, shape: BatchShape, quorum: int, most_bytes: int) -> Plan:
-    """For a page that cannot seal. Any quorum of its holders decodes it, and any half of them if it can.
+    """The plan of a page that cannot seal.
 
-    It is as thin as a sealed one in fair weather. But a small part of the roster has as small a part of the
-    readings, so it may spend more on each batch.
+    Any quorum of its holders decodes the page, and if possible any half of them. It is as thin as a sealed
+    page in fair weather. But a small part of the roster has as small a part of the readings, so it may spend
+    more on each batch.
     """
     usual = min(most_bytes, batch_bytes(max(roster, motes), 0, shape, quorum)) * max(roster // motes, 1)
     return (

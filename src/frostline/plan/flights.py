@@ -44,8 +44,11 @@ _PROGRESS_MIN_M = 100  # along the route. A sortie that gets less far is all tra
 
 
 class Drone(NamedTuple):
-    """Without a height, it flies at the usual one or half the radio's range. Without a take-off, it starts
-    from the most central mote. Without an endurance, each flight is one sortie."""
+    """How the team's drone flies.
+
+    Without a height, it flies at the usual one or half the radio's range. Without a take-off, it starts from
+    the most central mote. Without an endurance, each flight is one sortie.
+    """
 
     height_m: float | None = None
     speed_m_s: float = SPEED_M_S
@@ -54,7 +57,7 @@ class Drone(NamedTuple):
 
 
 class PlannedFlight(NamedTuple):
-    """Its sorties together pass within reach of `motes`."""
+    """One planned flight, whose sorties together pass within reach of `motes`."""
 
     name: str
     purpose: str
@@ -68,7 +71,7 @@ class PlannedFlight(NamedTuple):
 
     @property
     def named_sorties(self) -> dict[str, Mission]:
-        """By the name of its file."""
+        """The flight's sorties, each by the name of its file."""
         if len(self.sorties) == 1:
             return {self.name: self.sorties[0]}
         digits = len(str(len(self.sorties)))
@@ -102,7 +105,7 @@ class PlannedFlight(NamedTuple):
 
 
 class Flights:
-    """`all` are the pull, the next and the roll call.
+    """The flights of a plan. `all` are the pull, the next and the roll call.
 
     The air is taken to carry no further than the ground does, which errs on the safe side.
     """
@@ -182,7 +185,7 @@ class Flights:
 
     @property
     def caution(self) -> str:
-        """Empty unless the usual flight asks more of a drone than the plan was told that it can do."""
+        """A warning if no endurance was given and the usual flight is too long for most drones, or ""."""
         minutes = math.ceil(self.all[0].time_s / 60)
         if self._drone.endurance_s < math.inf or minutes <= _USUAL_ENDURANCE_MIN:
             return ""
@@ -234,7 +237,10 @@ class Flights:
         return np.flatnonzero(np.hypot(*(self._proposal.site.points - place_m).T) <= reach_m).tolist()
 
     def _heard_at(self, place_m: Point) -> set[int]:
-        """With the margin of a lane. Nothing hides a mote that is straight below."""
+        """The motes that a drone above this place is sure to hear, with the margin of a lane.
+
+        Nothing hides a mote that is straight below.
+        """
         motes = self._within(place_m, _LANE_SHARE * self._reach_m)
         aside = [mote for mote in motes if self._positions_m[mote] != place_m]
         if not self._terrain or not aside:
@@ -294,7 +300,7 @@ class Flights:
         )
 
     def _mission(self, path_m: list[Point], speed_m_s: float) -> Mission:
-        """From whichever take-off is nearest to its two ends.
+        """A mission along the path, from whichever take-off is nearest to its two ends.
 
         Where the battery counts, a long way out or home is flown at full speed, but for one range of it.
         """
@@ -318,7 +324,10 @@ class Flights:
         )
 
     def _least_scale(self, path_m: list[Point]) -> float:
-        """Of the map, wherever a sortie may fly. Far north it understates the site's southern edge."""
+        """The least scale of the map wherever a sortie may fly.
+
+        Far north, the map understates the site's southern edge.
+        """
         scales = [1 / (1 + _MAP_ERROR_MIN)]
         if origin := self._geography.origin:
             for place_m in *path_m, *self.take_offs_m:
@@ -326,8 +335,11 @@ class Flights:
         return min(scales)
 
     def _split(self, path_m: list[Point], speed_m_s: float) -> list[Mission]:
-        """Each sortie takes the path up where the last left it, or after an empty leg from there, and
-        follows it as far as it can."""
+        """Cut the path into sorties that the battery lasts for.
+
+        Each sortie takes the path up where the last left it, or after an empty leg from there, and follows it
+        as far as it can.
+        """
         endurance_s, whole_m = self._drone.endurance_s * self._least_scale(path_m), length_of(path_m)
 
         def sortie(from_m: float, to_m: float) -> Mission:
@@ -359,13 +371,16 @@ class Flights:
         return bool(met_along(path_m, self._positions_m, self._proposal.range_m))
 
     def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
-        """If so many motes in a row are dead. The way home does not count, since nothing is left to do."""
+        """The longest time in which the sortie meets no living mote, if so many in a row are `dead`.
+
+        The way home does not count, since nothing is left to do.
+        """
         met_s = sorted(self._met_s(sortie, sortie.path_m).values())
         last_living_s = np.concatenate([np.zeros(dead + 1), met_s])[: len(met_s)]
         return float((met_s - last_living_s).max(initial=0))
 
     def _reached(self, sorties: list[Mission]) -> int:
-        """A mote that is passed only at full speed does not count."""
+        """The number of motes that the sorties meet. One that is passed only at full speed does not count."""
         return len(set().union(*(self._met_s(one, one.visiting_m) for one in sorties)))
 
     def _met_s(self, sortie: Mission, path_m: Sequence[Point]) -> dict[int, float]:

@@ -64,7 +64,10 @@ class GatewayRow(NamedTuple):
 
 
 class Event(Struct, array_like=True, tag=True):
-    """In a log it is a JSON array: the name of its class, and then its fields."""
+    """Something that happened in a run.
+
+    In a log it is a JSON array: its class's name, and then its fields.
+    """
 
     at_s: float
 
@@ -91,7 +94,10 @@ class OfferMade(Event):
 
 
 class OfferAnswered(Event):
-    """Without this, an offer's outcome stays unknown. `reading` is the id that the mote gave."""
+    """A mote has answered an offer, whose outcome was unknown until then.
+
+    `reading` is the id that it gave.
+    """
 
     number: int
     outcome: OfferOutcome

@@ -78,7 +78,7 @@ _DECIMALS = 9  # of an hour, so 4 µs: events keep their order, and 20.4 comes b
 
 
 def foreign_files(run: Path) -> list[Path]:
-    """Those in its own folders that no run writes. A folder that is a link loses none."""
+    """The files in a run's own folders that no run writes. A folder that is a link is not searched."""
     folders = [run / name for name in RUN_FILES if (run / name).is_dir() and not (run / name).is_symlink()]
     files = (path for folder in folders for path in folder.rglob("*") if not path.is_dir())
     return sorted(path for path in files if not _IN_ITS_FOLDERS.fullmatch(path.relative_to(run).as_posix()))
@@ -156,7 +156,10 @@ class RunFolder:
         write_rows(self.path / "flights" / str(flight.number) / COVERED, "mote", ([mote] for mote in motes))
 
     def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
-        """`lag_s` is the furthest that the runner fell behind, in survey seconds. `more` goes in run.json."""
+        """Write the views and run.json, which also gets `more`.
+
+        `lag_s` is the furthest that the runner fell behind, in survey seconds.
+        """
         refresh_views(self.path)
         if self._lost_event:  # a record with a hole must not pass for a whole one
             raise self._lost_event
@@ -246,7 +249,7 @@ def require_whole(run: Path, *names: str) -> None:
 
 
 class _Finished(msgspec.Struct):
-    """Of run.json."""
+    """What is read of run.json."""
 
     lines: dict[str, int] | None = None  # earlier releases did not count them
 
@@ -263,7 +266,7 @@ def _lines_in(path: Path) -> int:
 
 
 def _lines_by_the_log(run: Path) -> dict[str, int]:
-    """Of the views, with their headers."""
+    """How many lines each view should have by the run's log, with its header."""
     if not (run / EVENTS).is_file():
         return {}
     _, events = _read_log(run)

@@ -4,7 +4,7 @@ from frostline.formats.survey import Survey
 
 
 def in_plain_words(survey: Survey) -> dict[str, str]:
-    """By the `promise` of a finding."""
+    """A plain sentence for each promise, by the `promise` of its finding."""
     return {
         "1": f"A reading is called sealed only once at least {survey.holders:,} other motes, spread across"
         " the basin, hold a share of it.",

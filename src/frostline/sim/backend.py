@@ -23,9 +23,10 @@ def refusal_of_stopped(at_s: float, is_destroyed: bool) -> Receipt:
 
 
 class Backend(Protocol):
-    """It counts frames in the meter that it was given, and adds `Finalised` events to the record.
+    """What runs the motes for a runner.
 
-    A backend may have only some of the basin's motes, and then ignores the others.
+    It counts frames in the meter that it was given, and adds `Finalised` events to the record. A backend may
+    have only some of the basin's motes, and then ignores the others.
     """
 
     def now_s(self) -> float: ...
@@ -57,10 +58,10 @@ class Backend(Protocol):
     # Every kind of fault is made of the calls below.
 
     def stop(self, motes: Collection[int]) -> None:
-        """They keep their RAM, but neither run nor hear."""
+        """Pause the motes. They keep their RAM, but neither run nor hear."""
 
     def start(self, motes: Collection[int]) -> None:
-        """They run on, or boot if they lost their RAM."""
+        """Let the motes run on, or boot them if they lost their RAM."""
 
     def power_off(self, motes: Collection[int], rng: random.Random) -> None:
         """Stopped motes lose their RAM, and any write that was not synced."""
@@ -83,9 +84,9 @@ class Backend(Protocol):
         """Do that to each mote's flash in turn, whether the mote runs or not."""
 
     def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:
-        """Each such call fails with this chance from now on."""
+        """From now on, make each such access to these motes' flash fail with this chance."""
 
     def skew(self, motes: Collection[int], jump_s: float) -> None: ...
 
     def change_channel(self, change: Callable[[Channel], None]) -> None:
-        """`change` is a `ChannelChange`, because the channel may be shared out among processes."""
+        """Apply `change`, which must be a `ChannelChange`, since processes may share the channel out."""

@@ -32,7 +32,7 @@ SKEW_HOURS_MAX = 1_000_000
 
 
 class Fault(Struct, frozen=True, kw_only=True):
-    """`number` is its place in the scenario file. `motes` leaves out those already destroyed."""
+    """One fault. `number` is its place in the scenario file. `motes` leaves out those already destroyed."""
 
     number: int
     at_s: float

@@ -85,7 +85,10 @@ class Mesh:
         return mote in self.cores and not self._is_stopped[mote]
 
     def advance(self, stop_s: float, next_s: float) -> float:
-        """Nothing happens but what is in the queue, so there is nothing to wait for."""
+        """Return `stop_s` at once.
+
+        Nothing happens but what is in the queue, so there is nothing to wait for.
+        """
         return stop_s
 
     def submit(
@@ -125,7 +128,7 @@ class Mesh:
                 yield mote, reply
 
     def read_meters(self) -> None:
-        """Each frame is counted in the meter as it goes."""
+        """Do nothing, since each frame is counted in the meter as it goes."""
 
     def flash_bytes(self, mote: int) -> int:
         return self.flashes[mote].used_bytes()

@@ -19,7 +19,10 @@ from frostline.sim.meter import Meter
 
 
 class Runner:
-    """It begins in the meter's open hour. Things happen in the queue's order, however late they are."""
+    """Plays a queue of events on a backend, from the meter's open hour on.
+
+    Events happen in the queue's order, however late they are.
+    """
 
     def __init__(
         self, backend: Backend, queue: EventQueue, meter: Meter, record: Recorder, seed: int

@@ -29,7 +29,7 @@ class Script:
         self._runner = runner
 
     def schedule(self, fly: Callable[[FlightPlan], None]) -> None:
-        """All of the scenario, from its start."""
+        """Queue all of the scenario's offers, flights and faults, from its start."""
         runner = self._runner
         runner.pause_at(0.0)
         self.schedule_offers(0, self.make_offer, runner.faults.dead)
@@ -42,7 +42,10 @@ class Script:
         self._runner.offer(offer.mote, offer.payload, is_urgent=isinstance(offer, UrgentOffer))
 
     def schedule_offers(self, hour: int, make: Callable[[Offer], None], dead: Container[int] = ()) -> None:
-        """From this hour on. Each hour's are drawn as it opens, among the motes not `dead` by then."""
+        """Queue the offers from this hour on.
+
+        Each hour's offers are drawn as it opens, among the motes that are not `dead` by then.
+        """
         queue = self._runner.queue
 
         def open_hour() -> None:
@@ -53,7 +56,7 @@ class Script:
         queue.add(float(hour * HOUR_S), Priority.HOUR, open_hour)
 
     def report_progress(self, show_hour: Callable[[float], None]) -> None:
-        """Now, and then every survey minute."""
+        """Call `show_hour` now, and then every survey minute."""
         now_s = self._runner.backend.now_s()
         show_hour(now_s / HOUR_S)
         self._runner.queue.add(now_s + _PROGRESS_S, Priority.MOTE, self.report_progress, show_hour)

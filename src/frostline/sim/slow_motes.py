@@ -15,7 +15,10 @@ _CALLS = "handle_radio", "handle_timer", "submit_reading", "submit_urgent_readin
 
 
 def provisioned(factory: MoteFactory) -> MoteFactory:
-    """A deployed mote is told the shape of its batches, and spends no bytecodes on searching for it."""
+    """A factory whose motes are told the shape of their batches, as deployed motes are.
+
+    They then spend no bytecodes on searching for it.
+    """
 
     def boot(config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> MoteProtocol:
         config = with_shape(config) if protocol in protocol_names() else config
@@ -43,7 +46,7 @@ class SlowMotes:
         return mote
 
     def take_busy_s(self, mote: int) -> float:
-        """Of its calls since this was last asked."""
+        """The processor time of the mote's calls since this was last asked."""
         return self._bytecode_s * self._owed.pop(mote, 0)
 
     def _counted(self, mote: int, call: Callable[..., Any], *arguments: object) -> Any:

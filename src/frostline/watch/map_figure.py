@@ -42,14 +42,17 @@ _DEFECTS = (
 
 
 def layers_of(view: View) -> list[str]:
-    """Those that this view has the figures for. The page opens on the first."""
+    """The map's layers for which this view has the figures. The page opens on the first."""
     sources: dict[str, object] = {"State": view.mesh, "Office": view.office, "Drone": view.archive}
     sources |= {"Temperature": view.metadata.probe}
     return [*(layer for layer, source in sources.items() if source), "Battery", "Replace"]
 
 
 def map_figure(view: View, layer: str, depth: int, selected: int | None) -> Figure | None:
-    """None if the motes have no places. The page scales the markers, whose sizes here are relative."""
+    """The map of one layer, or None if the motes have no places.
+
+    The page scales the markers, whose sizes here are relative.
+    """
     if not view.placed:
         return None
     if layer == "State":

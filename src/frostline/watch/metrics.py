@@ -215,7 +215,7 @@ def _gauge(name: str, meaning: str, value: float) -> Metric:
 
 
 def _counts(name: str, meaning: str, label: str, words: Iterable[str], counts: Mapping[Any, int]) -> Metric:
-    """Every word has its series, so that an alert sees a 0 and not an absence."""
+    """A gauge with a series for every word, so that an alert sees a 0 and not an absence."""
     family = GaugeMetricFamily(f"frostline_{name}", meaning, labels=[label])
     for word in words:
         family.add_metric([word], counts.get(word, 0))

@@ -24,7 +24,10 @@ _PANELS = "header", "map", "mote", "readings", "compare", "hours", "replace", "t
 def page_state(
     watcher: Watcher, view: View, templates: jinja2.Environment, chosen: Mapping[str, str]
 ) -> dict[str, Any]:
-    """The reader may have `chosen` a `layer` of the map, its `depth`, a `mote`, and others to `compare`."""
+    """All that the page shows of this view.
+
+    The reader may have `chosen` a `layer` of the map, its `depth`, a `mote`, and others to `compare`.
+    """
     layers = layers_of(view)
     layer = next((name for name in layers if name == chosen.get("layer")), layers[0])
     depths_m = view.metadata.probe.depths_m if view.metadata.probe else ()

@@ -179,7 +179,10 @@ class Monitor:
                     self._note(_FALSE_COVER, lacking, f"has {size} motes blind to it")
 
     def _read_flash(self) -> None:
-        """A fault may change a flash without adding to its count of operations."""
+        """Read again each flash that has changed since the last look.
+
+        Faults are noted first, since one may change a flash without adding to its count of operations.
+        """
         while self._faults and self._faults[-1].at < self._hour - _JUST_AFTER_HOURS / 2:
             self._note_fault(self._faults.pop())
         for fault in takewhile(lambda one: one.at < self._hour + _JUST_AFTER_HOURS, reversed(self._faults)):

@@ -12,7 +12,10 @@ from frostline.audit.record import LedgerRow
 
 
 class Erasures:
-    """`copies` counts the codewords given up whose order was not judged."""
+    """Checks that motes erase shares only for room, and the oldest first.
+
+    `copies` counts the erased shares whose order was not judged.
+    """
 
     def __init__(self, holdings: Holdings) -> None:
         self.copies = 0
@@ -23,7 +26,10 @@ class Erasures:
         self._held_since: dict[StoredBatch, int] = {}  # the motes that have held it ever since its seal
 
     def note_seal(self, row: LedgerRow) -> None:
-        """Of a reading in several batches, nobody outside can tell which one sealed."""
+        """Begin to watch the batch of a reading that has sealed or is held.
+
+        A reading in several batches is passed over, since nobody outside can tell which of them sealed.
+        """
         batches = list(self._holdings.symbols[row.reading])
         if len(batches) == 1 and batches[0] not in self._sealed:
             self._sealed[batches[0]] = row
@@ -34,7 +40,7 @@ class Erasures:
             self._held_since[stored] &= ~(1 << mote)
 
     def flaws(self, mote: int, given_up: list[StoredBatch], is_full: bool) -> Iterator[tuple[LedgerRow, str]]:
-        """Before `note_loss`."""
+        """Yield what is wrong with the mote's erasure of these batches. Call this before `note_loss`."""
         held = (one for one, motes in self._held_since.items() if (motes & one.holders) >> mote & 1)
         oldest_at = min((one.stored_at for one in held), default=math.inf)
         for stored in filter(self._sealed.__contains__, given_up):

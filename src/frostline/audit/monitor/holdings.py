@@ -55,7 +55,10 @@ class _FlashView:
 
 
 class Holdings:
-    """`symbols` is by reading, then batch. `weakened` has the batches given up since it was cleared."""
+    """Which motes hold shares of which batches, as their flashes show.
+
+    `symbols` is by reading, then batch. `weakened` has the batches given up since it was last cleared.
+    """
 
     def __init__(self, survey: Survey) -> None:
         self.symbols: dict[str, dict[StoredBatch, range]] = defaultdict(dict)
@@ -90,7 +93,10 @@ class Holdings:
         return [stored for stored in self._given_up if not stored.holders >> mote & 1]
 
     def note_struck(self, mote: int, last_vote: int, at: float) -> None:
-        """A fault is about to take the flash of this mote, which has voted in the round of that nonce."""
+        """Remember the shares for which this mote has voted, since a fault is about to take its flash.
+
+        `last_vote` is the nonce of the last round in which it voted.
+        """
         for stored in self._stored.values():
             if stored.holders >> mote & 1:
                 has_voted_late = self._has_voted_late(mote, stored)
@@ -104,7 +110,10 @@ class Holdings:
         return sum(1 << mote for mote in holders if self._has_voted_late(mote, stored))
 
     def _has_voted_late(self, mote: int, stored: StoredBatch) -> bool:
-        """The first page of a vote may since have been erased, but it was once seen."""
+        """Whether the mote has a late vote record that covers this batch.
+
+        The vote's first page may since have been erased, but the monitor has seen it.
+        """
         spans = ((page_log.covered_by(one)[0], page_log.name_in(one)) for one in +self._late_votes[mote])
         return stored.is_open and any(
             self._stored_at.get(first, math.inf) <= stored.stored_at <= self._stored_at.get(last, math.inf)
@@ -131,7 +140,7 @@ class Holdings:
         return motes
 
     def batch(self, stored: StoredBatch) -> ShareMatrix:
-        """As the adversary wants it."""
+        """The batch's shares as a matrix, which the adversary can search."""
         entries = [(mote, row) for mote, rows in stored.rows.items() for row in rows]
         page = stored.name.pack()[: page_log.PAGE_NAME_BYTES]
         sums = sums_of_page(stored.coding, entries, partial(weights_of, self._survey.mesh_key, page))

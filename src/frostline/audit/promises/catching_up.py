@@ -189,10 +189,10 @@ class CatchingUp(Checker):
         )
 
     def _owing(self, evidence: FlightEvidence) -> Mask:
-        """By group, then mote. A stripe need not copy a failed batch whose readings sealed in another.
+        """Which motes must copy each group of readings, as a mask by group and then mote.
 
-        Outcomes are the motes' own word, so that other batch must also be on some mote of every quorum of
-        its stripe.
+        A stripe need not copy a failed batch whose readings sealed in another stripe. Outcomes are the motes'
+        own word, so that other batch must also be on some mote of every quorum of its stripe.
         """
         stripes = self.history.stripes
         survey = self.record.survey

@@ -29,7 +29,7 @@ class _Held(NamedTuple):
 
 
 class EvictionOrder:
-    """It is shown each flight in turn."""
+    """Compares each flight with the earlier ones, to find shares that were erased out of order."""
 
     def __init__(self, history: History) -> None:
         self.judged = 0  # codewords that were gone
@@ -62,7 +62,10 @@ class EvictionOrder:
         return flaws
 
     def _date_new_batches(self, evidence: FlightEvidence) -> None:
-        """A source that has lost flash may send a reading again after its seal."""
+        """Date each new sealed or held batch by the ledger's times for its readings.
+
+        A source that has lost flash may send a reading again after its seal, so its readings date nothing.
+        """
         history = self._history
         readings: dict[int, list[LedgerRow]] = defaultdict(list)
         for row in evidence.stored:
@@ -77,7 +80,7 @@ class EvictionOrder:
                 self._held[batch.name] = _Held(*hours, history.record.mask([]))
 
     def _harmed_until(self, evidence: FlightEvidence) -> Hours:
-        """By mote: a fault may have taken what it had stored by then, or may hide it from this flight."""
+        """For each mote, the hour up to which a fault may have taken or hidden what it had stored."""
         record = self._history.record
         # A mote that is `current` has given all of the window, but perhaps not what is older.
         until = np.where(record.unreadable_at(evidence.flight.at), evidence.window_start, -math.inf)

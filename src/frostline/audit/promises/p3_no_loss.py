@@ -70,7 +70,7 @@ class NoLoss(Checker):
         self._held.examine(evidence)
 
     def _check_erasures(self, evidence: FlightEvidence, at_hand: list[LedgerRow]) -> None:
-        """A pending reading that came home may still have been erased on no proof, or out of order."""
+        """Check that sources erased readings only on proof and in order, also those that came home."""
         at, lag_hours = evidence.drone_at, self.record.lag_hours
         kept, gone_after = defaultdict(list), defaultdict[int, dict[LedgerRow, float]](dict)
         unproven = []
@@ -123,7 +123,10 @@ class NoLoss(Checker):
         return min(row.held_at, self._fetched_at.get(row.reading, math.inf))
 
     def _check_spreading(self, evidence: FlightEvidence) -> None:
-        """Each dead source's readings are sought in that quorum of its company which holds least of them."""
+        """Check that the pending readings of dead sources come home.
+
+        Each source's readings are sought in that quorum of its `_company` which holds least of them.
+        """
         survey, owed, lost = self.record.survey, 0, []
         for company, rows in self._owed_by_company(evidence).items():
             held = np.zeros(survey.motes)
@@ -167,7 +170,7 @@ class NoLoss(Checker):
     def _company(
         self, source: int, first_at: float, died: float, evidence: FlightEvidence
     ) -> tuple[int, ...]:
-        """Those joined to it for all its last three hours, which gave the flight all that they had."""
+        """The motes that were joined to the source for its last three hours, and have lost no share."""
         history, flight = self.history, evidence.flight
         joined = self.record.mask(flight.current) & ~self.record.unread_by(flight)
         for interval in range(len(history.starts))[history.intervals(died - _SPREADING_HOURS, died)]:
@@ -228,7 +231,7 @@ class NoLoss(Checker):
         return at < self._full_from[mote]
 
     def _is_untold(self, row: LedgerRow, at: float) -> bool:
-        """A source that goes down may not have had the time to tell."""
+        """Whether the sensor never heard of this seal, though its source stayed up to tell it."""
         has_gone_down = any(fault.until >= at for fault in self.history.faults_of(row.mote, OUTAGES))
         return (
             row.sealed_at == math.inf and at + self.record.lag_hours < self.record.hours and not has_gone_down

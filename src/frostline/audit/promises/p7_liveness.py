@@ -171,12 +171,15 @@ class Liveness(Checker):
         return summary
 
     def _cause_of(self, late: list[LedgerRow]) -> str:
-        """It excuses none of them, but tells a miss that safety demands from any other."""
+        """Words that say how many of the late readings waited for a majority, or "" if none did.
+
+        That excuses none of them, but tells a miss that safety demands from any other.
+        """
         waited = sum(map(self._has_waited_for_a_majority, late))
         return f", and {waited:,} of the {len(late):,} late ones had no majority (S8)" if waited else ""
 
     def _has_waited_for_a_majority(self, row: LedgerRow) -> bool:
-        """And was then no later than a backlog may be."""
+        """Whether the reading waited for a majority, and was then no later than a backlog may be."""
         due, has_waited = row.at + SLOW_TIER.hours, False
         for since, until in self.history.without_a_majority:
             if since < due and row.at < until:
@@ -245,7 +248,10 @@ class Liveness(Checker):
         return f"{in_time:.2%} of {len(rows):,} within 3 hours, though no pace is promised at this size"
 
     def _check_no_stop(self, rows: list[LedgerRow]) -> None:
-        """The last seal must not leave more readings waiting than even a paced survey may have late."""
+        """Check that sealing did not stop for good.
+
+        The last seal must not leave more readings waiting than even a paced survey may have late.
+        """
         last_seal = max(row.sealed_at for row in self.record.ledger if row.sealed_at < math.inf)
         tier = SLOW_TIER if self.record.survey.protocol == DEFAULT_PROTOCOL else FAST_TIER
         patient = tier._replace(hours=_BACKLOG_HOURS)

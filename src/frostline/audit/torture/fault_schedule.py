@@ -74,7 +74,7 @@ class FaultSchedule:
         self.flights.append({"at": round(at, 6), **selection})
 
     def when_and_whom(self, rng: random.Random, patch_share: float = 0) -> tuple[float, list[int]]:
-        """For one more fault. It draws from another stream, and so changes nothing here."""
+        """Draw the hour and the motes of one more fault from `rng`, leaving this schedule's stream alone."""
         other = copy(self)
         other._rng = rng
         return other._instant(), other._some(patch_share or rng.choice(_SHARES), together=patch_share > 0)
@@ -135,14 +135,17 @@ class FaultSchedule:
         self._fly_mid_repair(self._fault(kind, self._instant(), self._some(share, together=True)))
 
     def _split(self) -> None:
-        """Then a flight over the side that was cut off, alone."""
+        """Add a partition, and a flight over only the side that it cuts off."""
         fault = self._fault(
             "partition", self._instant(), self._some(self._rng.uniform(0.15, 0.5), together=True)
         )
         self.fly(fault["until"] - _AT_ONCE_HOURS, motes=fault["motes"])
 
     def _rollback_across_a_roll_call(self) -> None:
-        """Some motes sleep through the roll call, so that it makes a roster for the patch to forget."""
+        """Add a roll call, and then roll a patch of motes back to before it.
+
+        Some motes sleep through the roll call, so that it makes a new roster for the patch to forget.
+        """
         to, roll_call, at = sorted(self._instant() for _ in range(3))
         self._fault("freeze", round(roll_call - 0.02, 5), self._some(0.05), until=round(roll_call + 0.02, 5))
         self.fly(roll_call)

@@ -44,23 +44,26 @@ class LinkLayer:
 
     @staticmethod
     def messages_in(frame: bytes) -> list[bytes]:
-        """Those that a frame on the air carries, as anyone can tell without a key."""
+        """The messages that a frame on the air carries, as far as anyone can tell without a key."""
         return [frame]
 
     def start(self, deliver: Callable[[int, bytes], None]) -> None:
-        """The mote has booted. `deliver` takes a sender and its frame, and may send frames in reply."""
+        """Start the layer after a boot.
+
+        `deliver` takes a sender and its frame, and may send frames in reply.
+        """
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        """`kind` is the type of the frame's message. The frame is within the budget."""
+        """Send a frame that is within the budget. `kind` is the type of its message."""
         self._budget.charge()
         self.outbox.append(frame)
 
     def post(self, parcel: Parcel, to: int) -> None:
-        """As `send`, of a frame whose fate the mote may want to know."""
+        """Send a frame as `send` does, in a parcel from which the mote can learn the frame's fate."""
         self.send(parcel.frame, parcel.kind, (to,))
 
     def withdraw(self, parcel: Parcel, to: int) -> None:
-        """It need no longer go, and nobody is told of its end."""
+        """Drop a parcel that need no longer go. Nobody is told of its end."""
 
     def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
         """Listen about so often, from then and for so long."""
@@ -69,7 +72,7 @@ class LinkLayer:
         """The mote has just reached most of the mesh."""
 
     def note_too_few(self) -> None:
-        """It has just reached too few for a seal."""
+        """Note that the mote has just reached too few others for a seal."""
 
     def can_share(self) -> bool:
         """Whether it would take a train for several neighbours just now."""
@@ -96,7 +99,7 @@ class LinkLayer:
         self.outbox.clear()
 
     def allow_for_line(self, s_per_byte: float) -> None:
-        """Its radio is beyond a line, which its orders and their outcomes take so long to cross."""
+        """Allow for a serial line to the radio, which orders and their outcomes take time to cross."""
 
     def expects_jumps(self) -> bool:
         """Whether it has been reading the clock so often that a late result is mostly a jump."""
@@ -130,7 +133,7 @@ class LinkLayer:
         return None
 
     def renew_hint(self, peers: Sequence[int]) -> None:
-        """The next is to be written anyway, and should have these."""
+        """Put these peers in the next hint, which is to be written anyway."""
 
     def resume_time(self, hint: tuple[int, ...]) -> bool:
         """Return whether the hint is recent enough to be tried."""

@@ -49,7 +49,7 @@ def whole_pieces(config: "MoteConfig", foretold: int) -> int:
 
 
 def usual_period_s(config: "MoteConfig", shape: "BatchShape") -> int:
-    """From one turn to the next, unless that is hurried."""
+    """The seconds from one turn to the next, unless the next is hurried."""
     filled_s = USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
     return min(max(filled_s, _PERIOD_MIN_S), PERIOD_MAX_S)
 

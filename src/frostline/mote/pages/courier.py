@@ -86,7 +86,10 @@ _PATIENT_PASSES: Final = 4  # in one of so many the link has them all, in case t
 
 
 class Courier:
-    """`deliver` is given the origin, the kind and the bytes of each message that arrives."""
+    """Carries messages to neighbours, with fragments, retries and detours.
+
+    `deliver` is given the origin, the kind and the bytes of each message that arrives.
+    """
 
     def __init__(
         self, radio: "Transceiver", timers: "Timers", rng: Random, deliver: Callable[[int, type, bytes], None]
@@ -137,7 +140,7 @@ class Courier:
         return self.radio.layer.shares_bursts or self.radio.layer.overhears
 
     def held_bytes(self) -> int:
-        """Of all that is arriving or being sent. Transfers of the same bytes share them."""
+        """The RAM that arriving and departing messages take. Transfers of the same bytes share them."""
         held, last = 0, b""
         for _, _, cars in self._arriving:
             held += len(cars) * FRAME_BYTES
@@ -166,11 +169,11 @@ class Courier:
             transfer.stop()
 
     def rounds(self) -> int:
-        """Of tries, for each hop."""
+        """How many rounds of tries each hop gets."""
         return 3 if self.ways.is_foggy else 1
 
     def slack_s(self) -> int:
-        """By which silence may last longer, where answers take seconds."""
+        """The extra seconds for which a silence may last, where answers take seconds."""
         return 0 if self.radio.layer.acknowledges else _SLACK_TRIES * (self.patience_ms // 1_000)
 
     def note_tries(self, tries: int, memory: int) -> None:
@@ -187,7 +190,7 @@ class Courier:
         return _HASTY_TRIES * (1 + self.ways.is_foggy)
 
     def helper_for(self, mote: int) -> list[int]:
-        """The one that has lately brought a message from it or taken one for it, if any has."""
+        """The helper that has lately carried a message from or to this mote, as a list of one or none."""
         until_s, helper = self._detours.get(mote, (0, 0))
         return [helper] if self.timers.now_s < until_s else []
 
@@ -253,9 +256,10 @@ class Courier:
         return not radio.layer.acknowledges
 
     def _take_answer(self, sender: int, body: bytes) -> None:
-        """One that is no longer wanted may show a message that was repeated too soon, or be an echo.
+        """Pass an answer to its transfers, and adjust how long the courier waits for answers.
 
-        Only the answer to a message that has gone once shows how long answers take.
+        An answer that is no longer wanted may show a message that was repeated too soon, or be an echo. Only
+        the answer to a message that has gone once shows how long answers take.
         """
         digest = body[:DIGEST_BYTES]
         answered = [one for one in self.transfers if one.digest == digest and sender in (one.to, one.hop)]

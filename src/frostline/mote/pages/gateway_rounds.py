@@ -59,7 +59,7 @@ class _Taken:
 
 
 class GatewayRounds(PageRounds):
-    """`keep` is given each batch and each piece of news as soon as the gateway has it."""
+    """A gateway's rounds, which give `keep` each batch and each piece of news as soon as they have it."""
 
     def __init__(self, parts: RoundParts, keep: Keep) -> None:
         super().__init__(parts)

@@ -24,7 +24,10 @@ def key_of(body: bytes) -> bytes:
 
 
 def abridged(mesh_key: bytes, batches: list[bytes], keys: list[bytes]) -> bytes:
-    """For a child that has the readings of those `keys`, from which the used ones are taken."""
+    """The batches, with a key in place of each reading that the child already has.
+
+    `keys` are those of the child's readings. Each key that is used is removed from that list.
+    """
     parts = [digest_of(mesh_key, b"".join(batches))]
     for batch in batches:
         layout = Layout(batch)

@@ -27,7 +27,10 @@ _STATE_BITS: Final = 5  # those, and whether they are news
 
 
 class Marks:
-    """Each set is a list of chunks. `known` has every place heard of, and `having` those with each mark."""
+    """The sets of places that a wave has heard of (`known`), and of those with each mark (`having`).
+
+    Each set is a list of chunks.
+    """
 
     def __init__(self, places: int) -> None:
         if not 0 < places <= PLACES_MAX:
@@ -71,7 +74,7 @@ class Marks:
         )
 
     def ids(self) -> int:
-        """Every place heard of is lower."""
+        """One more than the highest place that was heard of, or 0 if none was."""
         return ids_in(len(self.known) - 1, self.known[-1])[-1] + 1 if self.known else 0
 
     def listed(self, mark: int) -> list[int]:
@@ -82,7 +85,7 @@ class Marks:
         return b"".join([pack_part(0, chunk, places) for chunk, places in enumerate(self.known) if places])
 
     def news(self) -> int:
-        """Of how many places it has any."""
+        """The number of places of which there is unsent news."""
         return sum([count(places) for places in self._unsent])
 
     def has_news(self) -> bool:
@@ -106,7 +109,7 @@ class Marks:
         return frame
 
     def say_again(self) -> None:
-        """A frame may have been lost, so all is news, but for each `HERE` that has gone."""
+        """Treat everything as unsent, since a frame may have been lost. A `HERE` that has gone stays gone."""
         self._unsent[:] = self.known
 
     def _alike(self, chunk: int) -> tuple[int, int]:

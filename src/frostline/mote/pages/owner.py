@@ -31,9 +31,10 @@ _LATE_SHARE: Final = 100  # of the members, as promise 7 has it of the readings
 
 
 class Owner:
-    """`join` makes the mote's own branch of a wave, which has yet to be started.
+    """The leader's side of one turn.
 
-    The turn `is_asked` if it is not due, and the mote starts it for its own readings (alarm.py).
+    `join` makes the mote's own branch of a wave, which has yet to be started. The turn `is_asked` if it is
+    not due, and the mote starts it for its own readings (alarm.py).
     """
 
     def __init__(
@@ -93,7 +94,10 @@ class Owner:
         branch.start()
 
     def _note_twins(self, tally: Tally) -> list[int]:
-        """Of all its waves. If they are many, it draws a few, so that none hides another for long."""
+        """The ids that two devices share, as found in all of this turn's waves.
+
+        If they are many, a few are drawn at random, so that none hides another for long.
+        """
         found = sorted(set(tally.twins() + list(self._twins)))
         self._twins = tuple(self._mote.rng.sample(found, TWINS_MAX) if len(found) > TWINS_MAX else found)
         return list(self._twins)
@@ -105,7 +109,7 @@ class Owner:
         return self._listing.held_bytes() if self._listing and self._wave else 0
 
     def look(self) -> None:
-        """After each event of its wave, and now and then."""
+        """See how the wave is going, and take the next step. Call this after each event, and now and then."""
         if not self._wave or self._wave[0].is_stopped or self._wave[0].is_over():
             self._wave = None
             return
@@ -199,7 +203,10 @@ class Owner:
         return closing.can_seal or has_grown(self._forecast.reach, reach, self._mote.config.quorum)
 
     def _hopes_for_more(self, tally: Tally) -> bool:
-        """A page that is closed with too few can never seal, however many come a moment later."""
+        """Whether to wait for more motes before closing the page.
+
+        A page that is closed with too few cannot seal in its round, however many come a moment later.
+        """
         mote, timetable = self._mote, self._timetable
         has_time = 1 < self._turn == timetable.turn and timetable.due_in_s() > 2 * mote.crossing_s
         return has_time and bool(self._forecast.can_seal) and tally.absent() >= mote.config.quorum
@@ -243,7 +250,10 @@ class Owner:
         return spare_holders(self._mote.config.holders, page.plan.coding)
 
     def _decide(self, branch: Branch, tally: Tally, is_sealed: bool) -> None:
-        """Only this boot of this mote counts the page, so one that it gives up never seals."""
+        """End the round: seal its page or give it up, and announce that outcome.
+
+        Only this boot of this mote counts the round's votes, so nobody else can decide the round otherwise.
+        """
         present = max(tally.present(), branch.terms.census.present if branch.terms else 0)
         lacking = 0 if is_sealed else max(present - tally.holders(), 0)
         outcome, page = Outcome(self.name, int(is_sealed), tally.holders(), lacking), branch.page

@@ -87,11 +87,11 @@ class Page:
         return len(self.batches) == self.terms.batches
 
     def sizes_from(self, first: int) -> list[int]:
-        """Of its batches."""
+        """The sizes of the page's batches, from number `first` on."""
         return [self.plan.coding.generation_size * one for one in self._symbol_bytes[first:]]
 
     def add_batches(self, first: int, data: bytes) -> None:
-        """In any order."""
+        """Take the batches in `data`, which begin with number `first`. Calls may come in any order."""
         while data and first < self.terms.batches:
             size = self.plan.coding.generation_size * self._symbol_bytes[first]
             if len(data) < size:
@@ -189,7 +189,7 @@ class Page:
         return [piece[at : at + RECEIPT_BYTES] for at in range(start, len(piece), RECEIPT_BYTES)]
 
     def shares_in(self, piece: bytes) -> list[bytes]:
-        """As they go on flash."""
+        """The shares in this mote's piece, packed as they go on flash."""
         parts, at = [], _HEAD_BYTES + _count_in(piece, 0)[1]
         for size in self._part_bytes:
             parts.append(piece[at : at + size])

@@ -280,7 +280,10 @@ class PageRounds(Round):
         return self._timetable.callers.is_doubted(caller, was_deaf, self._mote.now_s())
 
     def _rejoin(self) -> None:
-        """Not through the first that called, which may lie in its own branch."""
+        """After a reboot, join the best wave that has called, through the caller nearest to its owner.
+
+        The first mote that called may lie in this mote's own branch.
+        """
         caller, self._caller = self._caller, None
         if caller:
             self._take_wave(*caller)
@@ -399,7 +402,11 @@ class PageRounds(Round):
         mote.telemetry.report(RoundStarted(number_of(self._owner.name), reason))
 
     def _join(self, wave: Wave, parent: int) -> Branch:
-        """It replaces the last of its own name, and any rival whose page is not known to be closed."""
+        """Join `wave` below `parent`, and return the mote's new branch.
+
+        The new branch replaces any earlier one for the same page, and any rival of the same turn whose page
+        is not known to be closed.
+        """
         peers = (self._branches[-1].peers() if self._branches else []) + self._strangers
         self._strangers, self._greetings, self._corrections = [], 0, 0
         for older in self._branches:

@@ -36,11 +36,12 @@ _LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
 
 def passed_on(candidates: list[int], motes: int, reach: int, excess_frames: int) -> list[int]:
-    """By a mote with a branch of so many. Hops count against them until they reach the middle of the tree.
+    """The candidates for the next owner, rescored by a mote whose branch has so many `motes`.
 
-    From there a turn takes half as long as from an end. But the first few are free, so that the next
-    owner may lie clear of this trunk, whose relays will have no frames for another. What those first relays
-    have spent beyond the usual counts instead, since they are its neighbourhood.
+    Hops count against a candidate until it reaches the middle of the tree, from where a turn takes half as
+    long as from an end. But the first few hops are free, so that the next owner may lie clear of this trunk,
+    whose relays will have no frames for another turn. What those first relays have spent beyond the usual
+    counts instead, since they are the candidate's neighbourhood.
     """
     near, far = -(max(excess_frames, 0) // _LINK_FRAMES), -2 if reach < _WIDE_MOTES else -1
     step = PLACES_MAX * (
@@ -50,7 +51,10 @@ def passed_on(candidates: list[int], motes: int, reach: int, excess_frames: int)
 
 
 class Timetable:
-    """`on_due` is called when this mote is to start a turn, and `ask` when it wonders whether one is due."""
+    """Knows when the next turn is due, and whether this mote is to start it.
+
+    `on_due` is called when this mote is to start a turn, and `ask` when it wonders whether one is due.
+    """
 
     def __init__(self, mote: Context, on_due: Callable[[], None], ask: Callable[[], None]) -> None:
         self.turn = 0  # of the last wave that it joined
@@ -77,7 +81,7 @@ class Timetable:
         self._nays = 0  # less the ayes, since the last asking
 
     def start(self) -> None:
-        """It knows of no turn. If others do, they answer its wave with theirs."""
+        """Begin with no knowledge of any turn. Motes that know of one answer this mote's wave with theirs."""
         self.due_s = self._mote.now_s() + (_HELLOS_S if self._mote.radio.says_hellos else _DISCOVERY_S)
         self.is_early = False
         self._mote.timers.cancel(self._start_early)
@@ -87,7 +91,10 @@ class Timetable:
         return self.turn, self.due_s, self._delay_s
 
     def resume(self, hint: tuple[int, ...]) -> None:
-        """After a short outage. The time that it gives is no surer than a neighbour's word."""
+        """Take the timing up from a hint, after a short outage.
+
+        The hint is no surer than a neighbour's word.
+        """
         mote = self._mote
         self.turn, due_s, delay_s = max(hint[0], 0), hint[1], max(hint[2], 0)
         if due_s + delay_s < mote.now_s():  # it may have died of starting that turn, and would again
@@ -117,7 +124,10 @@ class Timetable:
         self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
 
     def compare(self, turn: int, due_in_s: int) -> None:
-        """With a neighbour's time for the turn after that. A call that was slow has told too late a one."""
+        """Adopt a neighbour's time for the turn after `turn`, if it is earlier than this mote's.
+
+        A call that was slow to arrive has told too late a time.
+        """
         if turn == self.turn and 0 < due_in_s < self.due_in_s() - _LEAD_S:
             self.due_s = self._mote.now_s() + due_in_s
             self._wait(self._delay_s)
@@ -177,13 +187,16 @@ class Timetable:
                 self._wait(HEIRS * mote.crossing_s + self.election_s())
 
     def election_s(self) -> int:
-        """So few are early that the first is mostly alone."""
+        """Draw how long this mote waits in an election. So few are early that the first is mostly alone."""
         mote = self._mote
         share = 1 + log(1 - mote.rng.random()) / log(mote.config.deployed + 1)
         return max(int(_ELECTION_CROSSINGS * mote.crossing_s * share), 0)
 
     def _wait(self, delay_s: int) -> None:
-        """A part that cannot seal yields to one that can."""
+        """Set the timer to start a turn `delay_s` after it is due.
+
+        A part of the mesh that cannot seal yields precedence to one that can.
+        """
         mote = self._mote
         longest_s = (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s
         self._delay_s = delay_s
@@ -227,7 +240,10 @@ class Timetable:
             self._wait(HEIRS * self._mote.crossing_s + self.election_s())
 
     def candidacy(self, forecast: Forecast) -> list[int]:
-        """As a report has it. A mote that cannot trust its roster or its clock does not stand."""
+        """This mote's bid to lead the next turn, as a report has it, or [] if it does not stand.
+
+        A mote that cannot trust its roster or its clock does not stand.
+        """
         mote, neighbours = self._mote, self._mote.radio.neighbours
         if mote.roster.is_in_doubt or mote.state.is_failing or mote.state.is_disowned or self._is_fast:
             return []

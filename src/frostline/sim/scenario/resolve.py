@@ -46,7 +46,7 @@ _MOTES_MAX = PLACES_MAX - ids_max(0)  # as the settings require, which are check
 
 
 def load_scenario(path: Path, protocol: str = DEFAULT_PROTOCOL) -> ResolvedScenario:
-    """Its settings must suit that protocol's store."""
+    """Read and resolve a scenario, whose settings must suit that protocol's store."""
     return _resolve(read_scenario(path), path, protocol)
 
 
@@ -197,7 +197,10 @@ class _Selector:
 
 
 def _add_motes(scenario: Scenario, basin: Basin, selector: _Selector, path: Path) -> None:
-    """They take the next ids, in order of time and then of the motes that they stand beside."""
+    """Add the scenario's later motes to the basin.
+
+    They take the next ids, in order of time and then of the motes that they stand beside.
+    """
     for place, table in sorted(enumerate(scenario.add), key=lambda entry: entry[1].at):
         where = f"{path}: add {place + 1}: "
         for old in selector.select(table, where, stream(scenario.seed, "add", place)):
@@ -209,7 +212,10 @@ def _add_motes(scenario: Scenario, basin: Basin, selector: _Selector, path: Path
 
 
 def _absences(scenario: Scenario, selector: _Selector) -> list[Fault]:
-    """A later mote is down from hour 0 and then boots on blank flash, which every runner knows as a wipe."""
+    """The faults that keep each later mote away until it is added.
+
+    Such a mote is down from hour 0 and then boots on blank flash, which every runner knows as a wipe.
+    """
     by_hour: dict[float, list[int]] = {}
     for mote, at in enumerate(selector.added_at, selector.deployed):
         by_hour.setdefault(at, []).append(mote)

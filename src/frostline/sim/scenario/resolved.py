@@ -57,7 +57,7 @@ def by_pair(links: Links) -> dict[tuple[int, int], float]:
 
 @dataclass(frozen=True, slots=True)
 class Basin:
-    """Every list is indexed by mote."""
+    """The motes' places, batteries and links. Every list is indexed by mote."""
 
     positions_m: list[tuple[float, float]]
     batteries_j: list[float]
@@ -68,7 +68,7 @@ class Basin:
         return len(self.positions_m)
 
     def add_beside(self, old: int, battery_j: float) -> None:
-        """One more mote in the same place, which has the same links and a perfect one to the old mote."""
+        """Add a mote in the old one's place, with the same links and a perfect link to the old one."""
         new = len(self)
         self.positions_m.append(self.positions_m[old])
         self.batteries_j.append(battery_j)
@@ -80,7 +80,7 @@ class Basin:
 
 @dataclass(frozen=True, slots=True)
 class FlightPlan:
-    """`number` counts in order of time. `motes` are those flown over, able to answer or not."""
+    """One flight. `number` counts in order of time. `motes` are those flown over, able to answer or not."""
 
     number: int
     at_s: float
@@ -133,7 +133,10 @@ class ResolvedScenario:
         return replace(self, gateways=tuple(chosen), basin=replace(self.basin, batteries_j=batteries_j))
 
     def require_no_upkeep(self, setting: str) -> None:
-        """A `setting` that can be resumed keeps no record of added motes or of keys."""
+        """Refuse a scenario that adds motes or changes the key.
+
+        A `setting` that can be resumed keeps no record of added motes or of keys.
+        """
         if self.added_at_s or any(flight.new_key for flight in self.flights):
             raise UserError(
                 f"{setting} cannot add motes or change the key, as {self.name!r} does; "
@@ -141,7 +144,10 @@ class ResolvedScenario:
             )
 
     def require_ideal_radio(self, setting: str, mend: str = 'set model = "ideal" under [radio]') -> None:
-        """The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it."""
+        """Refuse a scenario that has any radio but the ideal one.
+
+        The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it.
+        """
         if self.link_layer != DIRECT:
             raise UserError(
                 f"{setting} cannot use the cc2420 radio that {self.name!r} asks for; "
@@ -178,7 +184,7 @@ class ResolvedScenario:
         return self.hours if stop_at is None else min(stop_at, self.hours)
 
     def fully_loaded(self) -> "ResolvedScenario":
-        """With k drawn offers in every hour, even if fewer motes are left to make them."""
+        """The same scenario with k drawn offers in every hour, even if fewer motes are left to make them."""
         destroyed = {mote for fault in self.faults if fault.is_fatal for mote in fault.motes}
         if self.traffic is not None or self.readings_per_hour <= self.deployed - len(destroyed):
             return self

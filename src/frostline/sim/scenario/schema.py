@@ -169,7 +169,7 @@ def read_scenario(path: Path) -> Scenario:
 
 
 def radio_keys(link_layer: str, board: Board | None = None) -> dict[str, Any]:
-    """Those of a generated scenario's [radio] that name its radio. The ideal one needs none."""
+    """The keys of a generated scenario's [radio] that name its radio. The ideal radio needs none."""
     if link_layer == DIRECT:
         return {}
     sizes = {"board": msgspec.to_builtins(board)} if board not in (None, Board()) else {}

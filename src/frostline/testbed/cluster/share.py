@@ -58,12 +58,12 @@ class WallClock(TimeScale):
 
 
 class HostBackend(ProcessBackend):
-    """Also reports each reading of the meters, because a host may not live to the end of the hour."""
+    """One host's backend. It reports each reading of the meters, since a host may not outlive the hour."""
 
     def __init__(
         self, pool: MotePool, meter: Meter, outbox: Outbox, clock: WallClock, spent_mj: dict[int, float]
     ) -> None:
-        """It adds to `spent_mj`, which has what each mote's radio has spent so far."""
+        """The backend adds to `spent_mj`, which has what each mote's radio has spent so far."""
         super().__init__(pool, meter, outbox, clock)
         self._spent_mj = spent_mj
 
@@ -101,7 +101,7 @@ class ShareRunner:
         self._stamped_wall_s = 0.0
 
     def run(self, on_progress: Callable[[float], None]) -> None:
-        """Until the run's end."""
+        """Boot this host's motes, and play the scenario to its end."""
         config = self._cluster.config
         self._boot()
         Script(self._cluster.scenario, self._runner).report_progress(on_progress)
@@ -119,7 +119,10 @@ class ShareRunner:
         return left_j
 
     def _boot(self) -> None:
-        """Before the start the motes are deployed. Later they boot on what is there, or on blank flash."""
+        """Boot this host's motes.
+
+        Before the start they are deployed. Later they boot on what flash is there, or on blank flash.
+        """
         now_s = self._cluster.config.now_s()
         as_of_s = self._stamp.as_of_s if self._disk.last_stamp and now_s else None
         size = self._cluster.survey.flash_bytes
@@ -150,7 +153,10 @@ class ShareRunner:
                     self._runner.queue.add(at_s, Priority.FAULT, self._write_stamp)
 
     def _offer(self, offer: Offer) -> None:
-        """One that fell due while the host was away gets no reply."""
+        """Make the offer, if its mote is on this host.
+
+        One that fell due while the host was away gets no reply.
+        """
         if offer.mote in self._pool.addresses and offer.at_s >= self._resumed_s:
             self._runner.offer(offer.mote, offer.payload, is_urgent=isinstance(offer, UrgentOffer))
 
@@ -184,7 +190,7 @@ class ShareRunner:
         self._disk.stamp(self._stamp)
 
     def _report(self) -> None:
-        """Every survey minute."""
+        """Report this host's meters, lag and traffic, now and then every survey minute."""
         self.backend.read_meters()
         now_s = self.backend.now_s()
         lag_s = round(self.backend.lag.worst_s, 2)

@@ -60,7 +60,7 @@ class NotAccepted(Exception):
 
 
 class UnknownReading(UserError):
-    """No mote of the mesh accepted it."""
+    """No mote of the mesh accepted the reading that was asked for."""
 
 
 class MeshIsDown(UserError):
@@ -68,7 +68,7 @@ class MeshIsDown(UserError):
 
 
 def _is_still_on_flash(mote: int, at_s: float, faults: Iterable[FaultBegan]) -> bool:
-    """Of what the mote wrote then. A rollback may bring back what a wipe took."""
+    """Whether the mote still has what it wrote at `at_s`. A rollback may bring back what a wipe took."""
     as_of_s = math.inf
     for fault in sorted(faults, key=lambda one: -one.at_s):
         if mote in fault.motes and at_s <= fault.at_s < as_of_s:
@@ -276,8 +276,11 @@ class LiveMesh:
         return False
 
     def wait(self, reading_id: str, timeout_s: float = math.inf) -> Reading:
-        """Until it seals or expires, its source has lost it, it is two windows old, or that many real seconds
-        have passed."""
+        """Wait for a reading to seal, and return its state.
+
+        The wait also ends if the reading expires, is lost by its source or is two windows old, or after
+        `timeout_s` real seconds.
+        """
         give_up_s = time.monotonic() + timeout_s
         overdue_s = _OVERDUE_WINDOWS * self.survey().window_s
         while True:
@@ -293,7 +296,10 @@ class LiveMesh:
 
     @contextmanager
     def take_off(self) -> Iterator["LiveTransport"]:
-        """The mesh's clock is held, and other commands wait, until this ends. `frostline fly` uses it."""
+        """Yield a link for one flight, which `frostline fly` uses.
+
+        The mesh's clock is held, and other commands wait, until the flight ends.
+        """
         from frostline.testbed.live.transport import LiveTransport
 
         with self._connect() as link:
@@ -358,7 +364,7 @@ class LiveMesh:
 
     @contextmanager
     def _lock(self) -> Iterator[IO[bytes] | None]:
-        """None if a daemon has it."""
+        """Take the mesh's lock and yield it, or yield None if a daemon has it."""
         with (home_of(self.run) / LOCK).open("ab") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -368,7 +374,10 @@ class LiveMesh:
                 yield lock
 
     def _require_flash(self) -> None:
-        """A daemon would boot a mote on blank flash, though its file may be on a disk that is not mounted."""
+        """Refuse to start if the flash file of a living mote is missing.
+
+        A daemon would boot that mote on blank flash, though its file may be on a disk that is not mounted.
+        """
         from frostline.sim.faults import KINDS
         from frostline.testbed.process.flash_file import is_image
 
@@ -419,7 +428,10 @@ class LiveMesh:
         time.sleep(_POLL_WALL_S)
 
     def _reach(self) -> socket.socket | None:
-        """Every command comes this way. None if the mesh is down; an error if it is not ours to command."""
+        """Connect to the mesh's daemon, as every command does.
+
+        Returns None if the mesh is down, and raises if it is not ours to command.
+        """
         read_checkpoint(self.run)
         require_own(self.run, home_of(self.run))
         if not (link := control.connect(home_of(self.run))):

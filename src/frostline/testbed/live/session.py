@@ -100,7 +100,10 @@ class LiveSession:
         return OnTimeMeter(self._basin.batteries_j, self._folder.started.board)
 
     def _restore_meter(self) -> None:
-        """Without a saved one, the log's closed hours give the batteries, and the open hour is lost."""
+        """Restore the meter from the checkpoint.
+
+        If that has none, the log's closed hours give the batteries, and the open hour is lost.
+        """
         meter = self._meter
         if self._saved.meter == NO_METER:
             for event in read_events(self._folder.path / EVENTS, RunEvent)[0]:
@@ -142,7 +145,7 @@ class LiveSession:
         self._backend.settle()
 
     def serve(self) -> None:
-        """Until `stop`. Clients are let in once there is a checkpoint for them to read."""
+        """Run the mesh until `stop`. Clients are let in once there is a checkpoint for them to read."""
         self._uplinks.start()
         self._begin_segment()
         server = ControlServer(home_of(self._folder.path))
@@ -255,7 +258,7 @@ class LiveSession:
     # Faults
 
     def _plan_fault(self, table: dict[str, Any], for_hours: float | None) -> Fault:
-        """`table` is a scenario's [[fault]] without its times."""
+        """The fault that a command asks for. `table` is a scenario's [[fault]] without its times."""
         now_s = self._backend.now_s()
         kind = KINDS.get(table["kind"], Destroy)  # `lone_fault` refuses one that is unknown
         table["at"] = now_s / HOUR_S
@@ -288,8 +291,10 @@ class LiveSession:
             self._reboot(self._killed.pop(0))
 
     def _reboot(self, mote: int) -> None:
-        """Its process was killed from outside, which is a crash. If its flash went too, it is a wipe
-        besides."""
+        """Record and play a crash of a mote whose process was killed from outside.
+
+        If its flash went too, that is a wipe besides.
+        """
         if mote not in self._faults.dead:
             for kind in (
                 [Crash] if is_image(self._pool.flash_of(mote), self._survey.flash_bytes) else [Wipe, Crash]

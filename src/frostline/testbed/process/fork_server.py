@@ -83,7 +83,7 @@ class ForkServer:
                 os.waitpid(self._process_of.pop(mote), 0)
 
     def failure(self) -> str | tuple[int, int] | None:
-        """Of one mote that ended without being told to: its traceback, or else its id and exit code."""
+        """The traceback, or else the id and exit code, of a mote that ended unbidden. None if none did."""
         if report := self._read_crash_report():
             return report
         with suppress(ChildProcessError):

@@ -173,7 +173,10 @@ class LockStepBackend(PoolBackend):
         self._mesh.destroy(motes)
 
     def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
-        """As in the simulator, it may strike what is not synced yet. So that must first be in the file."""
+        """Damage these motes' flash.
+
+        As in the simulator, damage may strike what is not synced yet, so that is first written to the file.
+        """
         for mote in motes:
             if mote in self._mesh.cores and self._shared.is_up(mote):
                 self._call(mote, wire.WRITE_OUT, b"")
@@ -188,7 +191,7 @@ class LockStepBackend(PoolBackend):
     def _proxy(
         self, config: MoteConfig, flash: Flash, rng: random.Random, clock_s: float, protocol: str
     ) -> MoteProxy:
-        """The process has its own flash and randomness."""
+        """A stand-in for the mote in its process, which has its own flash and randomness."""
         return MoteProxy(config.mote, self._call, self._mesh.flashes[config.mote], clock_s)
 
     def _call(self, mote: int, verb: int, body: bytes) -> wire.Reply:

@@ -24,7 +24,10 @@ from frostline.testbed.process.wire import Address, Call, Reply
 
 
 class Answer(NamedTuple):
-    """`returned` is a reading's id, the reason for refusing it, or the frames for the drone end to end."""
+    """A mote's answer to one call.
+
+    `returned` is a reading's id, the reason for refusing it, or the frames for the drone end to end.
+    """
 
     returned: bytes
     order: list[Any] | None

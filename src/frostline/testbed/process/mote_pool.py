@@ -173,7 +173,7 @@ class MotePool(ExitStack):
         self._fork_server.ask(ForkServer.send, list(filter(self.shared.is_up, motes)), signal.SIGCONT)
 
     def kill(self, motes: Collection[int]) -> None:
-        """They are gone when this returns."""
+        """Kill these motes' processes, and wait until they are gone."""
         self._killed.difference_update(motes)
         for mote in motes:
             self.shared.switch_off(mote)
@@ -207,7 +207,7 @@ class MotePool(ExitStack):
         return sum(map(machine.dropped_by, [*self._mote_links.values(), *self._shard_links]))
 
     def spawn(self, name: str, descriptors: list[int]) -> Worker:
-        """A process that is given the shared state, and ends with the pool."""
+        """Start a process that is given the shared state, and that ends with the pool."""
         worker = Worker(name, [self.shared.descriptor, *descriptors])
         self.callback(worker.stop)
         return worker

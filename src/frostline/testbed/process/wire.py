@@ -55,7 +55,10 @@ def send_frames(link: socket.socket, packed: list[bytes], to: Address) -> None:
 
 
 class Call(NamedTuple):
-    """`verb` is OFFER, URGENT_OFFER, SERVE or PING, or in lock step also BOOT, TIMER, RADIO or WRITE_OUT."""
+    """One call to a mote's process.
+
+    `verb` is OFFER, URGENT_OFFER, SERVE or PING, or in lock step also BOOT, TIMER, RADIO or WRITE_OUT.
+    """
 
     number: int
     boot: int
