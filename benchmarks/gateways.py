@@ -19,7 +19,7 @@ from typing import Any
 import click
 import numpy as np
 
-from benchmarks.weathers.seasons import Site, Table, write_season
+from benchmarks.weathers.seasons import SMALL, Site, Table, write_season
 from frostline.audit.check import check_history
 from frostline.audit.gateways import Gateways
 from frostline.audit.history import History
@@ -114,20 +114,34 @@ def figures(run: Path, gateways: list[int]) -> Table:
 @click.command()
 @click.argument("seasons", nargs=-1, required=True)
 @click.option("--motes", default=3_000)
+@click.option(
+    "--small", is_flag=True, help="300 motes with 800 readings an hour, so that relays are as busy."
+)
 @click.option("--gateways", default=1)
 @click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
 @click.option("--seeds", default="1", help="With commas between them.")
 @click.option("--hours", default=8)
 @click.option("--keep", type=Path, help="A folder in which the runs stay.")
 def main(
-    seasons: tuple[str, ...], motes: int, gateways: int, grade: str, seeds: str, hours: int, keep: Path | None
+    seasons: tuple[str, ...],
+    motes: int,
+    small: bool,
+    gateways: int,
+    grade: str,
+    seeds: str,
+    hours: int,
+    keep: Path | None,
 ) -> None:
     for name in seasons:
         for seed in map(int, seeds.split(",")):
             with TemporaryDirectory() as scratch:
                 folder = (keep or Path(scratch)) / f"{name}-{motes}-{grade}-{seed}-{gateways}"
                 folder.mkdir(parents=True)
-                click.echo(json.dumps(play(folder, name, Site.of(motes), grade, seed, gateways, hours)))
+                click.echo(
+                    json.dumps(
+                        play(folder, name, SMALL if small else Site.of(motes), grade, seed, gateways, hours)
+                    )
+                )
 
 
 if __name__ == "__main__":

@@ -26,7 +26,6 @@ from frostline.formats.waves import (
     SUMS,
     TRIES,
     UNHEARD,
-    WANTS_NEWS,
     WANTS_PAGE,
     WEAR,
     Offer,
@@ -52,6 +51,8 @@ _SHORT_PARTS_BYTES: Final = 60  # in one that fits a call, for which a spent bud
 _CARGO_BYTES_MAX: Final = 3_520  # in a report
 _PART_GAP_S: Final = 35  # between reports of much news, while more is to come
 _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragglers share them
+_CARRY_AGAIN_S: Final = 60  # between looks, while a page for a gateway is held up
+_ASK_AGAIN_S: Final = 300  # for such a page, after the last offer or report
 _LIVES: Final = 1 << 35  # two that are alike would each take a child's report, and so double a sound mote
 _TWIN_S: Final = 10  # after joining. Another life of the parent's is then its twin, and no reboot
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
@@ -98,6 +99,8 @@ class Branch:
         self.page: Page | None = None
         self.heard = b""  # the leader's list of motes, on its way to a gateway
         self._asked = 0  # of its parent, for a gateway
+        self._has_released = False  # the page, for want of RAM
+        self._lacks_frames = False  # to pass the page to a gateway, so it looks again as its hour moves on
         self.owed_before: Callable[[Branch], int] = lambda _: 0  # frames, to the waves before that one
         self.is_stopped = False
         self.is_cut_off = False  # a report has been given up
@@ -244,23 +247,36 @@ class Branch:
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
 
     def _gateway_wants(self) -> int:
-        below = max([0] + [child.gateway for child in self._children])
-        if below == WANTS_PAGE and not self._can_carry():
-            below = WANTS_NEWS
-        return max(below, self._mote.gateway_wants(self.wave.name))
+        return max([self._mote.gateway_wants(self.wave.name)] + [child.gateway for child in self._children])
 
     def _can_carry(self) -> bool:
-        """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it."""
+        """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it.
+
+        Other children that want much of the page share its trains.
+        """
         mote = self._mote
         readings = self.terms.batches * mote.shape.readings if self.terms else mote.page_weight // CARGO_BYTES
-        return self._spare_frames() > readings + min(self.motes(), readings)
+        unserved = sum([len(child.wants) for child in self._children if not child.gateway])
+        return self._spare_frames() > readings + min(unserved, readings // 2)
+
+    def owes_gateway(self) -> bool:
+        """Whether the page has yet to pass through this mote to a gateway."""
+        if not (page := self.page):
+            return False
+        had = [child.batches_had() for child in self._children if child.gateway == WANTS_PAGE]
+        has_unserved = bool(had) and min(had) < page.terms.batches
+        return has_unserved or self._awaits_whole_page()
+
+    def _awaits_whole_page(self) -> bool:
+        is_lacking = self.page is not None and not (self.page.is_whole or self._has_released)
+        return is_lacking and self._asked == WANTS_PAGE
 
     def awaits(self, child: int) -> bool:
         return any(one.id == child and one.next_look_s(self._mote.now_s()) for one in self._children)
 
     def awaits_offer(self) -> bool:
         has_wants = self._wants_piece or any(child.wants and child.is_ready for child in self._children)
-        has_wants |= self._asked == WANTS_PAGE and self.page is not None and not self.page.is_whole
+        has_wants |= self._awaits_whole_page()
         return not self.is_cut_off and (not self.terms or (self.page is not None and has_wants))
 
     def is_reporting(self) -> bool:
@@ -289,6 +305,7 @@ class Branch:
             )
             if has_served:
                 self.page.release()
+                self._has_released = True
 
     def release_lifted(self, size: int) -> None:
         """Those that a batch is least likely to need."""
@@ -507,6 +524,8 @@ class Branch:
                 self.marks.add(own, vote)
         if 0 < self._served_until_s <= now_s:  # an offer is lost
             self._say_again()
+        if self._awaits_whole_page() and now_s >= self._reported_s + _ASK_AGAIN_S and not self._transfer:
+            self._say_again()  # since its parent may have given it up
         looks_s = [self._served_until_s] if now_s < self._served_until_s else []
         if self._children:
             self._serve(now_s)
@@ -522,6 +541,8 @@ class Branch:
                 looks_s.append(due_s)
             elif due_s >= 0:
                 self._report()
+        if self._lacks_frames or self._awaits_whole_page():
+            looks_s.append(now_s + _CARRY_AGAIN_S)
         if looks_s:
             mote.timers.after(max(min(looks_s) - now_s, 1), self.step)
         else:
@@ -530,9 +551,12 @@ class Branch:
     def _serve(self, now_s: int) -> None:
         page, outcome = self.page, self._stakes.outcome_of(self.wave.name)
         due_in_s = self._timetable.due_in_s() if self._timetable.turn == self.wave.turn else 0
+        self._lacks_frames = False
         for child in self._children if self.terms else []:
             if child.gateway:
-                child.takes_batches |= child.gateway == WANTS_PAGE and self._can_carry()
+                if page and child.gateway == WANTS_PAGE and not (child.takes_batches and page.batches):
+                    self._lacks_frames = not self._can_carry()
+                    child.takes_batches |= not self._lacks_frames
                 if not self.wave.depth and (outcome or not self.heard):
                     self.heard = self.marks.pack_known()
         if page and page.terms.has_list and (page.batches or now_s >= self._served_until_s):

@@ -1,7 +1,8 @@
 """A gateway's part in the round of pages (journal/gateway.md).
 
 Its reports ask for the whole page, and for the leader's list of the motes that it has heard. Each relay
-passes that wish on if it has the frames to spare (branch.py). No vote or seal depends on any of this.
+passes that wish on, and sends the page once it has the frames to spare (branch.py).
+No vote or seal depends on any of this.
 
 Motes keep a round until the next begins, so a gateway has that long to make up for what it has missed:
 - If a round is overdue, it asks its neighbours for their wave, and joins late.
@@ -35,7 +36,9 @@ Keep = Callable[[list[Item]], None]
 
 _ROUNDS_KEPT: Final = 16  # as many as the outcomes that a mote remembers
 _LOOK_EVERY_S: Final = 45
-_STALLED_S: Final = 150  # with no batch of a closed page. Most flickers of a link end by then
+_STALLED_S: Final = (
+    150  # with no batch of a closed page. It doubles with each new parent, who may cost a page
+)
 _ASKINGS_MAX: Final = 12  # for each round, so that a gateway in a dead mesh does not drain its neighbours
 
 
@@ -162,7 +165,7 @@ class GatewayRounds(PageRounds):
         taken = self._taken_of(branch.wave.name) if branch and branch.wave.depth else None
         if not (branch and taken and (taken.lacks_batches() or not taken.heard)):
             return None
-        wait_s = _STALLED_S + (0 if taken.terms else 2 * self._mote.crossing_s)
+        wait_s = (_STALLED_S << len(taken.parents)) + (0 if taken.terms else 2 * self._mote.crossing_s)
         return taken if self._mote.now_s() > taken.progress_s + wait_s else None
 
     def _take_wave(self, sender: int, wave: Wave, has_answered: bool = False) -> None:

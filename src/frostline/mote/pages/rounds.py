@@ -229,6 +229,7 @@ class PageRounds(Round):
         """A closed page comes before cargo, since all have paid for it."""
         self._courier.has_grown = False
         if self._excess_bytes():
+            self._drop([one for one in self._branches[:-1] if one.is_over() and one.owes_gateway()])
             for branch in self._branches:
                 branch.release_spare()
             self._release_readings(0)
@@ -417,9 +418,8 @@ class PageRounds(Round):
                 self._stakes.withdraw(rival.wave.name)
             if rival.wave.name != wave.name:
                 rival.tell_of_leaving(LeaveReason.OTHER_ROUND)
-        self._drop(
-            [one for one in self._branches if one in rivals or one.wave.name == wave.name or one.is_over()]
-        )
+        self._drop([one for one in self._branches if one in rivals or one.wave.name == wave.name])
+        self._drop([one for one in self._branches if one.is_over() and not one.owes_gateway()])
         self._drop(self._branches[: 1 - _WAVES_MAX])
         self._timetable.follow(wave)
         self._alarm.note_joined(wave)
