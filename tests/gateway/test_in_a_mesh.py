@@ -10,6 +10,7 @@ from frostline.audit.check import check_run
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
 from frostline.mote.mote import Mote
+from frostline.mote.pages.branch import Branch
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.testbed.process.run import run_on_processes
@@ -113,6 +114,14 @@ def test_what_a_gateway_took_outlasts_crashes_and_a_dead_uplink(tmp_path):
     assert states == ["heard", "unknown", "heard"]
 
 
+@pytest.mark.slow
+def test_no_mote_takes_a_gateways_question_for_a_round(tmp_path):
+    simulator = small_mesh(tmp_path, hours=0.3, **MESH)
+    for step in range(1, 30):
+        simulator.run_until(step / 100)
+        assert all(one.wave.turn for core in simulator.mesh.cores.values() for one in core.rounds._branches)
+
+
 def test_a_run_with_no_gateway_has_none_of_their_files(tmp_path):
     play_mesh(tmp_path, hours=0.01, motes=10, k=2, holders=3, neighbours=4)
     assert not {"home.csv", "silences.csv", "gateways.csv", "uplinks.csv"} & contents(tmp_path).keys()
@@ -163,3 +172,24 @@ def test_an_urgent_reading_among_25_motes_is_at_the_office_in_five_minutes(tmp_p
     play_mesh(run := tmp_path / "run", motes=25, k=25, radio=radio, traffic=traffic, **mesh)
     minutes = [60 * (home_at(run)[row["reading"]] - float(row["at"])) for row in accepted(run, 0, 3)]
     assert len(minutes) == 5 and max(minutes) <= 5
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_given_up", [False, True])
+def test_a_page_that_relays_cannot_afford_comes_once_they_can(tmp_path, monkeypatch, has_given_up):
+    """That is after the next round has begun. Meanwhile each parent may have given its children up."""
+    simulator = small_mesh(tmp_path, hours=2.05, **MESH | {"k": 30})
+    simulator.run_until(0.9)
+    with monkeypatch.context() as patch:
+        patch.setattr(Branch, "_can_carry", lambda _: False)
+        patch.setattr(
+            Branch, "_shared_percent", lambda _: 10_000
+        )  # or a child may get the page for its votes
+        simulator.run_until(1.72)
+        taken = simulator.mesh.cores[GATEWAY].rounds._taken
+        assert taken[-2].lacks_batches()
+    branches = [one for core in simulator.mesh.cores.values() for one in core.rounds._branches]
+    for child in [child for one in branches for child in one._children] * has_given_up:
+        child.is_ready = False
+    simulator.run()
+    assert not any(one.lacks_batches() for one in taken[:-1])

@@ -243,6 +243,8 @@ class PageRounds(Round):
     def _take_wave(self, sender: int, wave: Wave, has_answered: bool = False) -> None:
         """A mote follows the highest wave, and answers a lower one with it."""
         best = self._branches[-1] if self._branches else None
+        if not (best or wave.turn):  # it only asks for this mote's wave (`_ask_for_the_wave`)
+            return
         if not best and self._mote.timers.is_set(self._rejoin):
             other = self._caller[1] if self._caller else wave
             if (wave.rank(), -wave.depth) >= (other.rank(), -other.depth):
