@@ -5,7 +5,7 @@ PYTEST := $(BIN)/pytest --quiet --dist worksteal --numprocesses $$(nproc)
 # The pages of the site, and the other files that they link to.
 PAGES := *.md benchmarks/*.md checks/*.md model/README.md rivals/README.md docs journal examples LICENSE
 
-.PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history upgrade upgrade-fixtures devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
+.PHONY: install setup compiled micropython demo lint quick test test-long docs blackbox history history-landslides upgrade upgrade-fixtures devices torture torture-aimed weathers model watch-check fuzz peers ns3 scale clean
 
 # All that a survey team uses, without the developers' tools, and without the minutes of compiling.
 install: .venv/program
@@ -129,6 +129,16 @@ history: .venv/program
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --coprocessor --motes 6 --quorum 3 --speed 300 $(WITH)
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --motes 15 --quorum 10 --holders 8 --k 30 --skew 1.2 --burst-every 25 --undated \
 		--faults kill,pause,cut,wipe,rollback,blackout,pause_all,cut_all,wipe_all,rollback_all,copy,move $(WITH)
+
+BUSY := --skew 2.5 --long 1 --load 0.93 --kept 1 --faults kill,pause,wipe,rollback,kill_owner --longest 1 --at-once 2 --probe-every 0
+history-landslides: .venv/program
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history $(BUSY) --motes 24 --quorum 10 --holders 8 --k 300 --window 16 --speed 240 \
+		--hours 20 --landslides rollcall --buried 10 --wait-hours 14 --fly-every 99 $(WITH)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history $(BUSY) --motes 24 --quorum 10 --holders 8 --k 200 --window 30 --speed 300 \
+		--hours 26 --landslides partition,blackout --buried 10 --wait-hours 8 --flights plain,part,killed --fly-every 7 \
+		--gateways 2 --spared 4 --outage-every 3 --urgent 0.002 $(WITH)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --coprocessor --k 60 --window 8 --skew 1.5 --speed 300 --hours 12 \
+		--all-urgent 1 --faults kill,pause,kill_owner --longest 0.5 --flights plain $(WITH)
 
 # The earlier releases, which are taken from the history.
 COMMIT_0.2.0 := 8ac6b16

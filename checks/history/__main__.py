@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from checks.history import faults, flights, keeping
+from checks.history import faults, flights, keeping, landslide
 from checks.history.judge import report
 from checks.history.load import play
 from checks.history.mutations import report_mutations
@@ -36,6 +36,7 @@ _SETTINGS = [
     ("sources", 99, "Only so many motes take readings."),
     ("skew", 0.0, "The nth mote's share of the readings goes as n to the minus this."),
     ("burst-every", 0.0, "Hours between uploads that go on until their mote refuses. With 0, none."),
+    ("long", 0.4, "The share of payloads that have all 64 bytes. The others have 6 to 12."),
     ("columns", 0, "Of a grid of motes. With 0 all are within reach."),
     ("faults", faults.KINDS, f"The kinds to draw from. There are also {faults.MORE_KINDS}."),
     ("fault-every", 2.0, "In hours."),
@@ -56,6 +57,16 @@ _SETTINGS = [
     ),
     ("earlier", "", "The program of an earlier release, which begins the survey and is then upgraded."),
     ("earlier-hours", 14.0, "Of kills, pauses and cuts under that release."),
+    ("landslides", "", f"How each of a series ends: {','.join(landslide.ENDS)}."),
+    ("buried", 4, "So many motes fall silent in each. At a quorum, nothing seals."),
+    ("wait-hours", 12.0, "For which they stay so."),
+    ("spared", 2, "No landslide takes the first so many motes: the busiest, and then the gateways."),
+    ("kept", 0, "The first so many are killed in place of a wipe or a rollback, so their flashes fill."),
+    ("urgent", 0.0, "The share of readings that is marked as urgent."),
+    ("all-urgent", 0, "The sensors of the first so many motes mark every reading."),
+    ("gateways", 0, "So many motes, from the third on, are gateways to an office. Only on UDP."),
+    ("uplink-bytes", 0, "An hour, of each gateway. With 0, there is no limit."),
+    ("outage-every", 0.0, "Hours between faults of the office, its broker, the uplinks and the gateways."),
     ("probe-every", 8.0, "Hours between tests of a bare quorum."),
 ]
 
@@ -75,6 +86,7 @@ def parse():
     parser.add_argument("--out", help="A new folder for the record. By default one is made in runs/.")
     parser.add_argument("--judge", metavar="DIR", help="Play nothing, and judge this record again.")
     parser.add_argument("--mutate", metavar="DIR", help="Spoil this clean record, to test the rules.")
+    parser.add_argument("--only", default="", metavar="IDS", help="Of those mutations, as in G,H2.")
     options = parser.parse_args()
     if options.control:
         options.faults, options.flights = "", "plain"
@@ -92,7 +104,7 @@ def new_folder(out):
 def main():
     options = parse()
     if options.mutate:
-        return report_mutations(read_record(Path(options.mutate)))
+        return report_mutations(read_record(Path(options.mutate)), options.only)
     if options.judge:
         return report(read_record(Path(options.judge)))
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # so that the daemons are ended too

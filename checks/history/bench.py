@@ -15,7 +15,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from checks.history.board import Board, eui64_of
-from checks.history.record import EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
+from checks.history.record import DEPTHS_M, EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
 from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
 from checks.program import PROGRAM, call, wait_until, write_table
 
@@ -73,11 +73,13 @@ class Bench(ExitStack):
         }
         settings |= {"protocol": options.protocol} if options.protocol else {}
         settings |= {"flash-bytes": options.flash_bytes} if options.flash_bytes != FLASH_BYTES else {}
+        settings |= {"depths": ",".join(map(str, DEPTHS_M))} if options.gateways else {}
         words = (f"--{name}={value}" for name, value in settings.items())
         call("survey", "new", self.survey.parent, *words, program=self.program)
-        self._start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
+        self.start_s = tomllib.loads(self.survey.read_text())["start_unix_s"]
         self.provision()
-        self.note("survey", **{name: value for name, value in vars(options).items() if name != "out"})
+        facts = {name: value for name, value in vars(options).items() if name != "out"}
+        self.note("survey", start_s=self.start_s, **facts)
         if options.coprocessor:
             self.start_emulator()
         for _ in range(options.motes):
@@ -91,7 +93,7 @@ class Bench(ExitStack):
     def hour(self):
         """True survey time. The emulator owns it, if there is one."""
         if not self.lines:
-            return (time.time() - self._start_s) / self.real_s(1)
+            return (time.time() - self.start_s) / self.real_s(1)
         with self._lock:
             with suppress(OSError):
                 spare = self.options.motes + SPARES
@@ -152,7 +154,7 @@ class Bench(ExitStack):
 
     # Threads, programs and folders
 
-    def go(self, work, *arguments):
+    def go(self, work, *arguments, is_awaited=True):
         """In a thread. If it fails, that goes on record, and the check fails."""
 
         def guarded():
@@ -164,7 +166,7 @@ class Bench(ExitStack):
         thread = threading.Thread(target=guarded, daemon=True)
         thread.start()
         with self._lock:
-            self.threads = [*(other for other in self.threads if other.is_alive()), thread]
+            self.threads = [other for other in self.threads if other.is_alive()] + [thread] * is_awaited
         return thread
 
     def spawn(self, *words, program=None, **options):
@@ -208,14 +210,17 @@ class Bench(ExitStack):
             self.emulator = self.spawn(*words, stdout=log, stderr=log)
         wait_until(lambda: self.hour() > before, "the emulator runs", 30)
 
+    def shimmed(self, board, is_twin=False):
+        shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
+        return os.environ | shim
+
     def launch(self, board, is_twin=False):
         words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board)
-        shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
         with board.log.open("a") as log:
             if board.mote < self.options.micro:
                 words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"
                 return self.spawn(*words, program=sys.executable, cwd=Path(__file__).parents[2], stderr=log)
-            return self.spawn(*words, stderr=log, env=os.environ | shim)
+            return self.spawn(*words, *board.options, stderr=log, env=self.shimmed(board, is_twin))
 
     def start(self, *boards):
         began = self.now()

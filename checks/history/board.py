@@ -7,6 +7,7 @@ import socket
 import struct
 
 WRITES, SYNCS, READS, POWER = 1, 2, 4, 8  # what can fail. The last kills the daemon at its nth write
+FULL = 16  # no SQLite file can grow, and the disk says that it has no room
 NOISE = 256  # in place of the byte that a misread gives
 _BLOCK_BYTES = 4096
 _HEADER = struct.Struct(">12xBI")  # a block's stream, and its number in that (docs/formats.md)
@@ -22,6 +23,7 @@ class Board:
     def __init__(self, mote, folder):
         self.mote, self.folder = mote, folder
         self.process, self.is_paused = None, False
+        self.options = []  # of its daemon
         self.radio_serial = 0  # of the radios that this mote has had
         self.flash, self.log = folder / "flash", folder.with_suffix(".log")
         self.knobs = folder.with_suffix(".knobs")

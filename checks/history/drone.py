@@ -4,6 +4,7 @@ import filecmp
 import json
 import shutil
 import subprocess
+import threading
 from contextlib import ExitStack, closing
 
 from checks.bench.air import DRONE
@@ -21,7 +22,8 @@ _QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 class Drone:
     def __init__(self, bench):
         self._bench = bench
-        self.folder = bench.root / "drone"
+        self.folder = (bench.survey.parent if bench.options.gateways else bench.root) / "drone"
+        self.lock = threading.RLock()  # there is one drone
         self.keyless = set()  # the motes that `fly` has asked the operator's word for
         self.is_told_to_recover = False  # by the last flight's error
         self.last_export = None  # its folder's name
@@ -31,7 +33,12 @@ class Drone:
         for board in self._bench.boards if self._bench.air else ():
             self._bench.air.link_the_drone(board.mote, delivery if over is None or board in over else 0)
 
-    def fly(self, *options, over=None, delivery=1.0, wait_s=1.5, meanwhile=lambda process: None, team=None):
+    def fly(self, *options, **how):
+        """Returns what the flight says of its roll call, if it made one."""
+        with self.lock:
+            return (self._fly(*options, **how) or {}).get("roll_call") or {}
+
+    def _fly(self, *options, over=None, delivery=1.0, wait_s=1.5, meanwhile=lambda process: None, team=None):
         """`meanwhile` is given the drone's process, and names the mishap if it caused one.
 
         `team` is the folder of a second team, which has its own copy of the survey's file.
@@ -40,10 +47,10 @@ class Drone:
         self.reach(over, delivery)
         if team:
             self._fly_apart("team flight", team / bench.survey.name, team / "drone", options, wait_s)
-            return
+            return None
         if bench.program != PROGRAM:
             self._fly_apart("earlier flight", bench.survey, self.folder, options, wait_s)
-            return
+            return None
         if self.keyless and not {"--retire", "--recover"}.intersection(options):
             options = *options, "--give-key", ",".join(map(str, self.keyless))
         self.keyless = set()
@@ -79,6 +86,7 @@ class Drone:
             self.last_export = out.name
             if bench.options.tend:
                 self._tend(out)
+        return facts
 
     def view(self, how, folder, **fields):
         """Checks and exports any archive. Returns the name of the export's folder."""

@@ -6,6 +6,7 @@ import threading
 import time
 from collections import defaultdict
 from contextlib import contextmanager
+from math import inf
 
 from checks.history.board import NOISE, READS, SYNCS, WRITES
 
@@ -15,13 +16,16 @@ _IN_TURN = "kill_turns", "pause_turns", "cut_turns", "wipe_turns", "rollback_tur
 _OF_A_ROLE = [
     f"{kind}_{role}" for role in ("owner", "relay") for kind in ("kill", "pause", "cut", "wipe", "rollback")
 ]
+_OF_A_VOTER = "kill", "pause", "wipe", "rollback"
 _OF_A_BOARD = "copy", "move", "twin"
 MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, *_OF_A_ROLE, *_OF_A_BOARD, "slide", "outage", "misread"))
 _WIDE = "blackout", "rolling", "emulator", "split", "lossy", *_OF_ALL, *_IN_TURN  # these take every board
 _WIDE_HOURS = 3  # at most
 _LOSE_NOTHING = "kill", "term", "pause", "cut", "disk"
+_LOSE_FLASH = "wipe", "rollback"
 _TURN_HOURS = 1.3  # in which a round seals
 _SLIDE_HOURS = 9  # for which too few motes are left to seal
+_LATE_ROUNDS = 2
 _STRANGER_S = 10  # real, that a daemon on another radio is left to run
 _RECONNECT_S = 3  # a daemon tries its line every two real seconds
 
@@ -32,6 +36,7 @@ class Faults:
         self.lock = threading.Lock()
         self.busy, self.gone = set(), set()  # boards that a fault has, and boards that are dead for good
         self.buried = set()  # by a slide
+        self._planned = 0  # of the busy boards
         self.absentees = []  # which lately missed rounds, but lost nothing. They make the weakest quorum
         self._link_faults = []  # each gives a link's delivery
         self._snapshots = defaultdict(list)
@@ -61,20 +66,30 @@ class Faults:
             if kinds:
                 self._begin(next(drawn), random.Random(rng.random()))
 
+    def strike_the_next_rounds(self, rng):
+        """Those of a late seal. Each loses its owner or a relay in mid-turn, and another mote besides."""
+        for _ in range(_LATE_ROUNDS if self._options.faults else 0):
+            self._begin(rng.choice(_OF_A_ROLE), random.Random(rng.random()), longest=0.5)
+            self._begin(rng.choice(_OF_A_VOTER), random.Random(rng.random()), longest=0.5, aim=0)
+
     @contextmanager
-    def holding(self, kind, boards):
-        """For a fault that is planned. It waits until no other has these boards."""
+    def holding(self, kind, boards, wait=lambda: None, **fields):
+        """For a fault that is planned. It waits until no other has these boards, and then calls `wait`."""
         while True:
             with self.lock:
                 if self.busy.isdisjoint(boards):
                     self.busy.update(boards)
+                    self._planned += len(boards)
                     break
             time.sleep(0.05)
         try:
-            with self._on_record(kind, boards):
+            wait()
+            with self._on_record(kind, boards, **fields):
                 yield
         finally:
-            self.busy.difference_update(boards)
+            with self.lock:
+                self.busy.difference_update(boards)
+                self._planned -= len(boards)
 
     @contextmanager
     def _on_record(self, kind, boards, **fields):
@@ -83,17 +98,19 @@ class Faults:
         try:
             yield
         finally:
-            self._bench.note("fault", began, fault=kind, motes=motes)
+            self._bench.note("fault", began, fault=kind, motes=motes, **fields)
 
-    def _begin(self, kind, rng):
+    def _begin(self, kind, rng, longest=inf, aim=1):
         hours = rng.choice([0, 0.1, 0.5, 1, 2, 4, rng.uniform(0, 1.3 * self._options.window)])
-        hours = min(hours, self._options.longest, _WIDE_HOURS if kind in _WIDE else hours)
+        hours = min(hours, longest, self._options.longest, _WIDE_HOURS if kind in _WIDE else hours)
         target = self._bench.await_round(rng, kind.partition("_")[2]) if kind in _OF_A_ROLE else None
         with self.lock:
             free = [board for board in self.living() if board not in self.busy]
-            if not free or len(self.busy) >= self._options.at_once:
+            if not free or len(self.busy) - self._planned >= self._options.at_once:
                 return
             boards = free if kind in _WIDE else [target if target in free else rng.choice(free)]
+            if kind.partition("_")[0] in _LOSE_FLASH and boards[0].mote < self._options.kept:
+                kind = kind.replace(kind.partition("_")[0], "kill")
             if kind == "slide":
                 boards, hours = rng.sample(free, max(len(free) - self._options.holders, 1)), _SLIDE_HOURS
             self.busy.update(boards)
@@ -102,11 +119,11 @@ class Faults:
                 self._snapshots[board] = [*self._snapshots[board][-5:], (time.time(), board.image())]
         images = {board: (time.time(), board.image()) for board in free if board.flash.exists()}
         self._snapshots_of_all = [*self._snapshots_of_all[-5:], images]
-        self._bench.go(self._play, kind, boards, hours, rng)
+        self._bench.go(self._play, kind, boards, hours, rng, aim * self._options.aim)
 
-    def _play(self, kind, boards, hours, rng):
+    def _play(self, kind, boards, hours, rng, aim):
         """A fault of all, or in turn, goes on record as the plain faults of which it is made."""
-        if rng.random() < self._options.aim and kind not in _OF_A_ROLE:
+        if rng.random() < aim and kind not in _OF_A_ROLE:
             self._bench.await_round(rng)
         try:
             if kind in _IN_TURN:
@@ -226,9 +243,18 @@ class Faults:
         self._spoil_links(hours, lambda a, b: share)
 
     def _spoil_links(self, hours, delivery):
+        with self._spoiling(delivery):
+            self._bench.sleep(hours)
+
+    def parted(self, side):
+        """Only on UDP."""
+        return self._spoiling(lambda a, b: (a in side) == (b in side))
+
+    @contextmanager
+    def _spoiling(self, delivery):
         self._link_faults.append(delivery)
         self.connect()
-        self._bench.sleep(hours)
+        yield
         self._link_faults.remove(delivery)
         self.connect()
 

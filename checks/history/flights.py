@@ -24,14 +24,17 @@ class Flights:
         drawn = bench.draw(options.flights.split(","), rng)
         while (due := bench.hour() + every * rng.uniform(0.3, 1.5)) < end:
             bench.sleep_until(due)
-            if self._drone.folder.exists():
-                backup = shutil.copytree(self._drone.folder, bench.new_path("backup"))
-                self._backups = [*self._backups[-3:], backup]
-            kind, own = next(drawn), random.Random(rng.random())
-            keeper = keeping.Keeping(bench, self._drone, self._faults.living, self._backups)
-            getattr(keeper if kind in keeping.KINDS else self, kind)(
-                ["--trust-clock"] if own.random() < 0.3 else [], own
-            )
+            with self._drone.lock:
+                self._fly(next(drawn), random.Random(rng.random()))
+
+    def _fly(self, kind, rng):
+        if self._drone.folder.exists() and not self._bench.options.gateways:  # whose office is writing there
+            backup = shutil.copytree(self._drone.folder, self._bench.new_path("backup"))
+            self._backups = [*self._backups[-3:], backup]
+        keeper = keeping.Keeping(self._bench, self._drone, self._faults.living, self._backups)
+        getattr(keeper if kind in keeping.KINDS else self, kind)(
+            ["--trust-clock"] if rng.random() < 0.3 else [], rng
+        )
 
     def plain(self, options, rng):
         self._drone.fly("--start-over", *options)

@@ -12,6 +12,8 @@ from types import SimpleNamespace
 
 from checks.history.record import FLASH_BYTES
 
+_IF_NOT_RECORDED = {"flash_bytes": FLASH_BYTES, "all_urgent": 0, "uplink_bytes": 0}
+
 
 @dataclass
 class Reading:
@@ -26,6 +28,9 @@ class Reading:
     h1: float = inf
     sealed_t: float = inf
     sealed_h: float = inf
+    held_t: float = inf
+    held_h: float = inf
+    is_urgent: bool = False
     fates: list = field(default_factory=list)
 
 
@@ -61,7 +66,7 @@ class History:
         self.of = defaultdict(list)  # events, by kind
         for event in sorted(record.events, key=lambda event: event["t1"]):
             self.of[event["kind"]].append(event)
-        self.survey = SimpleNamespace(**{"flash_bytes": FLASH_BYTES} | self.of["survey"][0])
+        self.survey = SimpleNamespace(**_IF_NOT_RECORDED | self.of["survey"][0])
         self._timed = sorted((event["t1"], event["h1"]) for event in record.events)
         self.last_hour = max(hour for _, hour in self._timed)
         self.readings = {}  # those that were accepted, by id
@@ -69,13 +74,36 @@ class History:
         self.launched = [Flight(**event) for event in self.of["flight"]]
         self.flights = []  # those after which an export worked
         self._note_unfinished_faults()
+        self.motes = {event["mote"] for event in self.of["board"]}
+        self.gateways = [event["mote"] for event in self.of["gateway"]]
+        self.landslides = [fault for fault in self.of["fault"] if fault["fault"] == "landslide"]
+        self.destroyed = {loss["mote"]: loss["h1"] for loss in self.of["loss"] if loss["how"] == "destroyed"}
+        self._of_a_mote = {}  # events, by kind and mote
         self._follow_the_readings()
         self._follow_the_archive()
 
     def at(self, kind, mote, since=-inf, until=inf):
         """The events of that kind at that mote which overlap this span of real time."""
-        during = (event for event in self.of[kind] if event["t1"] >= since and event["t0"] <= until)
-        return [event for event in during if mote in event.get("motes", [event.get("mote")])]
+        if (kind, mote) not in self._of_a_mote:
+            own = [event for event in self.of[kind] if mote in event.get("motes", [event.get("mote")])]
+            self._of_a_mote[kind, mote] = own
+        return [one for one in self._of_a_mote[kind, mote] if one["t1"] >= since and one["t0"] <= until]
+
+    def faults_in(self, mote, first, last, kinds=None):
+        """Those that overlap this span of survey hours."""
+        faults = self.faults(kinds, mote) if kinds else self.at("fault", mote)
+        return [fault for fault in faults if fault["h0"] <= last and first <= fault["h1"]]
+
+    def real_s(self, hours):
+        return hours * 3600 / self.survey.speed
+
+    def last_pending(self, one):
+        """The last hour at which its sensor was told so."""
+        told = (fate for fate in one.fates if fate["state"] == "pending" and fate["t1"] < one.sealed_t)
+        return max((fate["h0"] for fate in told), default=0)
+
+    def is_erased(self, one):
+        return any(fate.get("erased") for fate in one.fates)
 
     def faults(self, kinds, mote, since=-inf, until=inf):
         return [event for event in self.at("fault", mote, since, until) if event["fault"] in kinds.split()]
@@ -86,9 +114,10 @@ class History:
         return is_met and flight.delivery == 1 and not self.at("fault", mote, flight.take_off_t, flight.t1)
 
     def met_all(self, flight):
-        """In one clean flight, it had a calm visit with every mote that was not destroyed."""
+        """In one clean flight, it had a calm visit with every mote that was not retired."""
         placed = {event["mote"] for event in self.of["board"] if event["t0"] < flight.t1}
         gone = {one["mote"] for one in self.of["loss"] if one["how"] == "destroyed" and one["t1"] < flight.t0}
+        gone -= {mote for slide in self.landslides for mote in slide["motes"]}  # nobody retires those
         return flight.is_clean and all(self.is_calm_visit(flight, mote) for mote in placed - gone)
 
     def sealed_before(self, real):
@@ -126,6 +155,7 @@ class History:
         for event in self.of["submit"]:
             reply, payload = event["reply"], event["payload"].ljust(128, "0")
             one = Reading(reply.get("reading"), event["mote"], payload, event["t0"], event["h0"])
+            one.is_urgent = event.get("urgent", False)
             if one.id:
                 one.t1, one.h1 = event["t1"], event["h1"]
                 self.readings[one.id] = one
@@ -136,6 +166,8 @@ class History:
                 one.fates.append(fate)
                 if fate["state"] == "sealed" and one.sealed_t == inf:
                     one.sealed_t, one.sealed_h = fate["t1"], fate["h1"]
+                if fate.get("held") and one.held_t == inf:
+                    one.held_t, one.held_h = fate["t1"], fate["h1"]
 
     def _renumbered(self, take_offs, last, merge):
         """The other team's flight came just before the last of this archive, or just after."""

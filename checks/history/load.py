@@ -9,6 +9,8 @@ from checks.history.changes import raise_the_rate, upgrade
 from checks.history.drone import Drone, probe
 from checks.history.faults import Faults
 from checks.history.flights import Flights
+from checks.history.landslide import Landslides
+from checks.history.office import Office
 from checks.history.sensors import Sensors
 from checks.program import wait_until
 
@@ -22,14 +24,17 @@ def play(root, options):
         faults, drone = Faults(bench), Drone(bench)
         sensors = Sensors(bench, faults.living)
         faults.connect()
+        if office := options.gateways and Office(bench, drone, faults):
+            office.open()
         bench.start(*bench.boards)
         bench.callback((is_over := Event()).set)
-        watcher = bench.go(bench.watch_for_stalls, is_over)
-        bench.threads.remove(watcher)  # it outlasts the others
+        watcher = bench.go(bench.watch_for_stalls, is_over, is_awaited=False)
         drone.fly()  # no mote vouches for the time before this
         for board in bench.boards:
             bench.go(sensors.follow_fates, board)
         bench.go(sensors.offer)
+        if office:
+            bench.go(office.watch_until, sensors.is_over)
         bench.sleep(_CALM_BEFORE_HOURS)
         if options.earlier:
             upgrade(bench, faults, drone)
@@ -37,6 +42,8 @@ def play(root, options):
         end, changes_at = bench.hour() + options.hours, bench.hour() + options.hours / 4
         for thread in (
             *([bench.go(raise_the_rate, bench, faults, changes_at)] if options.later_k else []),
+            *([bench.go(Landslides(bench, drone, faults).play)] if options.landslides else []),
+            *([bench.go(office.fail_until, end)] if office else []),
             bench.go(faults.strike_until, end),
             bench.go(Flights(bench, drone, faults, sensors).fly_until, end),
             bench.go(sensors.upload_until, end),
@@ -53,6 +60,9 @@ def play(root, options):
         for thread in bench.threads:
             thread.join(30)
         sensors.ask_once_more()
+        if office:
+            bench.sleep(1)
+            office.close()
         drone.fly()
         is_over.set()
         watcher.join()

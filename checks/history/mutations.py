@@ -3,6 +3,8 @@
 import copy
 
 from checks.history.judge import judge
+from checks.history.mutations_of_landslides import OF_LANDSLIDES
+from checks.history.mutations_of_the_office import OF_THE_OFFICE
 from checks.history.record import OF_A_TWIN
 from checks.history.rules.budgets import FRAMES_AN_HOUR
 
@@ -251,6 +253,8 @@ def _overlook_a_team(record):
 
 # Each needs a record with such clients.
 OF_CLIENTS = {
+    **OF_LANDSLIDES,
+    **OF_THE_OFFICE,
     "D26 no copy or merge is falsely complete": _spoil("view", {"how": "merge"}, readings=[]),
     "D36 a merge loses no reading": _spoil("view", {"how": "merge"}, readings=[]),
     "D36 a verdict outlasts a merge": _unconfirm_all("view", how="merge"),
@@ -277,7 +281,7 @@ MUTATIONS = OF_CLIENTS | {
     "C5 ids are unique": lambda record: record.events.append(_accepted(record)),
     "C6 a reading that is nowhere else comes home": _lose_a_pending_reading,
     "C6 nothing expires": _expire,
-    "C6 only a fetched pending reading is erased": _tell_of_a_new_reading(erased=True),
+    "C6 only a held or fetched pending reading is erased": _tell_of_a_new_reading(erased=True),
     "C7 never a wrong value": _change_a_value,
     "C8 a current quorum makes the window complete": _unconfirm(-2),
     "C8 complete lacks no sealed reading": _drop_from_exports,
@@ -349,12 +353,16 @@ def is_caught(record, name):
     return name in judge(mutant)[1]
 
 
-def report_mutations(record):
-    """Whether each was caught. One can be missed only because the record does not owe what it spoils."""
-    if breaches := judge(record)[1]:
+def report_mutations(record, ids=""):
+    """Whether each was caught. One can be missed only because the record does not owe what it spoils.
+
+    `ids` chooses some by how their names begin, as in "G,H2". The record must be clean of those.
+    """
+    starts = tuple(ids.split(","))
+    if breaches := [name for name in judge(record)[1] if name.startswith(starts)]:
         print(f"The record is not clean: {'; '.join(breaches)}")
         return False
-    caught = {name: is_caught(record, name) for name in MUTATIONS}
+    caught = {name: is_caught(record, name) for name in MUTATIONS if name.startswith(starts)}
     for name, is_seen in caught.items():
         print({True: "caught", False: "MISSED", None: "no such client"}[is_seen], name)
     return False not in caught.values()

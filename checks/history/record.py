@@ -16,6 +16,7 @@ FRAMES_FILE = "frames.bin"
 FRAME = struct.Struct("<dH")  # its real time, and the mote that sent it
 OF_A_TWIN = 1 << 15  # is added to that
 FLASH_BYTES = 262_144
+DEPTHS_M = 0, 1.5  # of a survey that has gateways
 
 
 @dataclass
@@ -23,6 +24,16 @@ class Record:
     events: list
     frames: dict  # by mote: the real time of each frame to its neighbours
     logs: dict  # by the file's name
+
+    def of(self, kind):
+        return [event for event in self.events if event["kind"] == kind]
+
+
+def some(events):
+    """For a mutation, which cannot be made in a record that lacks them."""
+    if not events:
+        raise IndexError("the record has no such event")
+    return events
 
 
 def read_record(root):

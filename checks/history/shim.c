@@ -1,4 +1,4 @@
-/* Preloaded into a daemon, this gives it a wrong system clock, a disk that fails or misreads, or a sudden death.
+/* Preloaded into a daemon, this gives it a wrong system clock, a disk that fails, fills or misreads, or a sudden death.
    The bench turns the knobs in the file that KNOBS names, while the daemon runs. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -6,12 +6,16 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <time.h>
 #include <unistd.h>
 
-enum { WRITES = 1, SYNCS = 2, READS = 4, POWER = 8 };
+enum { WRITES = 1, SYNCS = 2, READS = 4, POWER = 8, FULL = 16 };
 enum { NOISE = 256 };
 static volatile struct {
     long long lead_ns, failing, one_in, misread_as, misread_one_in, misread_from, misread_until;
@@ -47,11 +51,27 @@ int clock_gettime(clockid_t id, struct timespec *now) {
     return result;
 }
 
+static int grows_a_database(int file, off64_t end) {
+    char link[32], path[512] = "";
+    struct stat64 facts;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0 || fstat64(file, &facts)) return 0;
+    return end > facts.st_size && (strstr(path, ".db") || strstr(path, ".sqlite"));
+}
+
+int statvfs64(const char *path, struct statvfs64 *facts) {
+    NEXT(statvfs64);
+    int result = next(path, facts);
+    if (knobs->failing & FULL) facts->f_bavail = facts->f_bfree = 0;
+    return result;
+}
+
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) {
     NEXT(pwrite64);
     static long long writes;
     if (knobs->failing & POWER && ++writes >= knobs->one_in) raise(SIGKILL);
     FAIL_IF(WRITES);
+    if (knobs->failing & FULL && grows_a_database(file, at + count)) { errno = ENOSPC; return -1; }
     return next(file, bytes, count, at);
 }
 

@@ -151,7 +151,7 @@ def test_a_sound_history_breaks_nothing(tmp_path: Path) -> None:
         (dated(0.2, "in doubt", 0, ""), "D45 the bounds are no wider than the visits"),
         (dated(0.1, "in doubt", 0, 0.8) | {"more": []}, "D45 a sound clock's times have no mark"),
         (told(0.3, fetched=True), "C47 a fetched reading is in an archive"),
-        (told(0.3, erased=True), "C6 only a fetched pending reading is erased"),
+        (told(0.3, erased=True), "C6 only a held or fetched pending reading is erased"),
         ({"more": [*offer(reading="s")["more"], WAITING[1]]}, "C6 a reading that is nowhere else comes home"),
         ({"more": [*REFUSALS, status(1.1)]}, "S14 a full mote's status says so"),
         ({"more": REFUSALS}, "C33 a mote refuses only with many readings that are not fetched"),

@@ -5,7 +5,9 @@ from checks.history.rules import (
     archive,
     budgets,
     flying,
+    held,
     keeping,
+    office,
     quorums,
     readings,
     room,
@@ -18,6 +20,8 @@ from checks.history.rules import (
 _SUBJECTS = (
     readings,
     room,
+    held,
+    office,
     values,
     times,
     archive,

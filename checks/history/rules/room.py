@@ -11,16 +11,9 @@ _FEW_READINGS = 40  # fewer than one segment of the flash holds
 def fetched_is_true(history):
     archived = history.archived_since()
     for one in history.readings.values():
-        told = [fate for fate in one.fates if fate.get("fetched") or fate.get("erased")]
-        if told:
+        if told := [fate for fate in one.fates if fate.get("fetched")]:
             text = f"{one.id} at hour {told[0]['h1']}"
             yield "C47 a fetched reading is in an archive", archived.get(one.id, inf) < told[0]["t1"], text
-        if erased := [fate for fate in told if fate.get("erased")]:
-            yield (
-                "C6 only a fetched pending reading is erased",
-                all(fate.get("fetched") for fate in erased),
-                text,
-            )
 
 
 def what_is_nowhere_else_comes_home(history):

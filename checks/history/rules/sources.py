@@ -201,7 +201,8 @@ def numbers_account_for_a_boot(history):
     for flight in history.flights:
         whole, known, told = defaultdict(list), Counter(), _counts(flight, "missing")
         for (mote, _), readings in boots.items():
-            home = [(place, one) for place, one in enumerate(readings) if one.id in flight.rows]
+            until = _judged_until(history, flight, mote)
+            home = [(at, one) for at, one in enumerate(readings) if one.id in flight.rows and one.t0 < until]
             known[mote] += home[-1][0] - home[0][0] + 1 - len(home) if home else 0
             may_go_back = not _has_true_time(history, mote, flight.t1)
             stamps = (float(flight.rows[one.id]["at"]) for _, one in reversed(home[1:]))
@@ -220,6 +221,12 @@ def numbers_account_for_a_boot(history):
             text = f"{flight.where}: mote {mote} lacks {known[mote]} to {lacking[mote]}, and not {told[mote]}"
             yield "D34 each hole in the numbers is counted", told[mote] >= known[mote], text
             yield "D34 no missing reading is made up", told[mote] <= lacking[mote], text
+
+
+def _judged_until(history, flight, mote):
+    """What only the office has brought is judged at the mote's next visit (docs/gateway.md)."""
+    visits = (one for one in history.flights if one.t0 <= flight.t0 and history.is_calm_visit(one, mote))
+    return max((one.take_off_t for one in visits), default=-inf) if history.gateways else inf
 
 
 def _boots(history):
