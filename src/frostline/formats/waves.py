@@ -296,11 +296,12 @@ class Terms:
         self.bound = 0  # of a page that cannot seal now, but may be held and seal later (pages/listing.py)
         self.has_list = 0  # of earlier pages, on which the round votes too. It comes in the first offer
 
-    def pack(self) -> bytes:
+    def pack(self, with_census: bool = True) -> bytes:
+        present = self.census.present * with_census
         fields = [self.batches, self.ids, self.plan, self.symbol_bytes, self.last_symbol_bytes]
-        counts = [len(self.census.counts)] + _flat(self.census.counts) if self.census.present else []
+        counts = [len(self.census.counts)] + _flat(self.census.counts) if present else []
         fields += [
-            self.census.present,
+            present,
             self.max_age_hours,
             self.earning,
             len(self.twins),
@@ -345,12 +346,16 @@ class Offer:
         self.is_abridged = 0  # it leaves out readings that you have lifted (mote/pages/lifted.py)
         self.is_heard = 0  # `data` is for a gateway: the motes that the leader has heard (marks.py)
         self.is_list = 0  # `data` is the round's list of earlier pages (late.py)
+        # An earlier offer had the terms' census. With it, the rest would not fit the call before a batch, so
+        # each child would need a train and a copy of its own.
+        self.omits_census = 0
         self.data = b""
 
     def pack(self) -> bytes:
         flags = self.is_abridged | self.has_more << 1 | self.is_heard << 3 | self.is_list << 4
+        flags |= self.omits_census << 5
         head = self.nonce + pack_integers((self.number, self.echo, flags, self.batch, self.due_in_s))
-        return head + self.terms.pack() + self.data
+        return head + self.terms.pack(not self.omits_census) + self.data
 
 
 def parse_offer(raw: bytes) -> Offer:
@@ -360,7 +365,7 @@ def parse_offer(raw: bytes) -> Offer:
     offer = Offer(nonce, number, echo, _terms_in(reader))
     offer.has_more, offer.batch, offer.data = flags >> 1 & 3, batch, reader.rest
     offer.due_in_s, offer.is_abridged, offer.is_heard = due_in_s, flags & 1, flags >> 3 & 1
-    offer.is_list = flags >> 4 & 1
+    offer.is_list, offer.omits_census = flags >> 4 & 1, flags >> 5 & 1
     return offer
 
 

@@ -8,6 +8,8 @@ from types import SimpleNamespace
 import pytest
 
 from frostline.errors import Malformed
+from frostline.formats.census import Census, group_number
+from frostline.formats.hops import HEAD_BYTES_MAX
 from frostline.formats.late import (
     LISTED_MAX,
     highest_counts,
@@ -260,6 +262,26 @@ def test_a_mote_takes_no_page_without_its_list():
     host = joined()
     serve(host, has_list=1)
     assert not has_voted(host)
+
+
+def test_a_mote_takes_no_terms_from_an_offer_that_omits_their_census():
+    host = joined()
+    tell(host, PARENT, changed(offer_for(host), number=2, omits_census=1))
+    assert not has_voted(host)
+
+
+def test_a_relay_sends_the_census_once_so_that_later_offers_fit_the_call_before_their_train():
+    host, census = joined(), Census(MOTES, [(group_number(b"abc", size, 0, 1), 60) for size in range(60, 65)])
+    wait_for(host, lambda: told(host, Wave))
+    called = told(host, Wave)[0]
+    tell(host, CHILD, report_for(called, 2, [CHILD], HERE))
+    serve(host, census=census, before=[name_of(1), name_of(2)])
+    answer_for(host, 30)
+    tell(host, CHILD, changed(report_for(called, 3, [5], HERE), sums=[]))
+    answer_for(host, 30)
+    first, second = {one.number: one for one in told(host, Offer)}.values()
+    assert (first.terms.census.counts, second.terms.census.counts) == (census.counts, [])
+    assert len(changed(second, data=b"").pack()) <= HEAD_BYTES_MAX < len(changed(first, data=b"").pack())
 
 
 def test_a_relay_keeps_the_highest_counts_of_each_boot_of_a_child_and_sends_their_sum_with_every_vote():

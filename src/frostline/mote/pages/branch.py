@@ -448,7 +448,8 @@ class Branch:
         """One that comes twice does no harm."""
         if offer.number <= self._offers and not self._overtaken_offers:
             return
-        if not self.terms and offer.terms.has_list and not offer.is_list:  # the list is lost or overtaken
+        is_sequel = offer.omits_census or (offer.terms.has_list and not offer.is_list)
+        if is_sequel and not self.terms:  # so the first offer is lost or overtaken
             self._offers = max(self._offers, offer.number)
             self._say_again()
             self.step()

@@ -49,7 +49,7 @@ class Child:
         self.candidates: list[int] = []
         self.claim = b""
         self.lacking = b""  # the highest counts that it has sent, kept for as long as its votes (X2, X4)
-        self._has_list = False  # or has been sent it, if the round has one
+        self._has_terms = False  # or has been sent them, with the round's list if there is one
         self.wants: list[int] = []  # the motes of its branch that have yet to be sent their pieces
         self.kept: list[bytes] = []  # the keys of the readings that it has lifted, and still has
         self._keeps = kept_max(mote.page_weight)  # the weight of the further readings that it will keep
@@ -157,7 +157,7 @@ class Child:
                 self.batches, self.wants = min(report.batches, self.batches), []
                 self._overtaken = [one for one in self._overtaken if one >= report.first]
                 self.kept, self._heard = [] if self._offers else self.kept, b""
-                self._has_list = not report.sums  # it takes no terms without their list
+                self._has_terms = not report.sums  # it takes no terms without their list
             self.nonce, self.reports, self.has_source = report.nonce, report.number, bool(report.has_source)
             self._has_more, self.gateway = bool(report.has_more), report.gateway
             if report.sums:
@@ -192,9 +192,9 @@ class Child:
 
     def serve_list(self, terms: Terms, echo: int, listed: bytes, due_in_s: int) -> None:
         """Send the round's list, if it lacks that. It goes before any of the page."""
-        if listed and self.is_ready and not (self._transfer or self._has_list):
+        if listed and self.is_ready and not (self._transfer or self._has_terms):
             offer = self._next_offer(terms, echo, due_in_s)
-            offer.is_list, offer.data, self._has_list = 1, listed, True
+            offer.is_list, offer.data = 1, listed
             offer.has_more = int(self.takes_batches or bool(self.wants))
             self._send(offer, bool(offer.has_more))
 
@@ -202,11 +202,11 @@ class Child:
         echo = min(echo, _ECHOES_MAX)
         echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
         offer = Offer(self.nonce, self._offers + 1, echoed, terms)
-        offer.due_in_s = due_in_s
+        offer.due_in_s, offer.omits_census = due_in_s, int(self._has_terms and bool(terms.census.counts))
         return offer
 
     def _send(self, offer: Offer, awaits_report: bool, is_batch: bool = False) -> None:
-        self._offers += 1
+        self._offers, self._has_terms = self._offers + 1, True
         if awaits_report:
             self._await()
             self._stalls_s = self._mote.now_s() + _STALLED_S
@@ -239,7 +239,7 @@ class Child:
         """
         if self._transfer or not self.is_ready:
             return
-        if terms and (self._has_list or not terms.has_list):
+        if terms and (self._has_terms or not terms.has_list):
             offer = self._next_offer(terms, echo, due_in_s)
             if page and page.batches and self.takes_batches:
                 self._fill_with_batches(offer, page, shared)
