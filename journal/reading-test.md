@@ -46,7 +46,7 @@ All were rewritten afterwards, against the code. The draw was not repeated, so t
 
 ## What follows from it
 Twelve of the fifteen docstrings never say what the thing is or does. They were written as remarks on the name and the code, for a reader who has both in view.
-That one habit is the thing to mend, and it is as common in new modules as in old ones. The modules that were added after 656035e9 have since had a pass for it. The older ones have not.
+That one habit is the thing to mend, and it is as common in new modules as in old ones. Most modules that were added or changed after 656035e9 have since had a pass for it, which has not been scored.
 
 ## The script
 ```python

@@ -14,6 +14,8 @@ Where reading could not decide, the old test was played on the new code. The res
 | `device/test_erased_held_readings` lost its assertion that the source learns of the seal | no | The assertion was wrong, since erased readings are reported as ranges of serials. But nothing replaced it | The ranges must name every reading, in the same three hours |
 | `office/test_core`: the memory's limit of 6,000 bytes became the caps of two tables | no | Any other table could grow without end | The whole memory must also stop growing |
 
+Two tests of a gateway and all the recorded histories' rules for landslides and the office were also removed, by accident, in b1485038 and 041ffc9b. Their author restored them three minutes later, and a comparison found them whole.
+
 ## Rightly changed
 | test or rule | verdict |
 | --- | --- |
@@ -27,12 +29,16 @@ Where reading could not decide, the old test was played on the new code. The res
 | The fuzzer pads a bent report's readings; `test_page_guards` and `test_page_repairs` count bytes | They follow the format. The seeds and results are the same |
 | The recorded histories' C6 lets a held reading be erased, and C14 owes no seal for an erased reading whose source then lost its flash (not listed) | Those are the contract's words. D34's new excuse applies only with gateways, which no old history has |
 | The recorded histories draw their payloads' lengths and marks differently (not listed) | The shares of each length are the same, but **an old seed now offers other readings, to other motes** |
+| `audit/test_thin_runs`: a random 52 of 300 motes must decode, for 40. `test_thin_monitor`: a blind set of up to 13, for 10 | Both limits are **looser**, and are derived from the lean shares' rule. The run finds a blind set of 11, so the old limit fails. The quorum's promise is the same, but a drone must meet more motes before it decodes |
 | `uplink` is not among a plain torture seed's faults | The old seeds keep their scenarios |
 
 ## As strict, or stricter
 | test or rig | verdict |
 | --- | --- |
-| The marks of K25, K31 and M15 are off | Each has its old run and its promised assertion. No mark was added |
+| The marks of K25, K31 and M15 are off | Each has its old run and its promised assertion |
+| S11's mark moved from frames of 5 s to frames of 15 s | Stricter, since the old case must now pass. Its cause was not traced, so that may be a changed run and not a mend |
+| `test_late_daemons` has a new case that is marked as S30 | The old case keeps all its assertions, and has no mark. S30 is a new open bug |
+| Channels: `test_frames`, `test_timed_air`, and the simulated radio's rules | They gain cases, and samples that are too close are still refused |
 | `support/ram_tables` | The limit is the same. Every message that is being sent now counts, and bytes that two tables share count once |
 | `checks/daemons.py`, the one rig for real daemons | Each user keeps its patience, its kills and its order of booting. A daemon that exits is still an error. The upgrade check now reads the logs of all starts, which is stricter |
 | `micro/linking.py` and `micro/renaming.py` | The limits on heap and bytecode are the same, and replays must still match CPython's run of the unlinked source. Every file is still checked and compiled whole. **The limits now apply to the linked files,** so they hold only for a board that is built by this linker |

@@ -113,7 +113,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
 
 
 class Outcome:
-    """A page has sealed, or its owner has given it up. So many motes were known to hold it."""
+    """The news that a page has sealed, or that its owner has given it up. `holders` were known to hold it."""
 
     def __init__(self, name: bytes, is_sealed: int, holders: int, lacking: int = 0) -> None:
         self.name = name
@@ -333,7 +333,10 @@ def _terms_in(reader: _Reader) -> Terms:
 
 
 class Offer:
-    """For the child with that `nonce`: the terms, and some of what its branch wants (mote/pages/page.py)."""
+    """A parent's message to a child: the page's terms, and some of what the child's branch wants.
+
+    `nonce` names the child. mote/pages/page.py says what a branch may want.
+    """
 
     def __init__(self, nonce: bytes, number: int, echo: int, terms: Terms) -> None:
         self.nonce = nonce
@@ -370,7 +373,7 @@ def parse_offer(raw: bytes) -> Offer:
 
 
 class Seek:
-    """The `origin` cannot reach the `target`. In its answer, the target names itself as both."""
+    """A search for a way from `origin` to `target`. In its answer, the target names itself as both."""
 
     def __init__(self, origin: int, target: int, hops: int = 0, cost: int = 0) -> None:
         self.origin = origin
