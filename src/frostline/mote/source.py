@@ -97,7 +97,7 @@ class Source:
 
     @property
     def fetched_count(self) -> int:
-        """Of the pending readings."""
+        """The number of pending readings that are known to be in the drone's archive."""
         return self._readings.fetched_count
 
     @property
@@ -117,7 +117,7 @@ class Source:
     def accept(
         self, payload: bytes, ago_s: float = 0.0, will_retry: bool = False, is_urgent: bool = False
     ) -> str:
-        """Return the reading's id once it is durable, or raise `Refused`.
+        """Sign and store a reading. Return its id once it is durable, or raise `Refused`.
 
         If the sensor `will_retry`, a refusal is forgiven once that reading is taken (see `Refusals`).
         """
@@ -171,7 +171,7 @@ class Source:
         return is_long and has_many and store.spare_bytes(must_stay) < _MARGIN_SEGMENTS * segment_bytes
 
     def note_refusal(self, payload: bytes, reason: str, ago_s: float, will_retry: bool) -> None:
-        """Of a reading that was offered up to so long ago. It is durable if the flash allows."""
+        """Record the refusal of a reading that was offered up to `ago_s` ago, durably if the flash allows."""
         self._note_counted(self._refusals.note_refused(payload, reason, ago_s, will_retry))
 
     def _note_counted(self, refusals: int) -> None:
@@ -179,7 +179,7 @@ class Source:
             self._has_refused, self._unspent = True, min(self._unspent + refusals, _UNSPENT_MAX)
 
     def is_pending(self, reading: str) -> bool:
-        """Raises `OSError` if it may be one that the flash will not give."""
+        """Whether the reading with this id is pending. Raises `OSError` if it may be in unreadable flash."""
         for start, skips_unread in (self._asked_at, True), (0, True), (0, False):
             for one in self._readings.pending(start, skips_unread) if start >= 0 else ():
                 if id_in(one.record) == reading:
@@ -188,18 +188,26 @@ class Source:
         return False
 
     def is_sealed(self, reading: str) -> bool:
-        """As far as the flash still has it. It may raise `OSError`."""
+        """Whether the flash still has the reading with this id, and shows it as sealed.
+
+        May raise `OSError`.
+        """
         entries = self._readings.stream.entries()
         return any(one.is_flagged and one.is_sure and id_in(one.record) == reading for one in entries)
 
     def begin_call(self) -> None:
-        """Once the host has taken the last notices, it gets more, so as to keep ahead of their erasure."""
+        """Queue more late notices once the host has taken the last, to keep ahead of their
+        readings' erasure.
+        """
         if not self.notices:
             with suppress(OSError):
                 self.late.tell_more()
 
     def tidy(self) -> None:
-        """Now and then, while the flash works. It may raise `OSError`."""
+        """Finish the writes and notices that are owed, and save which readings have settled.
+
+        Call this now and then, while the flash works. May raise `OSError`.
+        """
         self._readings.stream.settle()
         self._refusals.save()
         self.late.tell_more()
@@ -246,10 +254,11 @@ class Source:
         return chosen, max(self.pending_count - len(self._owed) - young, 0)
 
     def _wanted(self, can_seal: bool, backlog_share: float, skips_held: bool) -> Iterator[tuple[int, Entry]]:
-        """A reading is spread once whatever the prospects. It goes again to be sealed, or to reach other
-        motes, and once it is old only as the round has room.
+        """Yield each reading that should go in a round, with its kind.
 
-        Nor does it go again while no decision reaches this mote, or the others would store it in each round.
+        A reading is sent once whatever the prospects. It goes again to be sealed, or to reach other motes,
+        and once it is old only as the round has room. It does not go again while no decision reaches this
+        mote, or the others would store it in each round.
         """
         readings, waited_s = self._readings, self._clock.monotonic_s - self._unanswered_s
         is_deaf = self._unanswered >= _UNANSWERED_MIN and waited_s >= _URGENT_S_MAX
@@ -280,19 +289,29 @@ class Source:
         return min(max(self._clock.monotonic_s - self._state.booted_s, _URGENT_S_MIN), _URGENT_S_MAX)
 
     def _is_young(self, one: Entry) -> bool:
-        """One that the store has moved lies among the new, but is older than the last decision."""
+        """Whether the reading is recent, or has not yet been in a round, and so has the first claim.
+
+        A reading that the store has moved lies among the new ones, but is older than the last decision.
+        """
         age_s = self._age_s(one)
         is_since = self._clock.monotonic_s - age_s > self._decided_s - _URGENT_S_MAX
         return (one.position >= self._sent_until and is_since) or age_s < self._urgent_s()
 
     def age_max_s(self, reading: OwnReading) -> float:
-        """Its own time shows what monotonic time leaves out, for as long as the mote was down."""
+        """An upper bound on the reading's age in seconds.
+
+        The reading's own timestamp is used too, since monotonic time leaves out the time that the mote was
+        down.
+        """
         raw = self._state.readable(reading)
         by_wall_s = self._clock.wall_s - describe_reading(raw)[2] if raw else 0
         return max(self._clock.age_s(reading.created) + 60, by_wall_s)
 
     def note_assignment(self, sent: list[OwnReading]) -> int:
-        """Others will store these. Return how many earn their room: the new, and one for each refusal."""
+        """Note that other motes will store the readings `sent`, and return how many of them earn their room.
+
+        New readings do, and so does one old reading for each refusal.
+        """
         if not sent:  # and then it may be owed no decision
             return 0
         if not self._unanswered:
@@ -307,7 +326,7 @@ class Source:
         return fresh + spent
 
     def _count_until(self, end: int) -> int:
-        """The new readings before there, and with them those that newer ones have overtaken."""
+        """Count the new readings before position `end`, including any that newer readings have overtaken."""
         start, fresh = self._counted_until, 0
         self._counted_until = max(start, end)
         with suppress(OSError):
@@ -318,7 +337,10 @@ class Source:
         return fresh
 
     def _save_sent(self) -> None:
-        """Or a source that lost power in every round would send all its readings in each."""
+        """Save how far the readings have been sent.
+
+        Otherwise a source that lost power in every round would send all its readings in each.
+        """
         fields = self._unanswered, int(self._unanswered_s), self._sent_until, self._counted_until
         with suppress(OSError):
             self._store.registers.put(registers.SENT, pack_integers(fields))
@@ -337,7 +359,7 @@ class Source:
                 self._store.registers.discard(registers.SENT)
 
     def _after(self, reading: OwnReading) -> int:
-        """The position of the entry that follows it."""
+        """The position of the entry that follows `reading`."""
         with suppress(OSError):
             entries = self._readings.stream.entries(reading.address)
             return next(one.position for one in entries if one.position > reading.address or not one.record)
@@ -352,7 +374,9 @@ class Source:
             self._save_sent()
 
     def note_load(self, is_overloaded: bool, is_heavy: bool) -> None:
-        """Of a turn. It `is_heavy` if it was offered twice the usual number of new readings."""
+        """Count the rounds that were overloaded and heavy, which means offered twice the usual
+        new readings.
+        """
         now_s = self._clock.monotonic_s
         if now_s > self._heavy_s + self._config.window_s:
             self._heavy_turns = 0
@@ -369,7 +393,7 @@ class Source:
     def note_spread(
         self, passed: list[OwnReading], census: Census, stripe: int, holders: int, lacking: int, spared: int
     ) -> None:
-        """A page that did not seal has the readings that `passed`. The rest is as `Spreading` takes it."""
+        """Record that a page which did not seal has the readings `passed`. See `Spreading.note_stored`."""
         self._spreading.note_stored({one.address for one in passed}, census, stripe, holders, lacking, spared)
         self._sent_until = self._spreading.until
         succeeds(self._spreading.save, tries=1)
@@ -384,7 +408,10 @@ class Source:
             self.notices.extend([ReadingEvent(one, "held") for one in ids])
 
     def open_receipts(self) -> Iterator[tuple[bytes, int]]:
-        """Each held page that has a reading which has not sealed, oldest first. It may raise `OSError`."""
+        """The name and `fits` of each held page with an unsealed reading, oldest first.
+
+        May raise `OSError`.
+        """
         return self._held.open_receipts()
 
     def seal_pages(self, names: list[bytes]) -> None:

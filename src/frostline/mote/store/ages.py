@@ -1,7 +1,10 @@
-"""How old a segment of pages is *shown* to be (journal/what-may-free-room.md). Every doubt makes it younger.
+"""The age of a segment of pages, as far as it can be proved (journal/what-may-free-room.md).
 
-A page is only as old as two witnesses both show. One is the mote's clock. The other is the time between the
-drone's visits, and the count of fresh readings before and after them, of which an hour has k at most.
+Every doubt makes a page younger: it is only as old as two independent measures both show. One is the mote's
+clock. The other is the time between the drone's visits, plus the count of fresh readings before and after
+them, of which an hour has k at most. Each fresh reading *earns* some bytes (room.py), and that count is kept
+in earned bytes.
+
 A visit to another mote counts too, less exactly. An outage counts once two visits and the clock agree on it.
 """
 
@@ -30,7 +33,9 @@ def _earned_in(note: int, position: int) -> int:
 
 
 class _Visit:
-    """Its latest true time, the mote's two times, and the segments of pages so far."""
+    """A visit of the drone: its latest possible true time, the mote's two times, and the page segments so
+    far.
+    """
 
     def __init__(self, true_s: int, hardware_s: int, stream_s: int, pages: int) -> None:
         self.true_s = true_s
@@ -44,7 +49,10 @@ def _segments_so_far(stream: Stream) -> int:
 
 
 class Ages:
-    """All is as of the last `advance`. `note` and `saved` are what `pages.note` and `pack` last were."""
+    """Works out how old the mote's pages are proved to be, as of the last call to `advance`.
+
+    `note` is the last saved value of `pages.note`, and `saved` is the last result of `pack`.
+    """
 
     def __init__(self, room: Room, pages: Stream, note: int, saved: bytes) -> None:
         self.now_s = 0
@@ -59,7 +67,10 @@ class Ages:
             self._recall([to_signed(field) for field in unpack_integers(saved)])
 
     def _recall(self, fields: list[int]) -> None:
-        """Lost blocks may have taken a stream back to before a visit."""
+        """Restore the saved visits, except any that name more segments than the stream now has.
+
+        Lost blocks may have taken the stream back to before a visit.
+        """
         for at in range(_LAST_FIELDS, len(fields) - _VISIT_FIELDS + 1, _VISIT_FIELDS):
             one = _Visit(fields[at], fields[at + 1], fields[at + 2], fields[at + 3])
             if one.pages <= _segments_so_far(self._pages):
@@ -67,7 +78,7 @@ class Ages:
                 self._visits = self._visits[1 - _VISITS_MAX :] + [one]
 
     def pack(self) -> bytes:
-        """The zeros stand where format 9 had fields."""
+        """The visits, as bytes for a register. The zeros stand where format 9 had fields."""
         fields = [self._visited_s, self._visited_earned, 0] if self._visits else []
         for one in self._visits:
             fields += [one.true_s, one.hardware_s, one.stream_s, one.pages, 0]
@@ -100,14 +111,17 @@ class Ages:
     # Ages
 
     def opened_s(self, segment: Segment) -> int:
-        """How long ago that segment of pages was opened."""
+        """How many seconds ago this segment of pages is proved to have been opened."""
         later = [one for one in self._visits if segment.number < one.pages]
         by_clock_s = self.now_s - min([segment.stamp_s] + [one.stream_s for one in later])
         earned = _earned_in(segment.note, self._pages.start_of(segment))
         return self.of_a_page(by_clock_s, earned, later[0] if later else None)
 
     def of_a_page(self, by_clock_s: int, earned: int, next_visit: _Visit | None = None) -> int:
-        """So much had been `earned` when it came."""
+        """The proved age in seconds of a page that the clock says is `by_clock_s` old.
+
+        `earned` is the count of earned bytes when the page came.
+        """
         by_clock_s -= self.lead_s
         shown_s = self._counted_s(earned, self._pages.note)
         if next_visit and shown_s < by_clock_s:
@@ -115,7 +129,11 @@ class Ages:
         return max(min(by_clock_s, shown_s), 0)
 
     def _by_visits_s(self, earned: int, first: _Visit) -> int:
-        """The count up to that visit, the drone's time from there to the last, and the count since."""
+        """A page's age by the drone's visits.
+
+        It adds the time that fresh readings show up to the visit `first`, the drone's time from there to the
+        last visit, and the time that fresh readings show since.
+        """
         pages, before_s = self._pages, 0
         at = min(first.pages - pages.segments[0].number, len(pages.segments)) - 1
         if (newest := pages.segments[at]).number < first.pages:  # unless segments have been lost
@@ -127,7 +145,10 @@ class Ages:
         return max(between, 0) * HOUR_S // self._room.hour_bytes
 
     def old(self) -> list[Segment]:
-        """The first segments of pages, which are from before the window. The newest never is."""
+        """The segments of pages that are from before the window, oldest first.
+
+        The newest is never among them.
+        """
         segments = self._pages.segments
         for at in range(1, len(segments)):
             if self.opened_s(segments[at]) <= self._room.kept_s:

@@ -1,4 +1,5 @@
-"""The flash as 64 *segments*, whatever its size, and the header that says whose each block is.
+"""The flash chip, divided into 64 *segments* whatever its size, and the header that gives each block's
+stream.
 
 A block begins with the format's stamp, and has its header at both ends of its entries. Each call to the chip
 is tried several times, since most work takes many calls and a flaky chip would be taken for a dead one.
@@ -45,7 +46,7 @@ _Result = TypeVar("_Result")
 
 
 def past_bad_blocks(work: Callable[[], _Result]) -> _Result:
-    """Each try that meets one leaves it behind."""
+    """Call `work`, and retry it a few times if it raises `BadBlock`. Each try leaves that block behind."""
     for _ in range(_BAD_BLOCKS_MAX):
         with suppress(BadBlock):
             return work()
@@ -57,7 +58,7 @@ def _works(call: Callable[[], object]) -> bool:
 
 
 def readable_part(read: Callable[[int, int], bytes], address: int) -> bytes:
-    """The block there, with zeros for the pieces that fail."""
+    """The block at `address`, with zeros for the pieces that cannot be read."""
     block = bytearray(BLOCK_BYTES)
     for at in range(0, BLOCK_BYTES, _PIECE_BYTES):
         with suppress(OSError):
@@ -66,7 +67,7 @@ def readable_part(read: Callable[[int, int], bytes], address: int) -> bytes:
 
 
 class _Salvage:
-    """What could be read of one block, as a flash."""
+    """A read-only stand-in for the flash, which holds what could be read of one block."""
 
     def __init__(self, block: bytes) -> None:
         self._block = block
@@ -97,11 +98,14 @@ class Header:
         return pack(_HEADER, self.stream, self.block, self.link, self.stamp_s, self.note)
 
     def is_plausible(self) -> bool:
-        """No mote gets so far, and to count on from there would overflow."""
+        """Whether the block number and the time are within a mote's reach.
+
+        Counting on from more would overflow.
+        """
         return self.block < _BLOCKS_MAX and self.stamp_s < _STAMP_S_MAX
 
     def checksum(self) -> bytes:
-        """What the next block links to, if this one has no entry."""
+        """The header's checksum, to which the next block links if this block has no entry."""
         return crc32(self.pack()).to_bytes(entry.CHECK_BYTES, "little")
 
 
@@ -121,7 +125,11 @@ def _header_in(data: bytes, address: int) -> Header | None:
 
 
 class Chip:
-    """Its calls raise `OSError` once every try has failed. `on_failure` is told of each try that does."""
+    """Reads, writes and erases the flash with retries, and hands out its segments.
+
+    A call raises `OSError` once every try has failed. `on_failure` is called for each try that fails. A
+    segment's *place* is its index on the chip.
+    """
 
     def __init__(self, flash: Flash, flash_bytes: int, on_failure: Callable[[str], None]) -> None:
         self.blocks_each = flash_bytes // BLOCK_BYTES // SEGMENTS  # in a segment
@@ -148,7 +156,7 @@ class Chip:
             tries += 1
 
     def write(self, address: int, data: bytes) -> None:
-        """It is durable when this returns. To program the same bytes again does no harm."""
+        """Program `data` at `address`, durably. To program the same bytes again does no harm."""
         self._change("program", address, lambda: self._flash.program(address, data))
 
     def _change(self, operation: str, address: int, change: Callable[[], None]) -> None:
@@ -165,7 +173,9 @@ class Chip:
             tries += 1
 
     def _read_failure(self, error: OSError, address: int, size: int) -> OSError:
-        """A `BadBlock` if any other segment can be read, and this still cannot."""
+        """The error to raise for a failed read: `BadBlock` if another segment can be read and this still
+        cannot.
+        """
         for step in range(SEGMENTS - 1):
             if _works(partial(self._flash.read, self._elsewhere(address, step), 1)):
                 return (
@@ -174,14 +184,18 @@ class Chip:
         return error
 
     def _write_failure(self, error: OSError, address: int, change: Callable[[], None]) -> OSError:
-        """Likewise, by a write that changes nothing. Those are slow, so it tries only one other segment."""
+        """The error to raise for a failed write: `BadBlock` if another segment takes writes and this still
+        does not.
+
+        The test is a write that changes nothing. Writes are slow, so only one other segment is tried.
+        """
         probe = partial(self._flash.program, self._elsewhere(address, 0), b"\xff")
         if _works(partial(self._durably, probe)) and not succeeds(partial(self._durably, change), 1):
             return BadBlock(*error.args)
         return error
 
     def _elsewhere(self, address: int, step: int) -> int:
-        """In another segment, which differs with the step and from failure to failure."""
+        """An address in another segment, which differs with `step` and from failure to failure."""
         size = self.blocks_each * BLOCK_BYTES
         return (address + (1 + _PROBE_STRIDE * (self.failures + step) % (SEGMENTS - 1)) * size) % (
             SEGMENTS * size
@@ -192,7 +206,10 @@ class Chip:
         self._flash.sync()
 
     def salvage(self, address: int) -> "Chip":
-        """A chip from which that one block can be read, as far as this one will give it."""
+        """A read-only `Chip` with as much of the block at `address` as can be read.
+
+        This chip counts as damaged.
+        """
         self.is_damaged = True
         return Chip(
             _Salvage(readable_part(self._flash.read, address)), SEGMENTS * BLOCK_BYTES, self._on_failure
@@ -205,7 +222,9 @@ class Chip:
         return tries == most
 
     def written_end(self, start: int, end: int) -> int:
-        """The address after the last byte between these two that is not blank, or `start`."""
+        """The address after the last byte from `start` to `end` that is not blank, or `start` if all are
+        blank.
+        """
         while end > start:
             size = min(end - start, entry.ENTRY_BYTES_MAX)
             end -= size
@@ -217,7 +236,9 @@ class Chip:
     # Probes
 
     def _probe(self, address: int, mask: int = _PROBED) -> bool:
-        """Whether the block's first byte reads as it was written."""
+        """Write `mask` to the block's first byte, and return whether that byte reads back as it
+        was written.
+        """
         before = self.read(address, 1)[0]
         if before not in (mask, _PASSED_OVER):
             self.write(address, bytes((mask,)))
@@ -240,7 +261,7 @@ class Chip:
     def is_free(self, place: int, may_have_readings: bool) -> bool:
         """Whether a probe proves that the segment is empty, or has only what a torn erase leaves.
 
-        Readings that are misread can look like the second, so where there may be any it must be empty.
+        Misread readings can look like a torn erase, so a segment that `may_have_readings` must be empty.
         """
         address, header = self.address_of(place, 0), self.header_in(place, may_have_readings)
         if header and header.block % self.blocks_each:
@@ -262,7 +283,10 @@ class Chip:
         return False
 
     def pass_over(self, place: int) -> bool:
-        """Mark any registers there as out of date. Return whether the segment reads truly."""
+        """Mark any registers in the segment at `place` as out of date.
+
+        Return whether the segment reads correctly.
+        """
         address = self.address_of(place, 0)
         try:
             is_unused = not self.header_in(place) and self.is_empty(address)
@@ -279,7 +303,11 @@ class Chip:
         )
 
     def is_passed_over(self, place: int) -> bool:
-        """A file that was misread as it took the mark may have cleared more bits than the mark has."""
+        """Whether the segment has the mark of `pass_over`, which says that its registers are out of date.
+
+        A flash that is a file, and was misread as it took the mark, may have cleared more bits than the mark
+        has.
+        """
         address = self.address_of(place, 0)
         with suppress(BadBlock):
             first = self.read(address, 1)[0]
@@ -287,7 +315,9 @@ class Chip:
         return False
 
     def misread_failure(self, address: int) -> OSError:
-        """The error for a block that does not show what was written. It is bad only if another does."""
+        """The error for a block that does not show what was written: `BadBlock` only if another
+        block does.
+        """
         for step in range(_PROBES):
             with suppress(BadBlock):
                 if self._probe(self._elsewhere(address - address % BLOCK_BYTES, step)):
@@ -298,12 +328,15 @@ class Chip:
     # Blocks
 
     def format_at(self, address: int) -> int:
-        """Of a block of any release, or 0."""
+        """The format in which any release stamped the block at `address`, or 0 if the block has no stamp."""
         stamp = entry.unpack(self.read(address, _STAMP_BYTES), _seed_at(address))
         return stamp[0] + 1 if stamp else 0
 
     def header_at(self, address: int, copies: int = 2) -> Header | None:
-        """It raises `BadBlock` if the block may have one that cannot be read."""
+        """The header of the block at `address`, or None.
+
+        Raises `BadBlock` if it may have an unreadable header.
+        """
         is_unread = is_blank = False
         for offset in _HEADER_OFFSETS[:copies]:
             try:
@@ -319,7 +352,10 @@ class Chip:
         return None
 
     def has_entries(self, place: int) -> bool:
-        """In its first block, as far as can be told."""
+        """Whether the segment's first block has entries.
+
+        A block that cannot be read counts as having some.
+        """
         start = self.address_of(place, 0) + ROOM_START
         try:
             return self.written_end(start, start + ROOM_END - ROOM_START) > start
@@ -332,7 +368,11 @@ class Chip:
         )
 
     def header_in(self, place: int, is_thorough: bool = False) -> Header | None:
-        """Of the first block that has one, among a few or all. It may raise `BadBlock` likewise."""
+        """The first header found in the segment at `place`, or None.
+
+        A few blocks are tried, or all if `is_thorough`. Raises `BadBlock` if a header may be there but cannot
+        be read.
+        """
         each, is_unread = self.blocks_each, False
         for block in list(range(each)) if is_thorough else sorted({0, 1 % each, each // 2, each - 1}):
             try:
@@ -347,7 +387,10 @@ class Chip:
         return None
 
     def open_block(self, address: int, header: Header) -> None:
-        """Raises `BadBlock` unless the block is proven to be empty."""
+        """Write the format's stamp and `header` to a block.
+
+        Raises `BadBlock` unless the block is proven empty.
+        """
         if not self.is_empty(address):
             raise self.misread_failure(address)
         is_torn = self.written_end(address + 1, address + BLOCK_BYTES) > address + 1
@@ -368,7 +411,7 @@ class Chip:
     # Segments
 
     def open_segment(self, header: Header) -> int:
-        """Take a free one, and return its place."""
+        """Take a free segment, open its first block with `header`, and return the segment's place."""
         if not self.free:
             raise OSError("the flash is full")
         place = self.free[0]
@@ -386,7 +429,11 @@ class Chip:
         return self.free.pop(0)
 
     def _set_aside(self, place: int) -> OSError:
-        """The boot took the segment for free, but may have misread it."""
+        """Set aside a segment that the boot took for free but may have misread, and return the error to
+        raise.
+
+        The segment stays free if the whole flash is failing.
+        """
         error = self.misread_failure(self.address_of(place, 0))
         if isinstance(error, BadBlock):
             self.unread.append(self.free.pop(0))
@@ -399,7 +446,10 @@ class Chip:
         self._is_blank[place] = _USED
 
     def release(self, place: int) -> None:
-        """It is free even if this raises, unless it is worn."""
+        """Erase the segment at `place` and make it free.
+
+        It is free even if this raises, unless it is worn.
+        """
         self.give_up(place)
         try:
             self._blank(place)
@@ -408,7 +458,10 @@ class Chip:
             self.worn.append(self.free.pop())
 
     def try_worn(self) -> None:
-        """Now and then, since a failure that has passed may have looked like wear."""
+        """Free the worn segments that take a write again.
+
+        Call this now and then, since a passing failure may have looked like wear.
+        """
         for place in list(self.worn):
             with suppress(BadBlock):
                 self.write(self.address_of(place, 0), bytes((_PROBED,)))
@@ -420,7 +473,9 @@ class Chip:
                     self.free.append(place)
 
     def _blank(self, place: int) -> None:
-        """The first block goes last, so that what a power cut leaves is still the start of its segment."""
+        """Erase a segment's blocks, the first block last, so that a power cut leaves the start of the
+        segment.
+        """
         for block in range(self.blocks_each - 1, -1, -1):
             address = self.address_of(place, block)
             is_blank = False

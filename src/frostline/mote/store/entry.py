@@ -31,23 +31,23 @@ _POLYNOMIAL = 0xEDB88320  # of CRC-32, lowest power first. It is the syndrome of
 
 
 def pack(record: bytes, seed: int) -> bytes:
-    """The entry without its flag."""
+    """The bytes of the entry for `record`, without its flag: the length, the record and the checksum."""
     body = bytes((len(record),)) + record
     return body + crc32(body, seed).to_bytes(CHECK_BYTES, "little")
 
 
 def is_cleared(flag: int) -> bool:
-    """All its bits but one at most. So a flag was set until format 8."""
+    """Whether at most one bit of the byte is still 1. Until format 8, that was how a flag was set."""
     return flag & (flag - 1) == 0
 
 
 def is_blank(flag: int) -> bool:
-    """But for one bit at most."""
+    """Whether the byte is blank (0xFF), but for one bit at most."""
     return is_cleared(flag ^ 0xFF)
 
 
 def is_set(flag: int) -> bool:
-    """One bit must be left, and six of the others cleared."""
+    """Whether a flag is set: the bit of `FLAG_SET` is still 1, and at least six of the others are cleared."""
     return flag & _KEPT_BIT != 0 and is_cleared(flag ^ _KEPT_BIT)
 
 
@@ -62,7 +62,7 @@ def _bits_in(data: bytes) -> int:
 
 
 def with_common(data: bytes, bits: int = _COMMON_BITS) -> bytes:
-    """That entry, with these bits in their place."""
+    """The entry `data`, with `bits` written where its source's id or its seal mark goes."""
     others = int.from_bytes(data[_COMMON_AT:_COMMON_END], "big") & ~_COMMON_BITS
     return data[:_COMMON_AT] + (others | bits).to_bytes(_COMMON_END - _COMMON_AT, "big") + data[_COMMON_END:]
 
@@ -72,7 +72,10 @@ def _mark_of(record: bytes, seed: int) -> int:
 
 
 def marked(record: bytes, seed: int) -> bytes:
-    """How its entry then begins. To write that again finishes a torn mark."""
+    """The first bytes of the record's entry once it is marked as sealed.
+
+    Writing them again ends a torn mark.
+    """
     return with_common(FLAG_SET + bytes((len(record),)) + record, _mark_of(record, seed))[:_COMMON_END]
 
 
@@ -83,7 +86,7 @@ def has_mark(data: bytes, record: bytes, seed: int) -> bool:
 
 
 def unpack(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:
-    """The record of the intact entry with which `data` begins."""
+    """The record of the entry with which `data` begins, or None if that entry is not intact."""
     if common != NOTHING_COMMON:
         record = unpack(with_common(data, common), seed) or unpack(with_common(data, common | _URGENT), seed)
         return record or unpack(data, seed)
@@ -95,7 +98,10 @@ def unpack(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None
 
 
 def mend(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:
-    """The same with one flipped bit put right. Noise passes for that 5 times in 10 million."""
+    """The record of the entry with which `data` begins, with one flipped bit corrected, or None.
+
+    Noise passes for such an entry 5 times in 10 million.
+    """
     if common != NOTHING_COMMON:
         record = mend(with_common(data, common), seed) or mend(with_common(data, common | _URGENT), seed)
         return record or mend(data, seed)

@@ -30,7 +30,10 @@ def next_with(entries: Iterator[Entry], record: bytes) -> Entry | None:
 
 
 class Erasure:
-    """Each `drop` method returns whether it has erased a segment. The newest is never one."""
+    """Chooses and erases segments of the mote's own readings.
+
+    Each `drop` method returns whether it has erased a segment. None of them chooses the newest segment.
+    """
 
     def __init__(self, chip: Chip, readings: Readings, marks: Marks, pages: Stream, saved: Registers) -> None:
         self.before_drop: Callable[[Segment], None] | None = None
@@ -67,7 +70,10 @@ class Erasure:
         return bool(self._with_sealed() or self._with_held() or self._all_fetched())
 
     def drop_sealed(self, now_s: int, must_be_fetched: bool = False) -> bool:
-        """The oldest with a sealed reading."""
+        """Erase the oldest segment that has a sealed reading, and move its pending ones.
+
+        Return whether it did.
+        """
         for segment in self._with_sealed():
             if must_be_fetched and self._stream.end_of(segment) > self._readings.fetched.until:
                 break
@@ -107,7 +113,7 @@ class Erasure:
         return lambda one: one.position != first and is_held(one)
 
     def drop_fetched(self, saves_marks: bool = True) -> bool:
-        """The oldest whose pending readings, if it has any, are all fetched."""
+        """Erase the oldest segment whose pending readings, if any, are all fetched. Return whether it did."""
         for segment in self._all_fetched():
             tally = self._readings.recount(segment, is_whole=True)
             if tally.is_all_fetched and not tally.has_hole:
@@ -129,7 +135,13 @@ class Erasure:
     def _move_and_drop(
         self, segment: Segment, tally: Tally, now_s: int, may_go: Callable[[Entry], bool] = _never
     ) -> bool:
-        """Unless its unsealed readings lack room, or no longer read as they did for that tally, the last."""
+        """Move the segment's unsealed readings, except those that `may_go`, and erase it.
+
+        Return whether it did.
+
+        The segment stays if those readings lack room, or no longer read as they did for `tally`, which must
+        be the latest count.
+        """
         readings, digest, counted = self._readings, 0, self._readings.unsealed_digest
         if counted:
             self._stream.prove_end()  # which may take some of the room
@@ -153,14 +165,21 @@ class Erasure:
     def _unsealed_with_copies(
         self, segment: Segment, may_go: Callable[[Entry], bool]
     ) -> "Iterator[tuple[Entry, Entry | None]]":
-        """Copies lie in the order of their originals."""
+        """Yield each unsealed reading of the segment, with the copy that an earlier move has made or None.
+
+        Copies lie in the order of their originals.
+        """
         start = self._readings.moves.get(segment.number, -1)
         copies = self._stream.entries(start) if start >= 0 else None
         for one in self._unsealed(segment):
             yield one, next_with(copies, one.record) if copies and not may_go(one) else None
 
     def _undo_move(self, segment: Segment, may_go: Callable[[Entry], bool]) -> bool:
-        """Torn writes can use up a move's room. It gets back a segment that has only its copies."""
+        """Erase the newest segment if it has only copies from this move, and return whether that freed a
+        segment.
+
+        Torn writes can use up the room that a move needs.
+        """
         newest = self._stream.segments[-1]
         start, copies = self._stream.start_of(newest), 0
         for _, copy in self._unsealed_with_copies(segment, may_go):
@@ -172,7 +191,10 @@ class Erasure:
         return bool(self._chip.free)
 
     def _drop(self, segment: Segment, saves_marks: bool = True) -> None:
-        """The marks say first that it goes, or what a torn erase leaves would have to be kept."""
+        """Erase a segment, after recording in the marks that it is going.
+
+        Without that record, whatever a torn erase leaves would have to be kept.
+        """
         if self.before_drop is not None:
             self.before_drop(segment)
         earlier, self._marks.erasing = self._marks.erasing, self._stream.end_of(segment)

@@ -15,12 +15,14 @@ DIGESTS_MAX = 60  # as many segments as readings can have, and they just fit a r
 
 
 def with_entry(digest: int, one: Entry) -> int:
-    """The digest of a segment's entries so far."""
+    """Extend the running digest of a segment's entries by the entry `one`."""
     return crc32(one.position.to_bytes(POSITION_BYTES, "big") + one.record, digest)
 
 
 class Fetched:
-    """Each digest is of the entries of one segment that are before the position `until`."""
+    """The saved proofs of fetched readings: for each segment, a digest of its entries before position
+    `until`.
+    """
 
     def __init__(self, saved: Registers) -> None:
         self._saved = saved

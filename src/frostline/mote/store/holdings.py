@@ -1,4 +1,4 @@
-"""The whole shares of the newest pages that a mote holds: its own, and its copies of other motes'."""
+"""Finding and reading the whole shares of a mote's newest pages: its own, and its copies of other motes'."""
 
 from collections.abc import Iterator
 
@@ -13,7 +13,7 @@ from frostline.mote.store.watch import Watch
 
 
 class Held:
-    """One share of one page. It is so many records from that position on."""
+    """One share of one page, which is `records` records from `position` on in `stream`."""
 
     def __init__(self, name: bytes, stream: Stream, position: int, tick: int) -> None:
         self.name = name
@@ -24,7 +24,7 @@ class Held:
 
 
 class Holdings:
-    """A block that cannot be read counts as lost."""
+    """Lists, reads and adds to the shares that a mote has. A block that cannot be read counts as lost."""
 
     def __init__(self, store: Store, mote: int) -> None:
         self.watch = Watch(store.copies)
@@ -32,19 +32,23 @@ class Holdings:
         self._mote = mote
 
     def add_copy(self, copy: bytes, now_s: int) -> None:
-        """It may raise `NoRoom` or `OSError`."""
+        """Store a record that was copied from another mote's share. May raise `NoRoom` or `OSError`."""
         if len(copy) > RECORD_BYTES_MAX:
             raise NoRoom
         self._store.add_to_copies(page_log.copy_record(*page_log.parse_copy(copy)), now_s)
         self.watch.note_entry()
 
     def withhold(self) -> None:
-        """All so far was stored under a key that had been given up, so no neighbour is to copy it."""
+        """Keep neighbours from copying any share so far, since those were stored under a key that was given
+        up.
+        """
         store = self._store
         store.registers.put(registers.LATE, pack_integers([store.pages.end, store.copies.end]))
 
     def since(self, since_s: int, is_for_others: bool = False) -> Iterator[Held]:
-        """Of pages that may have sealed, from a block that was opened by then."""
+        """Yield the whole shares of pages that may have sealed, from the last block opened by
+        `since_s` on.
+        """
         store = self._store
         withheld = unpack_integers(store.registers.get(registers.LATE) if is_for_others else b"") + (0, 0)
         yield from self._in(store.pages, max(store.pages.start_by(since_s), withheld[0]), SHARE)
@@ -68,7 +72,7 @@ class Holdings:
                         held = None
 
     def items_of(self, held: Held) -> Iterator[bytes]:
-        """As copies."""
+        """Yield the records of the share `held`, each packed as a copy for a neighbour."""
         left = held.records
         for one in held.stream.entries(held.position, skips_unread=True):
             record = one.record

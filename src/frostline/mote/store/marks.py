@@ -1,4 +1,4 @@
-"""The register in which the store keeps its place between boots."""
+"""The store's bookkeeping between boots, such as which segments have readings. It is kept in one register."""
 
 from collections.abc import Iterable
 from struct import calcsize, pack, unpack
@@ -19,7 +19,10 @@ def bitmap_of(places: Iterable[int]) -> int:
 
 
 class Marks:
-    """An older value is as true as the newest, since no position that one has named is ever given again."""
+    """The positions and bitmaps that the store saves for its next boot.
+
+    An older value is as true as the newest, since no position that the marks have named is ever given again.
+    """
 
     def __init__(self, saved: registers.Registers) -> None:
         self.settled = 0  # the position before which every reading is sealed, in the `vouched` segments
@@ -50,7 +53,7 @@ class Marks:
         self.is_damage_untold = bool(fields[6])
 
     def save(self) -> None:
-        """It writes only if they have changed."""
+        """Write the marks to their register, if they have changed."""
         readings = _FIRST_BYTE, self.settled, self.vouched, self.occupied, self.newest, self.erasing
         packed = pack(_LAYOUT, *(readings + (self.pages_note, self.excused_bytes, self.is_damage_untold)))
         self._saved.update(registers.MARKS, packed + self.worn)

@@ -1,4 +1,4 @@
-"""Finding the open pages in the pages stream, for a list and for a late vote (journal/late-seal.md).
+"""Finding the *open* pages, which were stored and have not sealed, for a late seal (journal/late-seal.md).
 
 RAM has no table of them, however long they wait. Each function reads the stream from the position `first` on,
 and what cannot be read counts as absent. That may put a seal off, and never makes one.

@@ -1,4 +1,4 @@
-"""Writing the pages stream, so that the drone can tell in which runs the mote has lost nothing.
+"""Writing a mote's log of pages, so that the drone can tell in which stretches the mote has lost nothing.
 
 The first record of each boot says so. Nothing else is remembered of a loss: stream.py finds the rest as the
 drone reads.
@@ -22,7 +22,10 @@ _RECENT_MAX = 16
 
 
 class Pages:
-    """Each write may raise `NoRoom` or `OSError`."""
+    """Writes shares, outcomes, late votes and visits to the log.
+
+    Each write may raise `NoRoom` or `OSError`.
+    """
 
     def __init__(self, store: Store) -> None:
         self.recent: list[bytes] = []  # the names of the last few
@@ -88,10 +91,11 @@ class Pages:
         bound: int = 0,
         has_list: bool = False,
     ) -> list[int]:
-        """All that the mote will ever store of that page. Once this returns, it may vote for that.
+        """Store all that the mote will ever have of the page `name`, and return the records' positions.
 
-        It is no vote if it lacks batches for which no seal will allow, and is then kept only for its sums.
-        The `bound` is kept if the page cannot seal, and 0 says that it is never to be listed.
+        Once this returns, the mote may vote for the page. `is_vote` is false if the share lacks batches for
+        which no seal will allow, and it is then kept only for its sums. `bound` is kept if the page cannot
+        seal, and 0 says that the page is never to be listed for a late seal.
         """
         self._note_name(name)
         positions = []
@@ -140,19 +144,23 @@ class Pages:
             self.watch.set_flags(positions)
 
     def reads_back(self, positions: list[int]) -> bool:
-        """Whether the share that was stored there is still sound."""
+        """Whether the records of a share at `positions` can still be read without repair."""
         entries = [self._stream.entry_at(position) for position in positions]
         return all(one is not None and one.is_sure for one in entries)
 
     def note_outcome(self, name: bytes, positions: list[int], held: int, sealed: int, now_s: int) -> None:
-        """`held` and `sealed` are bitmaps of batches."""
+        """Record which batches of a page have sealed. `held` and `sealed` are bitmaps of batches."""
         if held & ~sealed:
             self._add(page_log.outcome_record(name, sealed), now_s)
         else:
             self.watch.set_flags(positions)
 
     def note_visit(self, latest_s: int, now_s: int) -> None:
-        """One that follows another would date nothing better, unless that drone's clock was fast."""
+        """Record a visit of the drone, which took place at `latest_s` or before.
+
+        A visit that directly follows another is left out. It would date nothing better, unless the earlier
+        drone's clock was fast.
+        """
         self.visits += 1
         if not (0 <= self._dated_s <= latest_s and self._is_sound_from(self._dated_at)):
             self._dated_at = self._add(page_log.visit_record(latest_s), now_s)
@@ -163,7 +171,9 @@ class Pages:
         return entries[0].position == position and not any(one.before for one in entries)
 
     def disown(self) -> None:
-        """Seals may have counted another device under this id, so nothing so far vouches for anything."""
+        """Mark all records so far as proving nothing, since seals may have counted another device under this
+        id.
+        """
         self._store.registers.put(DISOWNED, self._stream.end.to_bytes(POSITION_BYTES, "big"))
         self._has_written, self._dated_s = False, -1
 

@@ -57,7 +57,7 @@ def serial_in(record: bytes) -> int:
 
 
 def lead_s(record: bytes, now_s: int) -> int:
-    """How long until its minute begins, or begins again."""
+    """The seconds until the minute stored in `record` begins, or begins again once the count has wrapped."""
     return max(-age_s(record, now_s) % (60 * _MINUTES) - now_s % 60, 0)
 
 
@@ -100,7 +100,10 @@ class Readings:
         self._find_pending()
 
     def _find_pending(self) -> None:
-        """A move was cut short if a segment's first pending reading comes again in a later one."""
+        """Count the pending readings at a boot, and find any move that was cut short.
+
+        A move was cut short if a segment's first pending reading comes again in a later segment.
+        """
         firsts: dict[int, int] = {}  # by the checksum of such a record: its segment's number
         for segment in self._unsettled():
             has_pending, was_damaged = False, self._chip.is_damaged
@@ -125,7 +128,7 @@ class Readings:
         self.moves.setdefault(number, position)
 
     def save_marks(self) -> None:
-        """With the places of its segments. One that is about to be erased has none."""
+        """Save the marks, with the places of the segments of readings. One about to be erased is left out."""
         stream, marks = self.stream, self._marks
         kept = [one for one in stream.segments if stream.end_of(one) != marks.erasing]
         hidden = marks.occupied & bitmap_of(self._chip.unread)
@@ -147,7 +150,10 @@ class Readings:
         return [one for one in self.stream.segments if self.unsettled_from(one) < self.stream.end_of(one)]
 
     def advance_settled(self) -> None:
-        """Up to the first pending reading. The sensor has been told of every seal so far."""
+        """Move `settled` up to the first pending reading.
+
+        The sensor must have been told of every seal so far.
+        """
         stream = self.stream
         for segment in [one for one in stream.segments if stream.end_of(one) > self.settled]:
             for one in stream.audit(segment, self.settled):
@@ -167,7 +173,10 @@ class Readings:
     # Counting
 
     def counting(self, segment: Segment, is_whole: bool = False) -> Iterator[Entry]:
-        """Its readings that have not settled. Once all have been taken, its tally is of this very read."""
+        """Yield the segment's readings that have not settled.
+
+        At the end, store a new tally from this very read.
+        """
         since, until = self.unsettled_from(segment), self.fetched.until
         tally, digest, unsealed, listed, needs_proof = Tally(), 0, 0, 0, False
         tally.has_sealed = since > self.stream.start_of(segment) + ROOM_START
@@ -202,13 +211,16 @@ class Readings:
         return self._tallies[segment.number]
 
     def look_again(self) -> None:
-        """Now and then. Readings that seemed damaged are pending again if they can be read."""
+        """Recount the segments that seemed damaged, so that readings which can now be read are pending again.
+
+        Call this now and then.
+        """
         for segment in self._unsettled():
             if self._chip.is_damaged or self.tally_of(segment).has_hole:
                 self.recount(segment)
 
     def take_back(self, segment: Segment) -> None:
-        """The boot could not read this segment."""
+        """Count a segment that the boot could not read, and have each later boot read all of it."""
         self._doubted.add(segment.number)
         self.recount(segment)
 
@@ -260,7 +272,10 @@ class Readings:
         return position
 
     def seal(self, position: int) -> bytes | None:
-        """Return its record, if it is sealed only now. If this raises, call it again."""
+        """Seal the reading at `position`. Return its record, or None unless it was this call that sealed it.
+
+        If this raises, call it again.
+        """
         one = self.stream.entry_at(position)
         if not one or (one.is_flagged and position != self._flagging):
             return None
@@ -286,7 +301,7 @@ class Readings:
     # Which are held
 
     def note_held(self, serials: Ranges, start: int) -> None:
-        """The readings with those serials are held, and none of them is before the block at `start`.
+        """Mark the readings with these `serials` as held. None of them lies before the block at `start`.
 
         A range also takes in the sealed readings before a held one, but never bytes that cannot be read.
         """
@@ -315,7 +330,10 @@ class Readings:
     # The drone's notice
 
     def is_fetched(self, one: Entry, tally: Tally) -> bool:
-        """It is a proof only if the tally is of the read that gave the entry."""
+        """Whether the reading is in the drone's archive.
+
+        That is proved only if one read gave `one` and `tally`.
+        """
         return one.is_fetched or (tally.proof >= 0 and one.position < self.fetched.until)
 
     def seems_fetched(self, one: Entry) -> bool:
@@ -338,7 +356,10 @@ class Readings:
         return until > stream.end
 
     def note_fetched(self, start: int, until: int, digest: int) -> bool:
-        """The archive has the readings between those positions. Return whether they have that digest here."""
+        """Record the drone's notice that its archive has the readings from position `start` to `until`.
+
+        Returns whether those readings have the same `digest` here. If not, nothing is recorded.
+        """
         stream, proofs, listed, known = self.stream, [], 0, self.fetched.digests()
         for segment in [one for one in stream.segments if stream.start_of(one) < until]:
             if stream.end_of(segment) <= start:
@@ -370,7 +391,7 @@ class Readings:
     # Reading
 
     def pending(self, start: int = 0, skips_unread: bool = True, skips_held: bool = False) -> Iterator[Entry]:
-        """From that position on, oldest first."""
+        """Yield the pending readings from position `start` on, oldest first."""
         for segment in list(self.stream.segments):
             tally = self._tallies.get(segment.number)
             if tally and (tally.pending > self._skipped(tally, skips_held) or tally.has_hole):
@@ -393,7 +414,7 @@ class Readings:
                 yield one
 
     def start_of_newest(self, count: int, skips_held: bool = False) -> int:
-        """A position after which at least so many are pending, or 0."""
+        """A position after which at least `count` readings are pending, or 0 if there are fewer."""
         for segment in reversed(self.stream.segments):
             count -= self.pending_in(segment) - self._skipped(self.tally_of(segment), skips_held)
             if count <= 0:

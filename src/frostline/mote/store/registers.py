@@ -50,7 +50,10 @@ _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the o
 
 
 def witness_of(history: Stream) -> int:
-    """The note of a block of the roster that names it. A note of 0 names none."""
+    """The note with which a block of the roster names this history of the registers.
+
+    A note of 0 names none.
+    """
     return history.note | _LATER_HISTORY
 
 
@@ -61,7 +64,7 @@ def is_outdated(chip: Chip, history: Stream, witness: int) -> bool:
 
 
 class Registers:
-    """Those of `stream`. `rivals` are the other histories that the boot has found."""
+    """The newest value of each kind in `stream`. `rivals` are the other histories that the boot has found."""
 
     def __init__(
         self, chip: Chip, stream: Stream, rivals: list[Stream] | None = None, witness: int = 0
@@ -109,7 +112,9 @@ class Registers:
         self._stale, self.is_damaged, self._chip.is_damaged = list(self._values), True, True
 
     def outdate(self) -> None:
-        """At a boot. A later history may be hidden, together with its witness."""
+        """At a boot, treat every value as possibly stale: a later history may be hidden, along with its
+        witness.
+        """
         self._is_outdated = True
         self._doubt_all()
 
@@ -131,7 +136,10 @@ class Registers:
             self._chip.release(place)
 
     def may_lack_keys(self) -> bool:
-        """Whether newer keys could be out of sight. A change leaves no older ones in its own history."""
+        """Whether newer keys may be on the flash but unreadable.
+
+        A change of key leaves no older keys in its own history.
+        """
         may_have_had = not self._stream.segments or self.is_damaged or self._stream.note >= _LATER_HISTORY
         is_lost = may_have_had and KEYS not in self._values
         return is_lost or self._is_outdated or bool(self.get(KEYS_IN_DOUBT))
@@ -161,7 +169,7 @@ class Registers:
     # Values
 
     def get(self, kind: int) -> bytes:
-        """It is empty if there is none."""
+        """The value of this kind, or empty bytes if there is none."""
         return self._values.get(kind, b"")
 
     def may_be_stale(self, kind: int) -> bool:
@@ -169,20 +177,26 @@ class Registers:
         return kind in self._stale or (self.is_damaged and kind not in self._values)
 
     def put(self, kind: int, value: bytes) -> None:
-        """It is durable when this returns. If this raises `OSError`, a boot finds the old value or this."""
+        """Store a value durably.
+
+        If this raises `OSError`, the next boot finds either the old value or the new.
+        """
         self._write(kind, value)
         self._values[kind] = value
         self.tidy()
 
     def update(self, kind: int, value: bytes) -> None:
-        """As `put`, unless it has that value."""
+        """Store a value as `put` does, unless the register already has that value."""
         if value != self.get(kind):
             self.put(kind, value)
         elif self._has_discarded:
             self.tidy()
 
     def discard(self, kind: int) -> None:
-        """At a boot, since a later one might believe it. Any `put` or `update` makes this durable."""
+        """At a boot, empty a value that a later boot might believe.
+
+        Any `put` or `update` makes this durable.
+        """
         if self.get(kind):
             self._values[kind], self._blocks[kind], self._has_discarded = b"", -1, True
 
@@ -210,14 +224,14 @@ class Registers:
         self._stream.open_block(0)
 
     def is_cornered(self) -> bool:
-        """Whether they may need a new segment, and have none to give up for it."""
+        """Whether the registers may need a new segment, and have no older segment to give up for it."""
         return len(self._stream.segments) < SEGMENTS_KEPT and self._stream.needs_segment(RECORD_BYTES_MAX)
 
     def has_lost_a_copy(self) -> bool:
         return self._newest > 0 and not self._stream.has_block(self._newest - 1)
 
     def tidy(self) -> None:
-        """Copy all into the newest block, and only then give up any segment beyond those that are kept."""
+        """Copy every value into the newest block, and only then erase any segments beyond `SEGMENTS_KEPT`."""
         while owed := [other for other in self._values if self._blocks.get(other) != self._newest]:
             self._write(min(owed), self._values[min(owed)])
         self._has_discarded = False

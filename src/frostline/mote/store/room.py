@@ -1,4 +1,4 @@
-"""What a window of shares takes of the flash, and what that leaves for thick shares and for readings.
+"""How much of the flash a window of shares takes, and what that leaves for larger shares and for readings.
 
 The usual load brings `hour_bytes` an hour. What the pages of the window take beyond that is their *excess*.
 While it is under `spare_bytes`, the flash cannot fill within a window. Each fresh reading *earns* the bytes
@@ -21,10 +21,11 @@ _BLOCK_ROOM_BYTES = ROOM_END - ROOM_START - ENTRY_BYTES_MAX // 2  # no entry spa
 
 
 class Room:
-    """`batch_bytes` is what a mote stores of a full batch in fair weather, which has `batch_readings`.
+    """A survey's budget of flash: the bytes for a window of shares, for pending readings, and to spare.
 
-    Ten hours have `ten_hours_pages`, and one more that was not planned.
-    If the survey's records are short, a batch of as many takes only `filled_bytes`.
+    `batch_bytes` is what a mote stores in fair weather of a full batch, which has `batch_readings` readings.
+    If the survey's records are short, a batch of as many takes only `filled_bytes`. Ten hours have
+    `ten_hours_pages` pages, and one more that was not planned.
     """
 
     def __init__(
@@ -70,14 +71,17 @@ class Room:
 
     @property
     def _shared_bytes(self) -> int:
-        """Each of the two streams has a segment that is only partly written."""
+        """The bytes that pages and readings share. Each of those two streams has a partly written segment."""
         return (DATA_SEGMENTS - 1) * self.segment_bytes
 
     def earned_bytes(self, fresh_readings: int) -> int:
         return fresh_readings * self.hour_bytes // self.readings_per_hour
 
     def excused_bytes(self, fresh_readings: int) -> int:
-        """What a small page takes beyond its earnings. That is no excess, but nor does it show any time."""
+        """The bytes that a small page takes beyond its earnings.
+
+        They count neither as excess nor as time passed.
+        """
         return max(PAGE_BYTES_MIN - self.earned_bytes(fresh_readings), 0) if fresh_readings else 0
 
     def longest_window_hours(self) -> int:
@@ -93,6 +97,9 @@ class Room:
         return min(page_bytes // self._timely_hour_bytes - _MARGIN_HOURS, self.longest_window_hours())
 
     def _hours_at(self, hour_bytes: int) -> int:
-        """It leaves a twentieth of a window to spare, or no backlog could ever seal."""
+        """The longest window, in hours, that fits the flash at `hour_bytes` an hour.
+
+        It leaves a twentieth of a window to spare, or no backlog could ever seal.
+        """
         page_bytes = self._shared_bytes - READING_SEGMENTS_MIN * self.segment_bytes
         return (page_bytes // hour_bytes - _MARGIN_HOURS) * 20 // 21

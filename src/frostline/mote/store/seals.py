@@ -17,7 +17,10 @@ _SPANS_MAX = 12  # RAM has them. More seals wait until those have joined up or s
 
 
 class Seals:
-    """`is_settled` says of a position that its reading needs no span any more."""
+    """Writes the seals of readings.
+
+    `is_settled` says whether the reading at a position no longer needs a span.
+    """
 
     def __init__(self, stream: Stream, saved: Registers, is_settled: Callable[[int], bool]) -> None:
         self._stream = stream
@@ -33,15 +36,20 @@ class Seals:
         return kept
 
     def mark(self, position: int) -> bool:
-        """Return whether the entry now reads as sealed."""
+        """Write the seal's mark into the entry at `position`.
+
+        Return whether the entry now reads as sealed.
+        """
         with suppress(BadBlock):
             one = self._stream.entry_at(position) if self._stream.set_flag(position) else None
             return one is not None and one.is_flagged
         return False
 
     def add_span(self, one: Entry, is_oldest: Callable[[Entry], bool]) -> bool:
-        """Return whether there was room. The last span is kept for the oldest pending reading, whose seal
-        lets others settle."""
+        """Record the seal of the reading `one` in the register. Return whether there was room.
+
+        The last span is kept for the oldest pending reading, whose seal lets others settle.
+        """
         stream = self._stream
         first, last = self._sealed_around(one)
         spans = spans_in(self._still_there(stream.flagged_elsewhere))
@@ -57,7 +65,9 @@ class Seals:
         return True
 
     def _sealed_around(self, one: Entry) -> tuple[int, Entry]:
-        """The first position and the last entry of its row, in which no byte is unread."""
+        """The first position and the last entry of the unbroken row of sealed readings that `one`
+        would join.
+        """
         start = one.position - one.position % BLOCK_BYTES
         first, last, end = one.position, one, -1
         for other in self._stream.entries(start, start + BLOCK_BYTES):

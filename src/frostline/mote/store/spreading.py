@@ -39,7 +39,7 @@ _HOLES_MAX = 4  # which leaves spans for the readings between them
 
 
 def has_grown(before: int, motes: int, quorum: int) -> bool:
-    """Whether the motes have grown to twice as many, or to a quorum, or by a quorum."""
+    """Whether the number of motes has grown from `before` to twice as many, to a quorum, or by a quorum."""
     return motes >= (min(2 * before, quorum) if before < quorum else before + quorum)
 
 
@@ -115,7 +115,7 @@ class Spreading:
         yield from self._store.readings.pending(self.until)
 
     def due(self) -> Iterator[Entry]:
-        """The readings that should go again, oldest first."""
+        """The readings that should be stored again in a new page, oldest first."""
         has_waited = self._waited >= _WAITS[min(self._misses, len(_WAITS) - 1)]
         has_waited |= self._steady >= _STEADY_ROUNDS and not self._has_refusers
         for place, span in enumerate(self._spans):
@@ -144,18 +144,24 @@ class Spreading:
         )
 
     def _is_due(self, span: Span) -> bool:
-        """Growth by leaps ends by itself. Other changes need not, so they take only room that is to spare."""
+        """Whether the span's readings should be stored again.
+
+        Growth by leaps (`has_grown`) ends by itself. Other changes need not, so they take only room that is
+        to spare.
+        """
         return self._is_outgrown(span) and (
             has_grown(span.holders, self._present, self._quorum) or self._store.spare_bytes() > 0
         )
 
     def expect(self, motes: int) -> None:
-        """A wave says that so many motes are present."""
+        """Note a round's announcement that `motes` motes are present, if that is a large growth."""
         if has_grown(self._present, motes, self._quorum):
             self._present = motes
 
     def note_census(self, census: Census, stripe: int) -> None:
-        """A round of that stripe has counted its motes."""
+        """Update the spans' margins from the `census`, in which a round of this stripe has
+        counted its motes.
+        """
         self._present = census.present
         for span in self._spans:
             if span.of_stripe(stripe, self._stripes):
@@ -192,9 +198,9 @@ class Spreading:
     def note_stored(
         self, stored: set[int], census: Census, stripe: int, holders: int, lacking: int, spared: int
     ) -> None:
-        """A page that did not seal has the readings at these positions.
+        """Record that a page which did not seal has the readings at the positions `stored`.
 
-        So many `holders` have stored it, and so many of the motes that were present are `lacking` it. The
+        `holders` motes have stored the page, and `lacking` of the motes that were present have not. The
         `census` is that of its round, and counts nobody if the round took none.
         """
         tried = [self._span_at(at) for at in sorted(stored) if self.is_stored(at)]
@@ -211,7 +217,11 @@ class Spreading:
     def _spans_with(
         self, stored: set[int], page: Span, census: Census, stripe: int, lacking: int
     ) -> list[Span]:
-        """Those that have pending readings, cut where the page has only some. The last is of nobody."""
+        """The new spans, once `page` has the readings at `stored`.
+
+        Only spans with pending readings stay, each cut where the page has only some. The last span has no
+        holders.
+        """
         spans: list[Span] = []
         run: tuple[Span, bool] | None = None
         last = max([self.until] + sorted(stored))
@@ -232,7 +242,7 @@ class Spreading:
         return spans
 
     def _positions(self) -> Iterator[int]:
-        """Those of the pending readings in order, and one for each span's part of a hole."""
+        """Yield the positions of the pending readings in order, and one for each span's part of a hole."""
         edges = [span.start for span in self._spans] + [self.until]
         unread: list[int] = []
         for start, end in self._holes() if self._store.readings.pending_count else ():
@@ -267,7 +277,9 @@ class Spreading:
         return not self._store.chip.unread
 
     def _keep(self, spans: list[Span]) -> None:
-        """Merge the neighbours that are alike, and then the cheapest until the rest fit."""
+        """Make `spans` the table: merge neighbours that are alike, and then the cheapest pairs until the rest
+        fit.
+        """
         kept = spans[:1]
         for span in spans[1:]:
             if self._unlikeness(kept[-1], span):
@@ -288,7 +300,9 @@ class Spreading:
         return self._groups_max * sum([len(span.stripes(self._stripes)) for span in spans])
 
     def _unlikeness(self, span: Span, later: Span) -> int:
-        """2 if a merge of the two would send readings again now, 1 if sooner than need be, or else 0."""
+        """The cost of merging two spans: 2 if readings would be sent again now, 1 if sooner than need be,
+        else 0.
+        """
         merged = span.merged(later, self._stripes)
         if len({(not one.holders, self._is_outgrown(one)) for one in (span, later, merged)}) > 1:
             return 2
@@ -317,7 +331,10 @@ class Spreading:
 
 
 def _saved_spans(saved: tuple[int, ...]) -> list[Span]:
-    """Before format 10 a sample of ids stood in place of the group. No census counts such a group."""
+    """Rebuild the spans from the fields that `Spreading.save` wrote.
+
+    Before format 10 a sample of ids stood in place of the group. No census counts such a group.
+    """
     spans: list[Span] = []
     for at in range(1, len(saved), 3):
         start, sizes, group = saved[at], saved[at + 1], saved[at + 2]

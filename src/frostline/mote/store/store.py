@@ -1,4 +1,4 @@
-"""A mote's five streams, and the one order in which room is made (promise 3).
+"""A mote's five append-only logs (*streams*), and the order in which data is erased for room (promise 3).
 
 Nothing goes until its room is wanted. Then the oldest of the first of these kinds goes: readings that are
 sealed and fetched; pages from before the window, and copies of other motes' shares; other sealed readings;
@@ -47,11 +47,11 @@ _FREE_MIN = 2  # before a stream of data may take one
 
 
 class NoRoom(Exception):
-    """Nothing on the flash may be erased."""
+    """A write lacks room, and nothing on the flash may be erased."""
 
 
 def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"", place: int = 0) -> None:
-    """Make blank flash that of a new mote. Only a real device's has an `owner`."""
+    """Prepare a blank flash for a new mote. Only a real device's flash has an `owner`."""
     chip = Chip(flash, flash_bytes, lambda _: None)
     chip.free = [place]
     first = Registers(chip, Stream(chip, REGISTERS))
@@ -61,7 +61,8 @@ def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"", place: int = 0)
 
 
 def streams_on(chip: Chip) -> list[Stream]:
-    """The registers, pages, readings, roster and copies, and then any other histories of the registers.
+    """Find the chip's streams: registers, pages, readings, roster, copies, and any other histories of
+    registers.
 
     Nothing is written.
     """
@@ -99,7 +100,10 @@ def _claim(chip: Chip, is_thorough: bool) -> list[Stream]:
 
 
 def _newest_in(stream: Stream, segment: Segment) -> bytes:
-    """The name of its newest page. Copies come in no order, so a segment's stamp says nothing of them."""
+    """The name of the segment's newest page.
+
+    Copies come in no order, so the segment's stamp cannot tell that.
+    """
     start, newest = stream.start_of(segment), b""
     for one in stream.entries(start, start + stream.segment_bytes, True):
         if len(one.record) > NAMED_BYTES and one.record[0] & KIND_BITS < RECEIPT:
@@ -108,7 +112,10 @@ def _newest_in(stream: Stream, segment: Segment) -> bytes:
 
 
 class Store:
-    """`now_s` is always the mote's monotonic time. Any call may raise `OSError`, and so may a boot."""
+    """All that a mote keeps on flash. Making a `Store` reads the flash, as a boot does.
+
+    `now_s` is always the mote's monotonic time. Any call may raise `OSError`, and so may the constructor.
+    """
 
     def __init__(self, flash: "Flash", room: Room, on_failure: Callable[[str], None]) -> None:
         self.room = room
@@ -158,7 +165,10 @@ class Store:
         return bool(self.registers.get(registers.MARKS))
 
     def _may_hide_a_later_history(self) -> bool:
-        """Of the registers. That would take two hidden segments, of which one ends the roster."""
+        """Whether a later history of the registers may be on the flash but unreadable.
+
+        That would take two hidden segments, of which one ends the roster.
+        """
         chip, known = self.chip, self.marks.occupied * (self.marks.occupied != EVERY_PLACE)
         if self._streams[REGISTERS].segments and (self.roster.has_lost_newest or not self.roster.segments):
             places = [
@@ -171,7 +181,10 @@ class Store:
         return False
 
     def review_keys(self) -> None:
-        """At the boot, or as soon after as the flash works. Keys stay in doubt while a segment is hidden."""
+        """Settle whether the keys are in doubt, as they are while a segment is hidden.
+
+        This is done once, at the boot or as soon after as the flash works.
+        """
         if self._is_review_due and self.are_keys_in_doubt:
             self.are_keys_in_doubt = self.registers.pass_over_others(self.roster)
         self._is_review_due = False
@@ -180,7 +193,7 @@ class Store:
         self.are_keys_in_doubt = self._is_review_due = False
 
     def _keep_unexplained(self) -> None:
-        """A place that had readings, and shows none, is free only once that is proven."""
+        """Set aside each segment that had readings and now shows none, unless it is proven to be free."""
         chip, marks = self.chip, self.marks
         for place in [one for one in chip.free if marks.occupied >> one & 1]:
             is_free = False
@@ -192,7 +205,9 @@ class Store:
             chip.is_damaged |= not is_free or marks.occupied != EVERY_PLACE
 
     def _leave_numbers_out(self, own: Stream) -> None:
-        """Those that the segments which cannot be read may have, and those that the marks have named."""
+        """Skip the block numbers that unreadable segments may have, and the positions that the marks have
+        named.
+        """
         chip, marks = self.chip, self.marks
         if max(marks.settled, marks.newest) > own.end:
             own.doubt_end(max(marks.settled, marks.newest))
@@ -203,7 +218,7 @@ class Store:
 
     @property
     def blocks_written(self) -> int:
-        """Since the flash was blank. Each costs one erase, sooner or later."""
+        """The number of blocks written since the flash was blank. Each costs one erase, sooner or later."""
         blocks = [-(-stream.end // BLOCK_BYTES) for stream in self._streams[PAGES:]]
         return max(sum(blocks) + self.registers.blocks_written, 0)
 
@@ -213,7 +228,7 @@ class Store:
         self.registers.update(registers.VISITS, self.ages.pack())
 
     def tidy(self, now_s: int) -> None:
-        """Now and then."""
+        """Finish any erasure that was cut short, and save the marks. Call this now and then."""
         self.ages.advance(now_s)
         self.readings.stream.prove_end()
         self.erasure.finish(now_s)
@@ -221,7 +236,10 @@ class Store:
         self.save_marks()
 
     def has_just_lost_newest(self) -> bool:
-        """Once for each. No later reading's number would show the drone that loss."""
+        """Whether the newest reading has gone from the flash. This is true only once for each such loss.
+
+        No later reading's number would show the drone that loss.
+        """
         newest = self._newest_reading
         if newest == self._missed_reading or not self.readings.stream.has_lost(newest):
             return False
@@ -229,13 +247,15 @@ class Store:
         return True
 
     def note_visit(self, earliest_s: int, latest_s: int, hardware_s: int, now_s: int) -> None:
-        """The drone says that true time is between those two."""
+        """Record a visit, at which the drone says that the true time is between `earliest_s` and
+        `latest_s`.
+        """
         self.ages.advance(now_s)
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
         self.save_marks()
 
     def hear_of_visit(self, true_s: int, hardware_s: int, now_s: int) -> None:
-        """The round says that the drone has just met another mote."""
+        """Record the round's news that the drone has just met another mote, at `true_s`."""
         self.ages.advance(now_s)
         self.ages.hear_of_visit(true_s, hardware_s)
         self.save_marks()
@@ -251,7 +271,9 @@ class Store:
         return self._newest_reading
 
     def _kept_from_uploads(self) -> int:
-        """An upload leaves room for an hour of the usual readings, or a quarter of it if that is less."""
+        """For how many readings an upload must leave room: an hour's usual, or a quarter of all the room if
+        less.
+        """
         return min(self.room.readings_per_hour, self.room.pending_max // 4)
 
     def _add_reading(self, record: bytes, now_s: int, kept: int) -> int:
@@ -288,7 +310,10 @@ class Store:
         self._make_room(self.pages, record_bytes, now_s)
 
     def add_to_copies(self, record: bytes, now_s: int) -> None:
-        """No seal counts on one, so it takes only room that is free, or is held by what is old."""
+        """Store a record of another mote's share.
+
+        No seal counts on a copy, so it takes only room that is free or is used by old data.
+        """
         self.ages.advance(now_s)
         past_bad_blocks(lambda: self._add_to_copies(record, now_s))
         self._copied_bytes += len(record) + OVERHEAD_BYTES
@@ -300,7 +325,10 @@ class Store:
         self.copies.append(record, now_s)
 
     def add_to_roster(self, record: bytes, now_s: int) -> int:
-        """It takes the last free segment if it must, since a roll call may be what ends the want of room."""
+        """Store a record of the roster, and return its position.
+
+        It takes the last free segment if it must, since a roll call may be what ends the lack of room.
+        """
         self.ages.advance(now_s)
         return past_bad_blocks(lambda: self._add_to_roster(record, now_s))
 
@@ -313,7 +341,9 @@ class Store:
     # What pages may take
 
     def note_fresh(self, readings: int, now_s: int) -> None:
-        """The last round was offered so many that no earlier one was."""
+        """Credit the bytes earned by `readings` fresh readings, which the last round was the first to be
+        offered.
+        """
         self.ages.advance(now_s)
         self.ages.note_fresh(readings)
         self.marks.pages_note = self.pages.note
@@ -329,12 +359,18 @@ class Store:
         )
 
     def _unexcused(self, size: int) -> int:
-        """Of so many bytes of pages. Only the sum of what is excused is kept, so each byte has its part."""
+        """How many of `size` bytes of pages are not excused (room.py).
+
+        Only the sum of the excused bytes is kept, so it is spread evenly over all pages.
+        """
         total = self._page_bytes()
         return size - size * min(self.marks.excused_bytes, total) // max(total, 1)
 
     def note_refilled(self, peer_spare_bytes: int) -> None:
-        """An owner's flash stands for all. So the pages that it lacks count as they do for that peer."""
+        """After copying shares from a peer, count the pages that this mote lacks as the peer counts them.
+
+        A round's leader judges every mote's room by its own flash.
+        """
         copies = self.copies
         recent = [one for one in copies.segments if self.ages.now_s - one.stamp_s <= self.room.kept_s]
         held = self._bytes_between(copies.start_of(recent[0]), copies.end) if recent else self._copied_bytes
@@ -345,7 +381,7 @@ class Store:
         self._copied_bytes = 0
 
     def spare_bytes(self, pending: int = 0) -> int:
-        """How much more pages may take than the usual load, on a mote that has so many pending readings."""
+        """How many bytes pages may take beyond the usual load, on a mote with `pending` pending readings."""
         room = self.room
         beyond = (
             min(pending, room.pending_max) * READING_FOOTPRINT - READING_SEGMENTS_MIN * room.segment_bytes
@@ -354,13 +390,19 @@ class Store:
         return max(room.spare_bytes - excess - max(beyond, 0) - self.bad_segments() * room.segment_bytes, 0)
 
     def can_take_backlog(self, now_s: int) -> bool:
-        """Whether its own should go again. Its pending readings count against that, unless pages are few."""
+        """Whether there is room to send this mote's backlog again.
+
+        Its pending readings count against that room, unless pages are few.
+        """
         self.ages.advance(now_s)
         has_slack = self._page_segments_left() > _SLACK_SEGMENTS
         return self.spare_bytes(0 if has_slack else self._must_stay()) > self.room.batch_bytes
 
     def _own_excess(self) -> int:
-        """The most since any segment of the window. What older ones have saved is no credit."""
+        """The largest excess (room.py) since any segment of the window.
+
+        Savings in older segments are no credit.
+        """
         pages, most = self.pages, 0
         for at, one in enumerate(pages.segments):
             start = pages.start_of(pages.segments[-1]) - (len(pages.segments) - 1 - at) * pages.segment_bytes
@@ -384,11 +426,11 @@ class Store:
         return size - age_s * self.room.hour_bytes // HOUR_S if age_s <= self.room.kept_s else 0
 
     def _bytes_between(self, start: int, end: int) -> int:
-        """Of entries, as `Room` reckons them."""
+        """The bytes of entries between two positions, as `Room` reckons them."""
         return (end - start) * self.room.segment_bytes // self.pages.segment_bytes
 
     def page_room_bytes(self, now_s: int) -> int:
-        """At least so much more fits beside the pages of the window."""
+        """A lower bound on the bytes of new pages that fit beside the pages of the window."""
         self.ages.advance(now_s)
         in_newest = self._bytes_between(0, -self.pages.end % self.pages.segment_bytes)
         return max(self._page_segments_left(), 0) * self.room.segment_bytes + in_newest
@@ -399,7 +441,7 @@ class Store:
         return DATA_SEGMENTS - self.bad_segments() - max(pending, READING_SEGMENTS_MIN) - kept
 
     def bad_segments(self) -> int:
-        """Those that are worn, and those that are kept because they may hide a reading."""
+        """The number of segments that are worn, or are kept because they may hide a reading."""
         with_holes = len(self.readings.with_holes()) + len(self.readings.stream.displaced)
         return len(self.chip.worn) + len(self.chip.unread) + with_holes
 
@@ -415,7 +457,10 @@ class Store:
     # Segments that could not be read or written
 
     def try_bad_blocks(self, now_s: int) -> None:
-        """Now and then, since the fault may have passed."""
+        """Try the worn and unreadable segments again.
+
+        Call this now and then, since a fault may have passed.
+        """
         self.chip.try_worn()
         self._try_unread()
         self.readings.look_again()
@@ -424,7 +469,10 @@ class Store:
                 self._take_in(place, now_s)
 
     def _try_unread(self) -> None:
-        """A segment of any other stream than the readings comes back at the next boot."""
+        """Try again to read the segments that were set aside, and free them or take their readings back.
+
+        A segment of any other stream comes back at the next boot.
+        """
         chip, stream = self.chip, self.readings.stream
         for place in list(chip.unread):
             with suppress(BadBlock):
@@ -439,7 +487,9 @@ class Store:
                         self.readings.take_back(segment)
 
     def _take_in(self, place: int, now_s: int) -> None:
-        """Copy the readings of a segment whose number another has. It is erased only if it has no hole."""
+        """Copy the readings of a segment whose number another segment has, and erase it unless it
+        has a hole.
+        """
         stream, other = self.readings.stream, Stream(self.chip, READINGS)
         if not (header := self.chip.header_in(place, True)):
             return
@@ -461,7 +511,10 @@ class Store:
             self.chip.release(place)
 
     def rescue_registers(self, now_s: int) -> None:
-        """Bad blocks can leave them no segment to go to. Then room is made before any write to them."""
+        """Free a segment for the registers, if bad blocks have left them none.
+
+        Call this before writing to them.
+        """
         if not self.chip.free:
             self._try_unread()
         if not self.chip.free and self.bad_segments() and self.registers.is_cornered():
@@ -493,7 +546,7 @@ class Store:
                 raise NoRoom
 
     def _reclaim(self, now_s: int) -> bool:
-        """Erase the first thing in the order that can go. Return False if there is none."""
+        """Erase the first segment that may go, in the module's order. Return False if there is none."""
         return (
             self.erasure.drop_sealed(now_s, must_be_fetched=True)
             or self._drop_codewords(now_s, 0)
@@ -503,7 +556,10 @@ class Store:
         )
 
     def _drop_codewords(self, now_s: int, copy_age_s: int) -> bool:
-        """Pages from before the window, or copies of at least that age, whichever are older."""
+        """Erase a segment of pages from before the window, or of copies at least `copy_age_s` old.
+
+        Whichever is older goes. Returns whether a segment was erased.
+        """
         pages, copies = self.ages.old(), self.copies.segments
         has_copies = bool(copies) and max(self.copies.age_s(copies[0], now_s), 0) >= copy_age_s
         if has_copies:

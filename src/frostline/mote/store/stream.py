@@ -49,7 +49,7 @@ _WRITES_MAX = 3  # of one record, each at a new place, while it does not read ba
 
 
 def spans_in(packed: bytes) -> list[tuple[int, int, bytes]]:
-    """The positions of each one's first and last entries, and its own bytes."""
+    """Unpack spans of sealed entries: each span's first and last position, and its packed bytes."""
     spans = []
     for at in range(0, len(packed) - SPAN_BYTES + 1, SPAN_BYTES):
         block, first, last, _ = unpack(_SPAN, packed[at : at + SPAN_BYTES])
@@ -58,7 +58,7 @@ def spans_in(packed: bytes) -> list[tuple[int, int, bytes]]:
 
 
 def _before(chip: Chip, address: int, offset: int) -> bytes:
-    """As much of that block as the entry before that offset can take."""
+    """The bytes just before `offset` in the block at `address`, as many as one entry can take."""
     size = min(offset, ENTRY_BYTES_MAX)
     return chip.read(address + offset - size, size)
 
@@ -68,14 +68,16 @@ def _inverted(link: bytes) -> bytes:
 
 
 def _ends_as_a_failed_write(data: bytes) -> bool:
-    """With a gap of just the right size, or struck out from its blank flag on."""
+    """Whether `data` ends as a failed write does: in a gap of just the right size, or zeros after a blank
+    flag.
+    """
     if data.endswith(_STRUCK):
         return data.rstrip(b"\0").endswith(b"\xff")
     return data.endswith(_GAP) and not data.endswith(b"\xff" + _GAP)
 
 
 class Entry:
-    """One that has been read. The last of every series has no record, and stands for the stream's end."""
+    """An entry that has been read. Each series ends with an entry with no record, for the stream's end."""
 
     def __init__(self, position: int, record: bytes, is_flagged: bool, before: int) -> None:
         self.position = position
@@ -87,7 +89,9 @@ class Entry:
 
     @property
     def marks(self) -> int:
-        """Of its item."""
+        """The bits that describe the entry when it is sent: what stands before it, its flag, and
+        any doubt.
+        """
         return self.before | FLAGGED * self.is_flagged | UNSURE * (not self.is_sure)
 
 
@@ -100,7 +104,10 @@ class Segment:
 
 
 class Stream:
-    """Every write is durable, and has been read back, when it returns. Any call may raise `OSError`."""
+    """An append-only log of records on the flash.
+
+    Every write is durable, and has been read back, when it returns. Any call may raise `OSError`.
+    """
 
     def __init__(self, chip: Chip, kind: int) -> None:
         self.segments: list[Segment] = []  # oldest first
@@ -125,9 +132,10 @@ class Stream:
     # At a boot
 
     def claim(self, place: int, header: Header) -> None:
-        """A block that went back may repeat a segment's number. The one that was opened later then stays.
+        """At a boot, add the segment at `place` to this stream.
 
-        So may one whose opening failed, which has no entries and never stays.
+        Two segments may have one number, if a block went back to older contents, and the one that was opened
+        later then stays. So may a segment whose opening failed, which has no entries and never stays.
         """
         new = Segment(header.block // self._chip.blocks_each, place, header)
         old = self._segment(new.number)
@@ -169,30 +177,36 @@ class Stream:
             self.skip(max(unread - self._block, 1))
 
     def skip(self, blocks: int) -> None:
-        """Close the newest block, and leave out so many after it."""
+        """Close the newest block, and leave out `blocks` block numbers after it."""
         self._block, self._head, self._unsure_bytes = self._block + blocks, ROOM_END, 0
 
     def doubt_end(self, reached: int) -> None:
-        """The stream once came so far. No earlier position is given again, and no link denies the loss."""
+        """Note that the stream once came as far as `reached`, and so may have lost its end.
+
+        No earlier position is given again, and the next block's link will show the loss.
+        """
         if reached > max(self._block * BLOCK_BYTES + self._last_end, 0):
             self._link = bytes(CHECK_BYTES)
             self.skip(max(reached // BLOCK_BYTES - self._block, 0))
 
     def close_segment(self) -> None:
-        """The next block is the first of a new segment."""
+        """Close the newest segment, so that the next block is the first of a new segment."""
         self.prove_end()
         self.settle()
         self.skip(-(self._block + 1) % self._chip.blocks_each)
 
     def is_of_an_earlier_format(self) -> bool:
-        """Of its newest block."""
+        """Whether the stream's newest block was written in an earlier format."""
         with suppress(BadBlock):
             address = self._address_of(self._block)
             return address >= 0 and 0 < self._chip.format_at(address) < FORMAT
         return False
 
     def prove_end(self) -> None:
-        """Once in a boot, before anything is added. If the head may hide entries, its block is closed."""
+        """Check that the space for the next entry is unused, and close its block if it may hide entries.
+
+        This is done once in a boot, before anything is added.
+        """
         if not self._is_end_proven and self._head < ROOM_END - OVERHEAD_BYTES:
             try:
                 is_unused = self._is_head_unused()
@@ -204,7 +218,10 @@ class Stream:
         self._is_end_proven = True
 
     def _is_head_unused(self) -> bool:
-        """What looks torn may be an entry that a misread has cut short. A probe must not land inside that."""
+        """Whether a probe proves that nothing was written where the next entry goes.
+
+        What looks torn may be an entry that a misread has cut short, and the probe must not land inside that.
+        """
         address = self._address_of(self._block)
         if self._head > self._last_end:
             flag, length = self._chip.read(address + self._last_end, 2)
@@ -221,7 +238,7 @@ class Stream:
         return self._probe(address + self._head) == b"\xff"
 
     def take_back(self, place: int, header: Header) -> None:
-        """A segment that the boot could not read can be read now."""
+        """Add a segment that the boot could not read, and that can be read now."""
         each = self._chip.blocks_each
         if self._segment(header.block // each):
             self.displaced += bytes((place,))
@@ -248,7 +265,7 @@ class Stream:
 
     @property
     def end(self) -> int:
-        """Every entry so far is before this position, and no later one is."""
+        """The position of the stream's end: every entry so far is before it, and no later entry will be."""
         return max(self._block * BLOCK_BYTES + self._head, 0)
 
     def start_of(self, segment: Segment) -> int:
@@ -262,12 +279,12 @@ class Stream:
         return self.segments[-1].stamp_s if self.segments else 0
 
     def age_s(self, segment: Segment, now_s: int) -> int:
-        """Its last entry is at least so old. The newest segment has no age."""
+        """A lower bound on the age of the segment's last entry. It is 0 for the newest segment."""
         later = self.segments.index(segment) + 1
         return now_s - self.segments[later].stamp_s if later < len(self.segments) else 0
 
     def start_by(self, at_s: int) -> int:
-        """Of the last block that was opened by then, or else of the first."""
+        """The position of the last block that was opened by `at_s`, or else of the first block."""
         first = self.start_of(self.segments[0]) // BLOCK_BYTES if self.segments else 0
         later = [one.number for one in self.segments if one.stamp_s > at_s]
         last = min(later[0] * self._chip.blocks_each, self._block) if later else self._block
@@ -278,7 +295,10 @@ class Stream:
         return first * BLOCK_BYTES
 
     def start_of_last(self, blocks: int) -> int:
-        """Of so many blocks that it has, however many were passed over between them. Or else of its first."""
+        """The position at which the stream's last `blocks` blocks begin, or its start if it has fewer.
+
+        Blocks that were passed over do not count.
+        """
         each, start = self._chip.blocks_each, 0
         for segment in reversed(self.segments):
             for block in range(
@@ -299,7 +319,7 @@ class Stream:
         return None
 
     def _address_of(self, block: int) -> int:
-        """-1 if the stream has no such segment."""
+        """The flash address of a block, or -1 if the stream does not have that block's segment."""
         segment = self._segment(block // self._chip.blocks_each)
         return self._chip.address_of(segment.place, block) if segment else -1
 
@@ -319,7 +339,10 @@ class Stream:
         return entry.pack(one.record, self._seed_of(one.position, one.is_fetched))[-CHECK_BYTES:]
 
     def span_of(self, first: int, last: Entry) -> bytes:
-        """Of one block. No other history has the same, since it ends with a checksum."""
+        """Pack the span of entries from position `first` to the entry `last`, which are in one block.
+
+        The span ends with a checksum, so no other history of the stream has the same.
+        """
         offsets = first % BLOCK_BYTES, last.position % BLOCK_BYTES
         return pack(_SPAN, first // BLOCK_BYTES, offsets[0], offsets[1], self._checksum_of(last))
 
@@ -335,7 +358,10 @@ class Stream:
             return self._read(self._chip.salvage(address), address, position, True)
 
     def has_lost(self, position: int) -> bool:
-        """Whether the entry there is gone, and not with its segment. None is ever at 0."""
+        """Whether the entry at `position` is gone, although its segment is still there.
+
+        No entry is ever at 0.
+        """
         return position > 0 and self._address_of(position // BLOCK_BYTES) >= 0 and not self.entry_at(position)
 
     def _read(
@@ -362,7 +388,10 @@ class Stream:
         return one
 
     def _unusual_entry(self, position: int, data: bytes, may_mend: bool) -> Entry | None:
-        """The copy of a fetched reading, or an entry with one flipped bit."""
+        """Parse `data` as the copy of a fetched reading, or as an entry with one flipped bit.
+
+        None if neither.
+        """
         common, kinds = self._common_at(position), [False, True] if self._kind == READINGS else [False]
         for is_sure in [True, False] if may_mend else [True]:
             for is_fetched in kinds[is_sure:]:
@@ -401,9 +430,9 @@ class Stream:
     def entries(
         self, start: int = 0, stop: int = -1, skips_unread: bool = False, is_strict: bool = False
     ) -> Iterator[Entry]:
-        """From the entry or the block at `start`, and up to the block at `stop` if there is one.
+        """Yield the entries from the entry or block at `start`, up to the block at `stop` if that is given.
 
-        What a bad block will not give counts as lost, unless this `is_strict`. With `skips_unread`, so does
+        What cannot be read of a bad block counts as lost, unless `is_strict`. With `skips_unread`, so does
         the rest of a block in which the whole chip fails.
         """
         first = start // BLOCK_BYTES
@@ -440,7 +469,7 @@ class Stream:
         yield Entry(self.end, b"", False, LOSS if has_other_end and first <= last else before)
 
     def raw(self, start: int, stop: int) -> Iterator[bytes]:
-        """The bytes between those positions, without the headers. Those of a bad block are zeros."""
+        """Yield the bytes between two positions, without the headers. A bad block gives zeros."""
         for block in self._blocks(start // BLOCK_BYTES, stop // BLOCK_BYTES):
             address, base = self._address_of(block), block * BLOCK_BYTES
             end = min(stop - base, ROOM_END)
@@ -476,7 +505,7 @@ class Stream:
         yield from self._entries_in(rest, block, offset, self._written_in(rest, block))
 
     def _entries_in(self, chip: Chip, block: int, offset: int, written: int) -> Iterator[Entry]:
-        """Unreadable bytes come as an entry with no record."""
+        """Yield one block's entries from `offset` on. Unreadable bytes come as an entry with no record."""
         address, base, follows_entry = self._address_of(block), block * BLOCK_BYTES, False
         while offset < written:
             one = self._read(chip, address, base + offset, True, follows_entry)
@@ -491,7 +520,11 @@ class Stream:
             yield one
 
     def _search(self, chip: Chip, block: int, offset: int, likely: int, written: int) -> Entry | None:
-        """Only at the `likely` offset is a bit put right, or noise would sooner or later pass."""
+        """Find the next entry after the unreadable bytes at `offset`, or return None.
+
+        A flipped bit is corrected only at the `likely` offset, or noise would sooner or later pass for an
+        entry.
+        """
         address = self._address_of(block)
         for at in range(offset + 1, written):
             one = self._read(chip, address, block * BLOCK_BYTES + at, at == likely)
@@ -502,7 +535,9 @@ class Stream:
     # Proving that nothing is hidden
 
     def audit(self, segment: Segment, start: int = 0) -> Iterator[Entry]:
-        """Its entries from that position on. One with no record ends a *hole*, which may hide a reading.
+        """Yield the segment's entries from `start` on, and an entry with no record at the end of each *hole*.
+
+        A hole is a stretch that may hide a reading.
 
         This may write probes.
         """
@@ -522,7 +557,10 @@ class Stream:
                 yield Entry(base + ROOM_END, b"", False, LOSS)
 
     def _probe(self, address: int) -> bytes:
-        """The length of the entry there. It is empty unless a probe shows that none was accepted there."""
+        """Probe the entry at `address`, and return its length byte.
+
+        The result is empty unless the probe shows that no reading was accepted there.
+        """
         data = self._chip.read(address, 2)
         if data[0] == 0xFF:
             self._chip.write(address, entry.FLAG_PROBED)
@@ -533,7 +571,7 @@ class Stream:
         return self._chip.written_end(address + 1, end) == address + 1 and self._probe(address) == b"\xff"
 
     def _is_torn(self, block: int, start: int, stop: int) -> bool:
-        """Whether those offsets have between them only writes that failed, or nothing."""
+        """Whether the block has only failed writes, or nothing, between the offsets `start` and `stop`."""
         address = self._address_of(block)
         with suppress(OSError):
             if _ends_as_a_failed_write(_before(self._chip, address, stop)):
@@ -542,7 +580,9 @@ class Stream:
         return False
 
     def _ends_at(self, block: int, end: int, latest: Entry | None) -> bool:
-        """Whether no entry follows that offset. The next block's link proves it, or else a probe."""
+        """Whether the block is proven to have no entry after offset `end`, by the next block's link or a
+        probe.
+        """
         if end >= ROOM_END - OVERHEAD_BYTES:
             return True
         if block == self._block and self._head < ROOM_END:
@@ -572,7 +612,7 @@ class Stream:
     # Writing
 
     def fits(self, entries: Iterable[Entry]) -> bool:
-        """Whether their records can be added with no new segment."""
+        """Whether the records of `entries` can be added without taking a new segment."""
         blocks, head = -(self._block + 1) % self._chip.blocks_each, self._head + self._unsure_bytes
         for one in entries:
             size = len(one.record) + OVERHEAD_BYTES
@@ -589,12 +629,15 @@ class Stream:
             self.skip(0)
 
     def needs_segment(self, record_bytes: int) -> bool:
-        """Whether such a record will take a free segment."""
+        """Whether adding a record of `record_bytes` bytes will take a free segment."""
         self.prove_end()
         return not self._can_take(record_bytes) and self._address_of(self._block + 1) < 0
 
     def _can_take(self, record_bytes: int) -> bool:
-        """A block that is lost, has gone back or is no longer blank takes no more."""
+        """Whether the newest block can take a record of this size.
+
+        It takes no more if it is lost, has gone back to older contents, or is no longer blank.
+        """
         start = self._head + self._unsure_bytes
         end = start + record_bytes + OVERHEAD_BYTES
         if end > ROOM_END or not self._header_of(self._block):
@@ -621,7 +664,9 @@ class Stream:
             self.open_block(now_s)
 
     def append(self, record: bytes, now_s: int, is_fetched: bool = False) -> int:
-        """Return its position. After a failure a boot may find it even so, until `settle` has returned.
+        """Add a record, and return its position.
+
+        After a failure a boot may find the record even so, until `settle` has returned.
 
         After a `BadBlock` the next try goes elsewhere, and may need a segment for that.
         """
@@ -661,7 +706,7 @@ class Stream:
         self._head, self._unsure_bytes = self._head + self._unsure_bytes, 0
 
     def settle(self) -> None:
-        """Strike out whatever has landed of a write that failed."""
+        """Overwrite with zeros whatever a failed write has left on the flash."""
         if self._unsure_bytes:
             address = self._address_of(self._block) + self._head
             try:
@@ -697,7 +742,10 @@ class Stream:
                 chip.note_successor(self._address_of(previous))
 
     def set_flag(self, position: int) -> bool:
-        """Return False if the entry is no longer there."""
+        """Set the flag or seal mark of the entry at `position`.
+
+        Return False if the entry is no longer there.
+        """
         one, flag = self.entry_at(position), entry.FLAG_SET
         if not one:
             return False
@@ -707,9 +755,10 @@ class Stream:
         return True
 
     def drop(self, segment: Segment) -> None:
-        """It is gone even if this raises, though a boot may then find it again.
+        """Remove a segment from the stream, and erase it.
 
-        If it was the newest, a boot may give its positions again.
+        It is gone even if this raises, though a boot may then find it again. If it was the newest, a boot may
+        give its positions again.
         """
         if segment is self.segments[-1]:
             self._head, self._unsure_bytes = ROOM_END, 0
