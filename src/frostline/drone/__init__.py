@@ -1,4 +1,4 @@
-"""What flies: visiting motes, the roll call, decoding, and the archive.
+"""The drone's side of a survey: visiting motes, the roll call, decoding, and the archive.
 
 `flight` runs one flight, `visit_client` one visit, and `collector` decides what to fetch. `state` is what the
 drone remembers of rosters, keys, clocks and devices, and `archive` stores that with the readings.

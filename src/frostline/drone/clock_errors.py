@@ -1,6 +1,7 @@
-"""What visits have seen of the errors of one mote's clock. archive/true_times.py concludes from it.
+"""What visits have seen of the errors of one mote's clock. archive/true_times.py draws the conclusions.
 
-These are observations, so two teams' are simply pooled. A visit that finds the clock sound leaves none.
+These are observations, so two teams' are simply pooled. A visit that finds the clock sound leaves none. A
+reading is known here by its *salt*, a number in its id that counts up within a boot.
 """
 
 from collections.abc import Callable, Sequence
@@ -29,7 +30,10 @@ class Correction(NamedTuple):
 
     @classmethod
     def of(cls, told: FreshnessReport, earliest_s: int, latest_s: int) -> "Correction":
-        """The visit opened between those times. If they are far apart, it has measured nothing."""
+        """The correction from a visit that opened between the two times.
+
+        If they are far apart, it measures none.
+        """
         step_s = (earliest_s + latest_s) // 2 - told.run_stamp_s
         readings = told.run_readings if latest_s - earliest_s <= _OPENING_S_MAX else 0
         step_s = step_s if readings and abs(step_s) > _STEP_S_MIN else 0
@@ -41,7 +45,10 @@ class Correction(NamedTuple):
         return is_of_the_run and is_possible and not is_clamped(stamp_s)
 
     def repeats(self, earlier: "Correction") -> bool:
-        """Whether it adds nothing. A mote tells of a run that has ended for a window."""
+        """Whether this correction adds nothing to `earlier`.
+
+        A mote reports a run for a window after its end.
+        """
         is_alike = abs(self.step_s - earlier.step_s) <= allowed_s(self.made_s - earlier.made_s)
         return is_alike and self[:2] == earlier[:2]
 
@@ -60,7 +67,7 @@ class Doubt(NamedTuple):
 
 
 class ClockErrors(NamedTuple):
-    """All the observations of one mote."""
+    """All the observations of one mote's clock."""
 
     jumps: Sequence[Jump] = ()
     corrections: Sequence[Correction] = ()
@@ -79,18 +86,21 @@ class ClockErrors(NamedTuple):
         return max((one.made_s + _OPENING_S_MAX for one in self.corrections if one.step_s), default=-inf)
 
     def was_doubted(self, salt: int, stamp_s: float) -> bool:
-        """Whether such a release has named this reading."""
+        """Whether a release up to 0.5.0 has named this reading's time as wrong."""
         corrected = (one.covers(salt, stamp_s) for one in self.corrections if one.next_salt is None)
         return any(corrected) or any(one.covers(salt, stamp_s) for one in self.doubts)
 
     def correction_of(
         self, salt: int, stamp_s: float, may_be_wrong: Callable[[float], bool]
     ) -> Correction | None:
-        """The first measurement of a reading by a sound drone, since the clock had drifted least by then."""
+        """The first correction of this reading by a drone with a sound clock, or None.
+
+        The first has least drift.
+        """
         some = [one for one in self.corrections if one.covers(salt, stamp_s) and not may_be_wrong(one.made_s)]
         return min(some, key=lambda one: one.made_s, default=None)
 
     def next_salt_at(self, found_s: float) -> int | None:
-        """As the visit at that time was last told."""
+        """The salt of the mote's next reading, as it was last reported to the visit at `found_s`, or None."""
         told = (one for one in reversed(self.corrections) if abs(one.made_s - found_s) <= AGREES_WITHIN_S)
         return next((one.next_salt for one in told), None)

@@ -58,7 +58,7 @@ class Dispute(NamedTuple):
 
 
 class Finding(NamedTuple):
-    """A clock was wrong."""
+    """The conclusion that a drone's clock was wrong, and by how much."""
 
     lead_s: float  # on true time
     shown_s: int
@@ -74,7 +74,11 @@ class ClockHistory:
 
     @classmethod
     def pooled(cls, histories: Sequence["ClockHistory"], in_the_air: InTheAir) -> "ClockHistory":
-        """A sortie's own disputes came before those of the motes that it has set, or its clock has since."""
+        """Combine several teams' histories into one.
+
+        A sortie's own disputes are put before the disputes from motes that it has set, or that its clock has
+        set since.
+        """
         unproved = {sortie: one for history in histories for sortie, one in history.unproved.items()}
         for sortie in [sortie for sortie, one in sorted(unproved.items()) if one.upheld_s]:
             unproved = cls(unproved)._with_its_setter(sortie, in_the_air)
@@ -91,7 +95,11 @@ class ClockHistory:
         return cls(dict(sorted(unproved.items())), disputes)
 
     def _with_its_setter(self, sortie: int, in_the_air: InTheAir) -> dict[int, Unproved]:
-        """Its clock is that of the other team's sortie that upheld it, and is proved if that is."""
+        """`unproved`, with this sortie given the clock of the other team's sortie that set its agreeing
+        motes.
+
+        If that clock is proved, so is this sortie's.
+        """
         one = self.unproved.get(sortie)
         if not one or not (setter := self.setter_of(in_the_air, one.upheld_s or 0, sortie, None)):
             return self.unproved
@@ -105,7 +113,10 @@ class ClockHistory:
     def of_earlier_release(
         cls, kept: SlowClocks, jumps: Mapping[int, Sequence[Jump]], in_the_air: InTheAir
     ) -> "ClockHistory":
-        """It kept its conclusions. The motes' jumps tell on what they rested."""
+        """Rebuild a history from an earlier release's conclusions.
+
+        The motes' jumps show what those rested on.
+        """
 
         def leads_s(sortie: int, since_s: int = 0) -> dict[int, int]:
             return {
@@ -134,7 +145,7 @@ class ClockHistory:
         return cls(dict(sorted(unproved.items())), tuple(disputes))
 
     def after(self, check: ClockCheck, sortie: int, flight_s: int, in_the_air: InTheAir) -> "ClockHistory":
-        """With the votes that a trusted clock has had so far."""
+        """This history, with the motes' votes so far on the trusted clock of `sortie` added."""
         if not check.leads_s:
             return self
         keeping = defaultdict[int, list[int]](list)  # by clock that is unproved, or below 0 if it is unknown
@@ -170,9 +181,10 @@ class ClockHistory:
         return as_one(same)
 
     def setter_of(self, in_the_air: InTheAir, set_s: int, witness: int, lead_s: float | None) -> int | None:
-        """The sortie that set a mote then, on which a later one has that lead, or with which it agrees.
+        """The sortie that set a mote's clock at `set_s`, or None.
 
-        Two clocks may have shown that time. Then it is the likelier to be so far out, or else 0 for neither.
+        The later sortie `witness` leads that mote by `lead_s`, which is None if they agree. Two clocks may
+        have shown `set_s`. The result is then the likelier to be so far out, or else 0 for neither.
         """
         some = [
             at_s for at_s, last_s in in_the_air.items() if at_s - 1 <= set_s <= last_s and at_s != witness
@@ -188,7 +200,7 @@ class ClockHistory:
         return one.setter or self.setter_of(in_the_air, one.set_s, one.sortie, one.lead_s)
 
     def findings(self, in_the_air: InTheAir) -> dict[int, Finding]:
-        """By clock that was wrong."""
+        """The clocks that were wrong, each with its `Finding`."""
         against = defaultdict[int, list[tuple[Dispute, float]]](list)
         found: dict[int, Finding] = {}
         for one in reversed(self.disputes):  # so a witness is judged by what came after it
@@ -202,22 +214,30 @@ class ClockHistory:
         return found
 
     def _disputed_by(self, one: Dispute, in_the_air: InTheAir) -> int | None:
-        """The clock, unless it is proved. One that the record lacks is named by when it may have set out."""
+        """The clock that this dispute is against, or None if that clock is proved.
+
+        A clock that the survey state lacks is named by the time at which its sortie may have begun.
+        """
         if (sortie := self._setter_in(one, in_the_air)) is None:
             return one.set_s if one.set_s in self.unproved else one.set_s - _SORTIE_S
         return self.unproved[sortie].clock if sortie in self.unproved else None
 
     def misdated(self, in_the_air: InTheAir) -> dict[int, Finding]:
-        """By sortie that has lost its dates."""
+        """The sorties whose clocks were surely wrong, and which have so lost their dates, each with its
+        `Finding`.
+        """
         sure = {clock: one for clock, one in self.findings(in_the_air).items() if one.is_sure}
         return {sortie: sure[one.clock] for sortie, one in self.unproved.items() if one.clock in sure}
 
     def misdated_flights_s(self, in_the_air: InTheAir) -> set[int]:
-        """The take-offs of their flights."""
+        """The take-offs of the flights that have a `misdated` sortie."""
         return {self.unproved[sortie].flight_s for sortie in self.misdated(in_the_air)}
 
     def doubts(self, in_the_air: InTheAir, only_of_the_dated: bool = False) -> SlowClocks:
-        """Of the dates that wrong clocks have left on the motes and in the record, with no flight's name."""
+        """The spans of time that wrong clocks have shown.
+
+        They are used to judge the dates on motes and in the survey state, which name no flight.
+        """
         spells, fast_s = [], []
         for clock, (lead_s, shown_s, is_sure) in self.findings(in_the_air).items():
             if is_sure and only_of_the_dated:
@@ -234,7 +254,7 @@ class ClockHistory:
 
 
 def sortie_at(in_the_air: InTheAir, at_s: float) -> int | None:
-    """The one whose clock showed that time, if the record has it."""
+    """The sortie whose clock showed `at_s`, or None if `in_the_air` has none."""
     return max(
         (first_s for first_s, last_s in in_the_air.items() if first_s - 1 <= at_s <= last_s), default=None
     )
@@ -246,7 +266,10 @@ def _joined(unproved: Mapping[int, Unproved], clocks: set[int]) -> dict[int, Unp
 
 
 def _disputes(check: ClockCheck, sortie: int, motes: Sequence[int]) -> list[Dispute | None]:
-    """One clock had set them all. Of two that are out by different amounts, either may have jumped."""
+    """The disputes that arise from `motes`, which one clock had set.
+
+    If just two motes are out by different amounts, either may have jumped, so each gets a dispute of its own.
+    """
     if (one := _dispute(check, sortie, motes)) or len(motes) > _WITNESSES or check.agreeing & {*motes}:
         return [one]
     return [_dispute(check, sortie, [mote]) for mote in sorted(motes)]
@@ -277,7 +300,11 @@ def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | 
 
 
 def _finding(heard: Iterable[tuple[Dispute, float]], overruled_s: Sequence[float]) -> Finding | None:
-    """Each dispute comes with the lead of its own clock. The disputed one had these leads on the motes."""
+    """What the disputes against one clock prove of it, or None.
+
+    Each dispute in `heard` comes with the lead of its own sortie's clock. `overruled_s` has the disputed
+    clock's leads on the motes that it overruled.
+    """
     shown: list[tuple[float, Dispute]] = []
     found = None
     for one, own_s in heard:

@@ -1,4 +1,7 @@
-"""What a `Flight` takes from the motes, and what it can then say (docs/design.md).
+"""What a `Flight` fetches from the motes, and what it can then conclude (docs/design.md).
+
+A mote's *index* lists the heads of the records in its log of pages. Its *horizon* is the time since which it
+has lost nothing.
 
 A visit fetches each share that adds rank, so a mote that has ended its visit has nothing more to give.
 """
@@ -53,7 +56,7 @@ _SINCE_THE_NOTICE = 1  # any tick will do
 
 
 class VisitEnd(NamedTuple):
-    """Since when the drone's record lets a mote count, as of the end of its visit."""
+    """A mote's horizon by the drone's survey state, as of the end of its visit."""
 
     horizon_s: float
     claimed_horizon_s: float  # as in a `VisitClient`
@@ -68,7 +71,7 @@ class HeardSoFar(NamedTuple):
 
 
 class _Read(NamedTuple):
-    """One mote's index."""
+    """One mote's index, as a visit has read it."""
 
     items: bytes
     at_s: int
@@ -79,7 +82,9 @@ class _Read(NamedTuple):
 
 
 class Collector:
-    """The middle of each visit of a `Flight`, and what those visits prove together."""
+    """Fetches shares and readings in each visit of a `Flight`, and works out what the visits
+    prove together.
+    """
 
     def __init__(
         self, survey: Survey, rosters: SurveyState, archive: Archive, flight: int, at_s: float
@@ -110,7 +115,7 @@ class Collector:
         self.plan()
 
     def plan(self) -> None:
-        """How far back to read. That changes if an earlier flight loses its date."""
+        """Work out how far back to read the motes' logs. That changes if an earlier flight loses its date."""
         archive, flight = self._archive, self._flight
         self.needed_s = needed_s(archive, flight)
         self._starts = Starts(self._survey, archive, flight, self._rosters.devices)
@@ -120,9 +125,11 @@ class Collector:
     # A visit
 
     def pull_shares(self, client: VisitClient, counts: bool = True) -> Dialogue[tuple[int, int]]:
-        """Returns how many shares the mote has listed, and how many were fetched.
+        """Read the mote's index, and fetch its useful shares.
 
-        If it `counts`, its index replaces any other of its id.
+        Return how many it listed, and how many were fetched.
+
+        If the visit `counts`, this index replaces any other under the mote's id.
         """
         mote, haul, archive = client.mote, self._haul, self._archive
         if counts:
@@ -172,7 +179,10 @@ class Collector:
         return len(pages), sum(map(len, wanted))
 
     def _date_birth(self, mote: int) -> None:
-        """A flight tells no time to the motes that it meets before it trusts its clock."""
+        """Date the boots in the mote's log from what the drone knows of them.
+
+        The log may lack those dates, since a flight tells motes no time before it trusts its clock.
+        """
         self._logs[mote].date_boot(self._indexes[mote].met_s)
         if (index := self._indexes[mote]).is_from_birth:
             self._logs[mote].date_birth(index.items, self._rosters.devices.replaced_s.get(mote, inf))
@@ -183,7 +193,7 @@ class Collector:
                 self._haul.take(mote, record)
 
     def pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
-        """The mote's own readings that the archive lacks, or does not know to have sealed."""
+        """Fetch the mote's own readings that the archive lacks, or does not know to have sealed."""
         mote = client.mote
         for is_recent in self._sent_its_last_notice(client), False:
             request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * is_recent)
@@ -219,7 +229,11 @@ class Collector:
             yield from client.fetch(ArchivedNotice(end, is_recent, zlib.crc32(b"".join(cuts))))
 
     def _sent_its_last_notice(self, client: VisitClient) -> bool:
-        """Whether its last visit was a whole one for this archive. Pages tell what has sealed since."""
+        """Whether the mote's last visit was a whole one for this archive, so only newer readings need
+        listing.
+
+        The pages tell what has sealed since.
+        """
         visited_s = self._starts.visited_s.get(client.mote, -inf)
         is_recent = visited_s >= self._at_s - self._survey.window_s and client.was_told_time
         if not is_recent or client.freshness.marks & DOUBTS_NOTICE:
@@ -227,15 +241,18 @@ class Collector:
         return 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
     def _knows_of_older_seals(self, client: VisitClient, new: int) -> bool:
-        """Whether, but for so many new ones, it has fewer pending readings than the archive has."""
+        """Whether the mote, apart from `new` new readings, has fewer pending readings than the
+        archive shows.
+        """
         flights = self._archive.pending_or_since(client.mote, inf).flight
         has_waited = any(flight < self._flight - 1 for flight in flights)  # so no page of the last one told
         return has_waited and client.freshness.pending - new < len(flights)
 
     def _own_in_archive(self, mote: int) -> dict[bytes, tuple[bool, bytes]]:
-        """By short id of those that it may have listed: whether it is known to have sealed, and its bytes.
+        """The archived readings that the mote may have listed, by short id: whether sealed, and the bytes.
 
-        What it gave an earlier flight lies before the notice, so one with that id after it is another.
+        What the mote gave an earlier flight lies before the drone's notice, so a reading with the same short
+        id after the notice is another reading.
         """
         found = self._archive.recent_readings_of(mote, since_s := self._listed_since_s[mote])
         readings = [
@@ -318,7 +335,7 @@ class Collector:
         return self._haul.ranks()
 
     def is_sure(self) -> bool:
-        """Whether it covers all that the archive needs, with no sealed batch short of rank."""
+        """Whether the flight covers all that the archive needs, and lacks no sums of a sealed batch."""
         is_due = len(self.reaching) >= self._judged_at + int(_JUDGED_AGAIN_AFTER * self._judged_at)
         is_due |= self._survey.is_quorum(self._whole)
         if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
@@ -328,7 +345,11 @@ class Collector:
         return is_sure
 
     def cover(self) -> Cover:
-        """Later covers join it through its frontier, or at a time that is surely before that."""
+        """The span of time for which this flight has fetched all that sealed.
+
+        Later covers join it through its frontier, the last pages that it accounts for, or at a time that is
+        surely before that.
+        """
         ends = {mote: end for mote, end in self.heard.items() if end}
         on_rosters_s = {mote: end.horizon_s for mote, end in ends.items()}
         stripes, since_s = self._judge(self._logs_for_the_archive(), on_rosters_s, self._frontiers())
@@ -383,7 +404,10 @@ class Collector:
         return stripes, undated_s(max(one.horizon_s for one in stripes), self._rosters.clocks.slow_clocks)
 
     def certain_since_s(self, survey: Survey) -> float:
-        """How far back it covers whatever rosters there were. `survey` has the ids that it has learnt of."""
+        """How far back the flight covers, whatever rosters there were.
+
+        `survey` has the ids that it learnt of.
+        """
         if any(self._haul.short_batches()):
             return inf
         on_rosters_s = {mote: end.horizon_s for mote, end in self.heard.items() if end}
@@ -439,7 +463,10 @@ class Collector:
         return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def _cleared_pages(self, mote: int) -> set[bytes]:
-        """Frontiers that it had when a flight last found it current. It lacked no page before those."""
+        """The frontier pages that the mote had when a flight last found it current.
+
+        It lacked no earlier page.
+        """
         if mote not in self._were_current or mote not in self._starts.visited_s:
             return set()
         visited_s, dates_s = self._starts.visited_s[mote], self._logs[mote].dates_s
@@ -447,7 +474,7 @@ class Collector:
         return {page for page in pages if dates_s.get(page, inf) <= date_of(visited_s)}
 
     def claimed_since_s(self) -> float:
-        """How far back it has fetched all, by the motes' word of when they first booted.
+        """How far back the flight has fetched everything, by the motes' own word of when they first booted.
 
         No mote's clock may date a loss for a verdict, so this bears only on the deadline.
         """
@@ -464,7 +491,10 @@ class Collector:
         return self._judge(logs, claimed_s, frontiers)[1]
 
     def _log_as_claimed(self, mote: int, booted_s: float) -> MoteLog:
-        """A board may have been set up again, so it vouches for no earlier time in which one could seal."""
+        """The mote's log, taking its word for when it first booted.
+
+        A board may have been set up again, so it vouches for no earlier time in which a page could seal.
+        """
         log = self._logs[mote].for_the_archive()
         if not self._indexes[mote].is_from_birth or len(log.runs) < 2:
             return log
@@ -475,16 +505,16 @@ class Collector:
         return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def frontier(self) -> list[RoundName]:
-        """As of `cover`."""
+        """The last pages that this flight accounts for, as the latest call of `cover` found them."""
         return [RoundName(page_log.tick_in(page), int.from_bytes(page[3:])) for page in self._frontier]
 
     def missing(self, cover: Cover) -> list[MissingBatch]:
-        """The batches that failed, with the hours that they may have held.
+        """The batches that failed to decode, with the hours that they may have held.
 
-        One that nobody knows to have sealed stays among them, whoever later flights meet, until it lies
+        A batch that nobody knows to have sealed stays among them, whoever later flights meet, until it lies
         between a horizon and its frontier. A quorum that has cast its last vote for it has then failed too.
-        No horizon passes a restart of all, so there the failure of a quorum that was on its rosters will do.
-        Either way this makes no hour `complete`.
+        No horizon passes a restart of all motes, so there the failure of a quorum that was on its rosters
+        will do. Either way this makes no hour `complete`.
         """
         frontier_s = min(map(page_log.tick_in, self._frontier[-1:]), default=-1) * TICK_S
         earlier = [one for one in self._archive.maybe_sealed() if not self._haul.has_heard_of(one.name)]
@@ -497,7 +527,7 @@ class Collector:
         ]
 
     def _is_dead(self, name: BatchName) -> bool:
-        """Whether a quorum that would hold it, had it sealed, has been met since its round has ended."""
+        """Whether a quorum that would hold this batch, had it sealed, has been met since its round ended."""
         began_s = name.start_tick * TICK_S
         is_held = self._haul.has_heard_of(name) or began_s >= self.window_start_s
         if not is_held or began_s >= self._at_s - _ROUND_ENDS_WITHIN_S or self._haul.is_called_sealed(name):
@@ -507,8 +537,11 @@ class Collector:
         )
 
     def _hours_of(self, name: BatchName) -> range:
-        """Whose readings it may hold. If the motes stored it long after the time in its name, its owner's
-        clock was slow. Then it stands for the hours that were not yet clear at their visits before that."""
+        """The hours whose readings this batch may hold.
+
+        If the motes stored it long after the time in its name, its leader's clock was slow. It then stands
+        for the hours that were not yet clear at their visits before that.
+        """
         page = name.pack()[: page_log.PAGE_NAME_BYTES]
         began_s = stored_after_s(page, self._logs, self._starts.visited_s) - _ROUND_ENDS_WITHIN_S
         if name.start_tick * TICK_S >= began_s:
@@ -516,7 +549,7 @@ class Collector:
         return range(began_s // HOUR_S, max(one.at_s for one in self._indexes.values()) // HOUR_S + 1)
 
     def _was_owed(self, sealed_by_s: float) -> bool:
-        """Whether the motes that were met after that seal cover all time."""
+        """Whether the motes that were met after `sealed_by_s` cover all time."""
         ends = {
             mote: end for mote, end in self.heard.items() if end and self._indexes[mote].at_s >= sealed_by_s
         }

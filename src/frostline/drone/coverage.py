@@ -1,10 +1,12 @@
 """Which hours a series of flights is sure of (docs/data.md).
 
-A quorum of motes whose horizons are all at or before X decodes every batch that was planned after X and has
-sealed, or will seal on votes already cast. A flight that took all that such a quorum could add *covers* the
-time from X to its own. A reading is in no batch planned before it was taken, but may be in one planned at any
-time later. So a flight *confirms* an hour if flights cover all the time from its start to that take-off.
-That stays true whatever happens afterwards, and is the hour's verdict.
+A mote's *horizon* is the time since which it has lost no share. A quorum of motes whose horizons are all at
+or before X decodes every batch that was planned after X and has sealed, or will seal on votes already cast. A
+flight that took all that such a quorum could add *covers* the time from X to its own.
+
+A reading is in no batch planned before it was taken, but may be in one planned at any time later. So a flight
+*confirms* an hour if flights cover all the time from the hour's start to that take-off. That stays true
+whatever happens afterwards, and is the hour's verdict.
 """
 
 from bisect import bisect_left
@@ -28,17 +30,20 @@ def date_of(at_s: float) -> int:
 
 
 def whole_hour_s(at_s: float) -> int:
-    """The start of the first hour that does not begin before this."""
+    """The start of the first hour that does not begin before `at_s`."""
     return ceil(at_s / HOUR_S) * HOUR_S
 
 
 def in_hours(at_s: float | None) -> float | None:
-    """Rounded down, so that no verdict speaks of a later time than it may."""
+    """`at_s` in hours, rounded down so that no verdict speaks of a later time than it may."""
     return None if at_s is None else floor(round(at_s / HOUR_S * 1e5, 4)) / 1e5
 
 
 class Cover(NamedTuple):
-    """What one flight made sure of. One that was cut off made sure of nothing."""
+    """The span of time for which one flight fetched all that sealed.
+
+    It is empty for a flight that was cut off.
+    """
 
     at_s: float  # when it began
     since_s: float = inf  # X
@@ -48,11 +53,16 @@ class Cover(NamedTuple):
 
     @property
     def until_s(self) -> float:
-        """A round that straddled the flight is left to the next. It was planned after its motes joined it."""
+        """The end of the cover. A round that straddled the flight is left to the next flight.
+
+        That round's page was planned after its motes joined it.
+        """
         return date_of(self.at_s) - self.in_round_s
 
     def doubted_from(self, from_s: float, certain_since_s: float) -> "Cover":
-        """What is left of it, if from then on a roster may have sealed without the motes that it counted."""
+        """What is left of the cover, if since `from_s` a roster may have sealed without the motes
+        it counted.
+        """
         if self.at_s + 1 - min(self.in_round_s, 0) < from_s:
             return self
         return Cover(self.at_s, max(self.since_s, certain_since_s), max(self.in_round_s, 0))
@@ -64,7 +74,7 @@ def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
 
 
 def _by_stripe(survey: Survey, horizons_s: Mapping[int, float]) -> list[tuple[list[float], int]]:
-    """The whole survey's, and each stripe's, with the quorum of each."""
+    """The horizons of the whole survey and of each stripe, each list with its quorum."""
     groups = [(list(horizons_s.values()), survey.quorum)]
     if survey.stripes > 1:
         stripes: list[list[float]] = [[] for _ in range(survey.stripes)]
@@ -119,7 +129,7 @@ class CoverChain:
         return range(floor(self.covers[-1].at_s / HOUR_S) + 1 if self.covers else 0)
 
     def without_those_before(self, flight: int) -> "CoverChain":
-        """As if the earlier flights had made sure of nothing."""
+        """This chain as it would be if the flights before `flight` had covered nothing."""
         covers = [*(Cover(cover.at_s) for cover in self.covers[:flight]), *self.covers[flight:]]
         return CoverChain(covers, self.unwatched_s, joins_from_s=self.joins_from_s)
 
@@ -140,7 +150,7 @@ class CoverChain:
 
     @cached_property
     def _confirmed_by(self) -> dict[int, int]:
-        """By hour. Flights of one instant share their verdicts."""
+        """The last flight that confirmed each hour. Flights of one instant share their verdicts."""
         last_at = {cover.at_s: flight for flight, cover in enumerate(self.covers)}
         flights: dict[int, int] = {}
         stop = self.hours.stop  # later flights have confirmed all that this one could, from here on
@@ -155,7 +165,9 @@ class CoverChain:
         return self.stands(hour, self.complete_until(hour))
 
     def stands(self, hour: int, flight: int | None) -> bool:
-        """Whether the word of the flight that confirmed the hour is worth a verdict."""
+        """Whether an hour that `flight` confirmed is complete: that flight is the last, or came well after
+        it.
+        """
         return flight == len(self.covers) - 1 or self.lasts(hour, flight)
 
     def covered_until_s(self, from_s: float) -> float:
@@ -172,13 +184,16 @@ def spans_of(hours: Sequence[int]) -> list[tuple[int, int]]:
 
 
 def id_ranges(motes: Iterable[int]) -> str:
-    """All of them, as an option takes them."""
+    """All these ids as an option takes them, such as "0-4,9"."""
     spans = spans_of(sorted(motes))
     return ",".join(f"{first}-{last}" if last > first else str(first) for first, last in spans)
 
 
 def name_spans(spans: Sequence[Sequence[int]], calendar: Calendar = UNDATED) -> str:
-    """Such as "hours 0 to 4, 9", or "2026-08-01 06:00 to 2026-08-01 11:00 UTC (hours 0 to 4)"."""
+    """Spans of hours in words.
+
+    For example "hours 0 to 4, 9", or "2026-08-01 06:00 to 2026-08-01 11:00 UTC (hours 0 to 4)".
+    """
     names = [f"{first} to {last}" if last > first else str(first) for first, last in spans]
     is_one = len(spans) == 1 and spans[0][0] == spans[0][1]
     hours = f"{'hour' if is_one else 'hours'} {', '.join(names)}"

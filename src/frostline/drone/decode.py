@@ -30,7 +30,7 @@ from frostline.upgrade.answers import parse_any_answer
 
 
 class Recovered(NamedTuple):
-    """A reading that has verified."""
+    """A recovered reading, whose source's signature has been verified."""
 
     reading: str
     mote: int
@@ -173,7 +173,11 @@ class _Decoder:
         return [Suspect(mote, self._polluted[mote], self._forged[mote]) for mote in motes]
 
     def _outcomes(self) -> Iterator[_Outcome]:
-        """A polluter caught late may be what stood in the way of an earlier page, which is tried again."""
+        """Decode every page, and yield the outcome of each batch.
+
+        A polluted page is tried again if more suspects were caught after it, since one of them may have
+        spoilt it.
+        """
         polluted = {}
         for name in sorted(self._pages):
             suspects = len(self._polluted)
@@ -187,7 +191,9 @@ class _Decoder:
             yield from self._blame(outcomes if suspects == len(self._polluted) else self._decode(name)[0])
 
     def _readings_by_copies(self, failed: Iterable[BatchName], held: dict[bytes, int]) -> Iterator[bytes]:
-        """Of the pages of those batches, and of batches that only copies tell of."""
+        """Yield the readings that copied shares give, for the `failed` batches and those that only copies
+        have.
+        """
         short = {name.pack()[:PAGE_NAME_BYTES] for name in failed}
         for name in sorted(self._copies.pages):
             if name in short or name not in held or self._copies.have_more_than(name, held[name]):

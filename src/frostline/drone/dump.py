@@ -43,13 +43,13 @@ class MoteDump(NamedTuple):
 
 
 def read_dump(survey: Survey, packed: bytes) -> tuple[MoteDump, int]:
-    """From its file, with the version of its mote's roster."""
+    """Parse an answer file. Return its dump, and the version of its mote's roster."""
     one = parse_answer(survey, packed)
     return MoteDump(one.mote, packed, one.current, one.horizon_s), one.roster_version
 
 
 class Drone:
-    """The testbeds' drone. Without `rosters`, it has called no roll yet."""
+    """The drone that the testbeds fly. If no `rosters` are given, it starts as at deployment."""
 
     def __init__(
         self, survey: Survey, rng: random.Random, rosters: SurveyState | None = None, pace: float = 1
@@ -63,7 +63,10 @@ class Drone:
     def fly(
         self, motes: Sequence[int], link: MeshLink, roll_call: bool, briefs: Collection[int] | None = None
     ) -> Iterator[MoteDump]:
-        """Yield each answer. Exhaust it: the roll call follows the last one."""
+        """Visit the motes, and yield each answer.
+
+        The caller must take them all, since the roll call follows.
+        """
         answered = []
         for dump in self.pull(motes, link):
             answered.append(dump.mote)
@@ -73,11 +76,11 @@ class Drone:
             self.call_roll(answered, link, briefs)
 
     def pull(self, motes: Sequence[int], link: MeshLink) -> Iterator[MoteDump]:
-        """The first half of a flight."""
+        """Visit the motes and yield their answers, which is the first half of a flight."""
         return self._pull(self._take_off(link), motes, link)
 
     def pull_moving(self, motes: Sequence[int], link: MeshLink) -> list[MoteDump]:
-        """As `pull`, from a mesh whose clock cannot be held.
+        """Visit the motes as `pull` does, in a mesh whose clock cannot be paused.
 
         A batch that is spread and sealed meanwhile may be in the last few answers only, and so look lost.
         By then the others have it too, so they are asked once more. One that has lost its flash or
@@ -94,7 +97,10 @@ class Drone:
         return list(answers.values())
 
     def tell_archived(self, link: MeshLink) -> None:
-        """Call it once the answers are stored, since a full mote may then erase its pending readings."""
+        """Tell the motes that their pending readings are archived.
+
+        Call this only once the answers are stored, since a full mote may then erase those readings.
+        """
         context, notices, self._notices = self._context(link.now_s(), link), self._notices, {}
 
         def tell(client: VisitClient) -> Dialogue[object]:
@@ -106,7 +112,10 @@ class Drone:
     def call_roll(
         self, answered: Collection[int], link: MeshLink, briefs: Collection[int] | None = None
     ) -> None:
-        """The second half. With `briefs`, the drone falls once it has handed the new roster to those."""
+        """Call the roll, and hand out the new roster.
+
+        With `briefs`, the drone falls after reaching those motes.
+        """
         news = self.rosters.news
         self.rosters.call_roll(self._survey, answered, link.now_s())
         if self.rosters.news == news:
@@ -157,7 +166,10 @@ def take_all(
 
 
 def judged(context: VisitContext, answers: Iterable[Answer]) -> Iterator[Answer]:
-    """A mote that has booted is judged by what the others hold, so this takes them all first."""
+    """Yield the answers with their horizons, and with whether each mote is current.
+
+    A mote that has booted is judged by what the others hold, so all answers are taken first.
+    """
     by_mote = {answer.mote: answer for answer in answers}
     logs = {
         mote: MoteLog.of(

@@ -52,7 +52,7 @@ _Result = TypeVar("_Result")
 
 
 class RadioLink(Protocol):
-    """All that the drone knows of the world."""
+    """The drone's clock and radio, which are all that a flight knows of the world."""
 
     def now_s(self) -> float:
         """True survey time."""
@@ -86,7 +86,7 @@ class FlightSetup(NamedTuple):
 
 @dataclass(slots=True)
 class VisitSummary:
-    """What one flight had of one mote."""
+    """What one flight got from one mote."""
 
     mote: int
     state: MoteState = "silent"
@@ -95,7 +95,7 @@ class VisitSummary:
 
 
 class PausedFlight(NamedTuple):
-    """What a flight must remember from one sortie to the next. Its trust in the clock is not among it."""
+    """What a flight must remember from one sortie to the next. Each sortie must check its own clock again."""
 
     at_s: float
     heard: HeardSoFar
@@ -126,8 +126,11 @@ class FlightResult(NamedTuple):
 
 
 class Flight:
-    """One flight. Perhaps `retire`, exhaust `fly` or `fly_past` and perhaps `call_roll`,
-    and then `land`. Or `pause` after `fly_past`, and give what that returns to the next sortie's."""
+    """One flight of the drone, which writes to the archive as it goes.
+
+    Call `retire` if need be, exhaust `fly` or `fly_past`, perhaps `call_roll`, and then `land`. Or call
+    `pause` after `fly_past`, and give its result to the next sortie's `Flight`.
+    """
 
     def __init__(
         self, setup: FlightSetup, link: RadioLink, archive: Archive, paused: PausedFlight | None = None
@@ -217,22 +220,24 @@ class Flight:
 
     @property
     def other_formats(self) -> dict[int, int]:
-        """By mote that has another format than the drone, so that one of the two refused the visit."""
+        """The format of each mote whose format differs from the drone's, so that one side refused
+        the visit.
+        """
         return self._context.other_formats
 
     @property
     def newer_rosters(self) -> set[int]:
-        """The motes that showed one, or a key that the record lacks, to this flight or an earlier."""
+        """The motes that showed a newer roster or an unknown key, to this flight or an earlier one."""
         return self._context.newer_rosters | self.rosters.staleness.outdated_by
 
     @property
     def has_met_a_newer_roster(self) -> bool:
-        """Then its record of rosters is an old copy, or was lost."""
+        """Whether motes have shown that the drone's survey state is an old copy, or was lost."""
         return self._context.has_old_record
 
     @property
     def has_two_clocks(self) -> bool:
-        """Whether its sorties' clocks differ. Then nobody knows when it took off."""
+        """Whether the clocks of this flight's sorties differ, in which case nobody knows when it took off."""
         if self._take_off_s in self.rosters.clocks.history.misdated_flights_s(
             self.rosters.clocks.in_the_air_s
         ):
@@ -261,7 +266,10 @@ class Flight:
 
     @property
     def newcomers(self) -> set[int]:
-        """Their ids were new to it in mid-flight. On a roster they could be overlooked by a recovery."""
+        """The motes whose ids the drone learnt only in mid-flight.
+
+        On a roster, a recovery could overlook them.
+        """
         return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.members.retired
 
     @property
@@ -285,7 +293,9 @@ class Flight:
         return (check.keyless | outdone) - rosters.members.retired if check else set()
 
     def retire(self, motes: Iterable[int]) -> None:
-        """This also keeps whatever else the operator's orders have changed in the record."""
+        """Retire these motes, and save the survey state with whatever else the operator's orders have
+        changed.
+        """
         self.rosters.retire(self._survey, motes, self._context.trusted_now_s())
         self.rosters.note_emptied(self._survey, self._emptied_s(), has_left_nothing=False)
         self._keep(self.rosters)
@@ -339,7 +349,10 @@ class Flight:
                 yield self.visits[mote]
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
-        """After flying over the whole basin to the end. Yields each mote that it goes back to."""
+        """Call the roll, and yield each mote that the drone goes back to with the new roster.
+
+        Call this only after flying over the whole basin to the end.
+        """
         old, news = self.rosters.members.standing, self.rosters.news
         if self.has_met_a_newer_roster:
             raise UserError(
@@ -383,7 +396,10 @@ class Flight:
             briefed &= messengers(self._archive, briefed, answered - self.rosters.members.retired)
 
     def pause(self) -> PausedFlight:
-        """Until it lands it covers nothing, like one that was killed."""
+        """End this sortie, and return what the next needs.
+
+        Like a killed flight, a paused one covers nothing.
+        """
         self.decoder.finish_decoding()
         self._uphold()
         self._keep(self.rosters)
@@ -408,7 +424,11 @@ class Flight:
         )
 
     def land(self) -> FlightResult:
-        """All of it is one commit. Its cover is true only with what it has learnt of the rosters."""
+        """End the flight, and return the archive's verdicts.
+
+        All is saved in one commit, since the cover is true only with what the flight has learnt of the
+        rosters.
+        """
         self.decoder.finish_decoding()  # however the flight ended, since its cover counts on that
         with self._archive.saving():
             result = self._conclude()
@@ -468,13 +488,13 @@ class Flight:
         )
 
     def _note_numbering(self) -> None:
-        """The readings that a former release accepted have salts that only look like numbers."""
+        """Record since when readings have serial numbers. A former release's salts only look like numbers."""
         if (since_s := self._archive.numbered_s()) is None:
             since_s = date_of(self.at_s) if self._survey.is_former else 0
         self.rosters.facts.note_numbered(since_s)
 
     def _uphold(self) -> bool:
-        """Whether the record may be relied on, as far as a missed flight goes."""
+        """Whether the survey state may be relied on, even if the archive has missed a flight."""
         if self.has_met_a_newer_roster:
             return False
         check, heard = self._context.backup_check, self.decoder.heard.keys()
@@ -482,7 +502,11 @@ class Flight:
         return self.rosters.uphold(self._survey, met, check.ids if check else {}, self._link.now_s())
 
     def _note_first_flight(self) -> None:
-        """Real motes vouch for nothing before they were met. After a loss of the archive that is a gap."""
+        """Record that the hours up to a real survey's first flight cannot be confirmed.
+
+        Real motes vouch for nothing before they were met. After a loss of the archive, those hours are a gap
+        instead.
+        """
         rosters, archive = self.rosters, self._archive
         if rosters.devices.lives and not rosters.keys.recovered_epoch and not rosters.staleness.is_old:
             undated = archive.undated_flights()
@@ -507,7 +531,9 @@ class Flight:
         return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
 
     def _emptied_s(self) -> dict[int, float]:
-        """Not of a mote whose last visit was to another board."""
+        """When each mote last gave a flight all that it held, except motes whose last visit was to another
+        board.
+        """
         pairs = self._archive.emptied_s().items()
         return {mote: at_s for mote, at_s in pairs if self.rosters.devices.boards_of(mote).other is None}
 
@@ -552,7 +578,7 @@ class Flight:
                 self._keep_news(True)
 
     def _keep_news(self, has_news: bool) -> None:
-        """Make what the visits have shown outlast a kill."""
+        """Save whatever news the visits have shown, so that it outlasts a kill."""
         self._date_once_trusted()
         rosters, clock, clocks = self.rosters, self.clock, self.rosters.clocks.history
         if self._is_real and clock.is_trusted:
@@ -577,7 +603,9 @@ class Flight:
             self.decoder.plan()
 
     def _revise_horizons(self) -> None:
-        """Since a mote's visit a roster may have opened again, or an earlier clock have proved slow."""
+        """Update the motes' horizons: since a visit, a roster may have opened again or a clock have proved
+        slow.
+        """
         rosters = self.rosters
         for mote, end in self.decoder.heard.items():
             if end:
@@ -586,7 +614,10 @@ class Flight:
                 self.decoder.end_visit(mote, VisitEnd(*revised))
 
     def _note_current(self, motes: Collection[int]) -> None:
-        """A mote that has booted is judged by what all the others hold."""
+        """Record that just these motes are current.
+
+        That is known only now, since all judge a mote that booted.
+        """
         with self._archive.saving():
             for mote, visit in self.visits.items():
                 if visit.state != "silent" and (visit.state == "current") != (mote in motes):
@@ -618,7 +649,10 @@ class Flight:
         return name
 
     def _brief(self, briefed: set[int], mote: int) -> bool:
-        """If this fails, the mote's neighbours will give it the roster."""
+        """Give a mote the drone's roster, key and time, and return whether it is now in `briefed`.
+
+        If this fails, the mote's neighbours will give it the roster.
+        """
 
         def synchronise(client: VisitClient) -> Dialogue[None]:
             if mote in self._copies or self.rosters.devices.boards_of(mote).is_awaited:
@@ -635,7 +669,10 @@ class Flight:
         return mote in briefed
 
     def _visit_for_good(self, mote: int) -> bool:
-        """Empty one more board under that id, if one answers, and another if that shows it."""
+        """Fetch all from one more board under this id, and from a second if that visit shows one to exist.
+
+        Returns whether the first visit came to its end.
+        """
         is_first = not self._emptied.get(mote)
         has_ended = self._visit(mote, sealed_too=True)
         if has_ended and is_first and self._lacks_a_board(mote):  # before the drone moves on
@@ -644,7 +681,10 @@ class Flight:
         return has_ended
 
     def _lacks_a_board(self, mote: int) -> bool:
-        """Nobody knows how many twins there are, and one that restarts passes for another."""
+        """Whether another board may be waiting under this id.
+
+        Nobody knows how many duplicates there are, and one that restarts passes for another.
+        """
         return mote in self.twins or (mote in self._copies and mote not in self._counted)
 
     def _call_on(self, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]) -> _Result | None:
@@ -654,7 +694,7 @@ class Flight:
         return result
 
     def _visit(self, mote: int, sealed_too: bool) -> bool:
-        """Return whether it came to its end."""
+        """Visit one mote, and return whether the visit came to its end."""
         visit = self.visits.setdefault(mote, VisitSummary(mote))
         has_ended = bool(self._call_on(mote, partial(self._pull, sealed_too)))
         if mote >= self._survey.motes:  # it did not answer under its own key, so there may be no such mote
@@ -667,7 +707,7 @@ class Flight:
         return has_ended
 
     def _note_answer(self, mote: int) -> None:
-        """It has answered under its own key, which outranks what the survey's file and the record say."""
+        """Note that the mote has answered under its own key, which outranks the survey's file and state."""
         rosters = self.rosters
         if mote not in self.answered:
             self.answered.add(mote)
@@ -681,7 +721,10 @@ class Flight:
         self._note_speaking([mote])
 
     def _note_key(self, client: VisitClient) -> None:
-        """It may have been wiped since an earlier visit of this flight."""
+        """Note whether the mote has the newest key.
+
+        It may have been wiped since an earlier visit of this flight.
+        """
         if client.has_newest_key:
             self._without_key.discard(client.mote)
         else:
@@ -705,7 +748,10 @@ class Flight:
             self._keep(self.rosters)
 
     def _pull(self, sealed_too: bool, client: VisitClient) -> Dialogue[bool]:
-        """Each board is emptied once a sortie. A visit stands for its id until another board voids it."""
+        """Run one visit: synchronise the mote, and fetch its shares, readings and health.
+
+        Each board is emptied once a sortie. A visit stands for its id until another board voids it.
+        """
         emptied, tells_time = self._emptied.setdefault(client.mote, {}), self._context.tells_time
         if not (yield from client.turn_from([mark for mark in emptied if emptied[mark] or not tells_time])):
             return True
@@ -764,7 +810,7 @@ class Flight:
             self.without_time.add(client.mote)
 
     def _pull_refusals(self, client: VisitClient, has_new_ones: bool = False) -> Dialogue[bool]:
-        """Return whether it has told of any."""
+        """Fetch and record the mote's refusals. Return whether it has reported any."""
         told = yield from client.fetch_refusals(has_new_ones)
         # An old last visit shows no rollback by itself, since later ones may have told it no time.
         visited_s = client.freshness.visited_s if client.mote in self.replaced else 0
@@ -772,7 +818,11 @@ class Flight:
         return bool(told)
 
     def _pull_health(self, client: VisitClient, opened_s: float, refused: int | None) -> Dialogue[None]:
-        """It had `refused` so many at the opening. Later ones are for the next report to count."""
+        """Fetch and store the mote's health report and links.
+
+        `refused` is its count of refusals as the visit opened. Later refusals are for the next report to
+        count.
+        """
         vitals, battery = yield from client.fetch_health()
         has_new_ones = refused is not None and refused < vitals.readings_refused
         if has_new_ones and (yield from self._pull_refusals(client, has_new_ones)):
@@ -833,7 +883,9 @@ def find_a_mote(
 
 
 def _take_off_s(paused: PausedFlight, archive: Archive) -> float | None:
-    """None if all its sorties so far were killed before their clocks were trusted."""
+    """When a paused flight took off, or None if all its sorties were killed before their clocks
+    were trusted.
+    """
     if paused.visits:
         return paused.at_s
     last = archive.flights()[-1]

@@ -1,8 +1,10 @@
 """The pages of one flight: which shares are worth asking for, and what goes into the archive.
 
-A page's shares stay in the archive until all its batches are rebuilt, so a later flight goes on from them.
-So do copies of its shares, which by themselves rebuild nothing (copies.py).
-Whatever writes to the archive is to be called inside `Archive.saving`.
+A page's shares stay in the archive until all its batches are rebuilt, so a later flight goes on from them. So
+do copies of its shares, which by themselves rebuild nothing (copies.py). Whatever writes to the archive is to
+be called inside `Archive.saving`.
+
+A mote's *index* lists the *heads* of its shares, which describe them without their sums.
 """
 
 from collections import Counter, defaultdict
@@ -43,7 +45,7 @@ class Head(NamedTuple):
 
 
 class ShortBatch(NamedTuple):
-    """One that a flight has not decoded, and that may have sealed."""
+    """A batch that a flight has not decoded, and that may have sealed."""
 
     name: BatchName
     rank: int  # that it lacks
@@ -53,7 +55,10 @@ class ShortBatch(NamedTuple):
 
 @dataclass(slots=True)
 class _Tally:
-    """Bitmaps of the batches of which one mote, or two, have said something. One may be captured."""
+    """Bitmaps of the batches of which one mote, or two, have said something.
+
+    A single mote may be captured.
+    """
 
     once: int = 0
     twice: int = 0
@@ -65,7 +70,7 @@ class _Tally:
 
 @dataclass(slots=True)
 class _Page:
-    """The numbers are bitmaps of batches."""
+    """What the flight knows of one page. Most of the integers are bitmaps of its batches."""
 
     name: bytes
     held: int = 0  # by any mote
@@ -94,7 +99,7 @@ class _Page:
 
 
 def head_in(raw: bytes) -> Head | None:
-    """None unless it is that of a share."""
+    """Parse a record of an index, or return None unless it is the head of a share."""
     if raw and raw[0] & KIND_BITS == SHARE:
         with suppress(Malformed):
             share = parse_share(page_log.blank_share(raw))
@@ -104,7 +109,9 @@ def head_in(raw: bytes) -> Head | None:
 
 
 class Haul:
-    """`hours_of` gives the hours whose readings a batch may hold, as far as the motes have shown.
+    """Chooses the shares that a flight fetches, decodes their pages, and adds the readings to the archive.
+
+    `hours_of` gives the hours whose readings a batch may hold, as far as the motes have shown.
 
     `note_sealed_late` gets the name of each page that a later round has sealed, and that the archive lacks.
     """
@@ -134,7 +141,10 @@ class Haul:
                 self._half_decoded[page_name].append(name)
 
     def _known(self, name: bytes) -> _Page | None:
-        """From this flight or from the archive, which is asked only for the weeks that motes list."""
+        """What this flight or the archive knows of a page, or None.
+
+        Only the weeks that motes list are loaded.
+        """
         if (period := period_of(name)) not in self._periods:
             self._periods.add(period)
             for batch, is_sealed in self._archive.batches(period).items():
@@ -162,7 +172,7 @@ class Haul:
         return page is not None and bool(page.marked_sealed | page.said_sealed.twice)
 
     def note(self, mote: int, heads: Iterable[Item], now_s: float) -> None:
-        """What a mote holds, and what it has heard of the outcomes."""
+        """Record which shares a mote holds, and what it has heard of their pages' outcomes."""
         held, sealed, outcomes = defaultdict[bytes, int](int), defaultdict[bytes, int](int), {}
         may_decode = set()
         for raw, marks in heads:
@@ -201,7 +211,10 @@ class Haul:
             self._mark(page)
 
     def _keep_copy(self, copy: bytes) -> bool:
-        """If it may add a reading. Return whether its page now has shares enough for another try."""
+        """Keep a copied share if it may add a reading.
+
+        Return whether its page now has enough for another try.
+        """
         name, (owner, record) = page_log.name_in(copy), page_log.parse_copy(copy)
         page, share = self._known(name) or _Page(name), record[NAMED_BYTES:]
         if owner >= self._survey.motes or not batches_in(share) & ~page.rebuilt:
@@ -243,7 +256,7 @@ class Haul:
         return wanted
 
     def _wants(self, mote: int, head: Head, raw: bytes) -> bool:
-        """If not, that share could decode nothing more."""
+        """Whether the mote's share could help to decode anything that is still lacking."""
         if not (lacking := head.held & ~(page := self._page(head.page)).rebuilt):
             return False
         decoder = self._decoder_of(page)
@@ -259,7 +272,10 @@ class Haul:
             self._solve(page)
 
     def finish(self) -> None:
-        """Search the polluted pages, whatever that costs. A polluter caught late may mend an earlier one."""
+        """Search the polluted pages for false shares, at any cost.
+
+        A suspect caught late may free an earlier page.
+        """
         suspects = -1
         while suspects < len(self.suspects):
             suspects = len(self.suspects)
@@ -269,7 +285,10 @@ class Haul:
             self._decode_copies(name, at_any_cost=True)
 
     def decode_what_is_kept(self, sealed: Iterable[BatchName]) -> None:
-        """In place of visits, as after a merge. Those batches are known to have sealed."""
+        """Decode the shares in the archive with no visits, as after a merge.
+
+        `sealed` has batches known to be so.
+        """
         for batch in sealed:
             page = self._page(_page_of(batch))
             page.ages.setdefault(batch.number, batch.max_age_hours)
@@ -300,7 +319,7 @@ class Haul:
         return page is not None and bool(page.held >> name.number & 1)
 
     def is_called_sealed(self, name: BatchName) -> bool:
-        """By any one mote."""
+        """Whether at least one mote has said that this batch sealed."""
         page = self._known(_page_of(name))
         return page is not None and bool(page.said_sealed.once >> name.number & 1)
 
@@ -340,7 +359,10 @@ class Haul:
             page.held |= new
 
     def _solve(self, page: _Page, at_any_cost: bool = False) -> None:
-        """Readings go into the archive as soon as they verify, since the flight may never land."""
+        """Decode what can be decoded of a page.
+
+        Readings are archived at once, since the flight may never land.
+        """
         decoder, archive = page.decoder, self._archive
         if not decoder or not decoder.solve(at_any_cost):
             return
@@ -386,7 +408,10 @@ class Haul:
 
 
 def _numbers_in(batches: int) -> list[int]:
-    """A page may have more batches than a round's frames can name."""
+    """The batch numbers in a bitmap of any length.
+
+    A page may have more batches than a round's frames can name.
+    """
     return [number for number in range(batches.bit_length()) if batches >> number & 1]
 
 

@@ -1,10 +1,11 @@
-"""Which of an archive's times are true. Verdicts, silences and the deadline take their dates only from here.
+"""Which of an archive's times can be trusted. Verdicts, silences and the deadline take their dates from here.
 
-The tables keep what the drone's clock showed. Such a time is a date if its sortie's clock was trusted, which
-the record notes before any mote is told the time, and has not since proved wrong (clock_history.py). A flight
-with no date is filed just after the one before, and covers nothing.
+The tables keep what the drone's clock showed. Such a time is a *date* if its sortie's clock was trusted and
+has not since proved wrong (clock_history.py). The survey state notes that trust before any mote is told the
+time. A flight with no date is *filed* just after the flight before it, and covers nothing.
 
-A flight that is dated after a later one is *displaced*. It has no date while that one's clock stands.
+A flight that is dated after a later flight is *displaced*. It has no date while the later flight's clock
+stands.
 """
 
 from bisect import bisect_left, bisect_right
@@ -37,7 +38,10 @@ class StoredFlight(NamedTuple):
 
 
 class Dates:
-    """Lists and keys are by flight."""
+    """The date and the cover of each flight, or else where it is filed.
+
+    Lists and keys are by flight number.
+    """
 
     def __init__(self, stored: Sequence[StoredFlight], rosters: SurveyState) -> None:
         self.covers: list[Cover] = []
@@ -92,7 +96,9 @@ class Dates:
                     self.joins_from_s[flight] = doubts.latest_s(joins_s, date_of(at_s))
 
     def _was_never_trusted(self, flight: StoredFlight) -> bool:
-        """A real flight that was killed, or is still waiting for the motes to agree with its clock."""
+        """Whether this is a real flight that was killed, or is still waiting, before motes agreed with its
+        clock.
+        """
         rosters = self._rosters
         if flight.finished or flight.began_s is None or not rosters.devices.lives:
             return False
@@ -101,11 +107,14 @@ class Dates:
         return date_of(flight.began_s) not in rosters.clocks.in_the_air_s
 
     def has_sorties(self, flight: int) -> bool:
-        """Whether the record tells when it was in the air, by a clock that was trusted."""
+        """Whether the survey state says when this flight was in the air, by a clock that was trusted."""
         return flight in self._sorties
 
     def is_report_dated(self, flight: int, heard_s: float) -> bool:
-        """A dated flight may have had a sortie that was killed before its clock was trusted."""
+        """Whether `heard_s`, the time of a mote's report to this flight, can be trusted.
+
+        A dated flight may have had a sortie that was killed before its clock was trusted.
+        """
         if flight in self.undated:
             return flight not in self.without_times and heard_s != self._stored[flight].at_s
         if flight not in self._sorties or _is_within(self._sorties[flight], heard_s):
@@ -117,7 +126,10 @@ class Dates:
         return sortie is not None and not is_a_first
 
     def is_visit_dated(self, heard_s: float) -> bool:
-        """Of a mote's last, for which no flight is named."""
+        """Whether the time of a mote's last visit can be trusted.
+
+        No flight's number is stored with that time.
+        """
         if heard_s in self._filed_s:
             return False
         is_trusted = heard_s < self._noted_since_s or _is_within(self._rosters.clocks.in_the_air_s, heard_s)
@@ -144,7 +156,9 @@ class Dates:
 
     @cached_property
     def _undated_sorties(self) -> dict[int, tuple[int, list[int]]]:
-        """Sorties that set clocks, but have no date. Each has its end, and the flights it may be of."""
+        """The sorties that set clocks but have no date, by start: each one's end, and its
+        possible flights.
+        """
         flights = {first_s: flight for flight, some in self._sorties.items() for first_s in some}
         flights |= {date_of(self._stored[one].began_s or 0): one for one in self.undated}
         unplaced = [flight for flight in self.undated if flight not in self._sorties]
@@ -176,7 +190,9 @@ class Dates:
         return 0 if flight in self.undated else max(self._sorties.get(flight, {}).values(), default=0)
 
     def latest_s(self, dated_s: float) -> float:
-        """The latest true time that a date may stand for. A clock that only seems slow keeps its dates."""
+        """The latest true time that a date may stand for, since a clock that only seems slow
+        keeps its dates.
+        """
         return self._rosters.clocks.slow_clocks.latest_s(dated_s)
 
     def may_be_wrong(self, dated_s: float) -> bool:
@@ -185,14 +201,15 @@ class Dates:
         return is_undated or self._rosters.clocks.slow_clocks.may_be_wrong(dated_s)
 
     def filed_if_wrong_s(self, clock_s: float) -> list[float]:
-        """When the flights are filed whose wrong clocks showed this."""
+        """The times at which those flights are filed whose wrong clocks showed `clock_s`."""
         wrong = self.misdated & self._sorties.keys()
         return [self.undated[flight] for flight in wrong if _is_within(self._sorties[flight], clock_s)]
 
     def fetched_s(self, in_doubt_from_s: float = inf, has_emptied_all: bool = False) -> float:
-        """A time by which the record says that nothing was left behind, unless a wrong clock had a part.
+        """The latest time by which the survey state says that nothing was left on the motes, or 0.
 
-        After a missed flight any mote may have sealed, so it is then no use to have emptied only some.
+        A time in which a wrong clock had a part does not count. After a missed flight any mote may have
+        sealed, so it is then no use to have emptied only some.
         """
         unshown = {sortie: one.shown_s - 2 for sortie, one in self._wrong.items()}
         claimed_s, emptied_s = self._rosters.deadline.claimed_s, self._rosters.deadline.emptied_s
@@ -204,7 +221,7 @@ class Dates:
         return max(sound_s, default=0)
 
     def undated_at(self, take_off_s: float) -> int | None:
-        """The flight without a date whose clock showed this."""
+        """The undated flight whose clock showed `take_off_s` at its take-off, or None."""
         began_s = {flight: self._stored[flight].began_s for flight in self.undated}
         return next(
             (flight for flight, at_s in began_s.items() if at_s and date_of(at_s) == take_off_s), None
@@ -212,7 +229,10 @@ class Dates:
 
 
 def _is_within(sorties: dict[int, int], at_s: float) -> bool:
-    """As `sortie_at`, but quick for a recent time."""
+    """Whether one of these sorties was in the air at `at_s`.
+
+    Unlike `sortie_at`, it is quick for recent times.
+    """
     return any(first_s - 1 <= at_s <= last_s for first_s, last_s in reversed(sorties.items()))
 
 
@@ -240,7 +260,10 @@ def _displacing_in_vain(stored: Sequence[StoredFlight], rosters: SurveyState, wr
 
 
 def _put_back(stored: Sequence[StoredFlight], standing_s: Container[int]) -> list[StoredFlight]:
-    """With the dates of those that only wrong clocks have displaced. The others took off at these times."""
+    """The flights, with the dates restored of those that only wrong clocks have displaced.
+
+    `standing_s` has the take-offs of the flights whose clocks have not proved wrong.
+    """
     flights, later_s = list(stored), inf
     for flight, one in reversed(list(enumerate(stored))):
         if one.began_s is None:  # damage has taken its row, which may have displaced any

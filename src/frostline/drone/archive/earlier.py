@@ -1,4 +1,4 @@
-"""Taking over the archive of an earlier release, in which every reading and report is a row.
+"""Converting the archive of an earlier release, in which every reading and report is a row.
 
 Its tables are today's but for their last columns. From format 3 on (0.3.0 has 7) its rows have checksums,
 which are summed by table, and by hour of readings. Those of 0.1.0 and 0.2.0 have none.
@@ -82,7 +82,7 @@ def lacks_checksums(path: Path) -> bool:
 
 
 def take_over_whole(image: Path, new: Archive, progress: Progress) -> None:
-    """One that has checksums. Raises `Damaged` unless all of it adds up."""
+    """Copy an earlier archive that has checksums into `new`. Raises `Damaged` unless all of it adds up."""
     found = Totals()
 
     def checked(table: str, where: str = "") -> list[Row]:
@@ -105,7 +105,11 @@ def take_over_whole(image: Path, new: Archive, progress: Progress) -> None:
 
 
 def take_over_damaged(images: Sequence[Path], new: Archive, progress: Progress) -> bool:
-    """One that has checksums, as `salvage` does one of today."""
+    """Copy the sound rows of a damaged earlier archive with checksums into `new`, as `salvage` does for
+    today's.
+
+    Returns False if nothing shows the first image to be such an archive.
+    """
     with closing(Heap(new.path.with_name("earlier-heap"))) as heap:
         if (damaged := gather(images, heap, _identified)) is None:
             return False
@@ -115,7 +119,10 @@ def take_over_damaged(images: Sequence[Path], new: Archive, progress: Progress) 
 
 
 def is_earlier(image: Path) -> bool:
-    """By its first sound row, since damage may have taken the number of its format."""
+    """Whether this is an earlier release's archive.
+
+    Its first sound row decides, since damage may have taken the number of its format.
+    """
     sound = (row for _, row in rows_in(image) if identified(row) or _identified(row))
     return bool(_identified(next(sound, ())))
 
@@ -123,8 +130,11 @@ def is_earlier(image: Path) -> bool:
 def take_over_unchecked(
     images: Sequence[Path], new: Archive, survey: Survey | None, progress: Progress
 ) -> None:
-    """Nothing ties the log of one that `lacks_checksums` to its file. So the verdicts are those of the first
-    image that SQLite finds whole, and the others add none. `survey` checks the readings."""
+    """Copy an archive that `lacks_checksums` into `new`. `survey` checks the readings.
+
+    Nothing ties such an archive's log to its file. So the verdicts are those of the first image that SQLite
+    finds whole, and the other images add none.
+    """
     whole = [image for image in images if passes_without_checksums(image)]
     damaged: set[Part] = set() if whole else {EVERY_HOUR}
     with closing(Heap(new.path.with_name("heap"))) as heap:
@@ -171,7 +181,10 @@ def passes_without_checksums(image: Path) -> bool:
 
 
 def _as_of_today(contents: Contents) -> Contents:
-    """Its open rounds and its paused flight are of a protocol that no mote speaks after the upgrade."""
+    """An earlier archive's contents, with today's columns.
+
+    Its open rounds and its paused flight are dropped, since no mote speaks their protocol after the upgrade.
+    """
     tables, flights, before_s = contents.tables, [], 0.0
     for row in sorted(tables["flights"]):
         is_undated = row[1] == nextafter(before_s, inf)
@@ -217,14 +230,14 @@ def _unchecked_rows(old: sqlite3.Connection, table: str) -> Iterable[Row]:
 
 
 def _part_of_unchecked(table: str, row: Row) -> Part:
-    """Of a damaged row. A reading whose id and time disagree may be of any hour."""
+    """The part that a damaged row belongs to. A reading whose id and time disagree may be of any hour."""
     if table != "readings":
         return table, 0
     return (table, int(row[2] / HOUR_S)) if _is_plausible(table, row, None) else EVERY_HOUR
 
 
 def _is_plausible(table: str, row: Row, survey: Survey | None) -> bool:
-    """As far as a row without a checksum can tell."""
+    """Whether a row that has no checksum looks sound, by its types, its limits and any signature."""
     if len(row) != _WIDTHS[table]:
         return False
     named = dict(zip(COLUMNS[table], row, strict=False))

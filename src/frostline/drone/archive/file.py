@@ -1,4 +1,4 @@
-"""Opening the archive's file, of which nothing is believed unchecked (docs/archive.md).
+"""Opening the archive's file, with a check of all that is read from it (docs/archive.md).
 
 Mostly the file is read in place, and only what is read is checked. A reader holds a shared `flock` on it, and
 a flight an exclusive one. So a reader that gets its lock has a file which stands still, and writes nothing.
@@ -65,10 +65,10 @@ def open_archive(
     survey: Survey | None = None,
     progress: Progress = lambda *_: None,
 ) -> Iterator[Archive]:
-    """Any failure of the file becomes a `UserError`. Only with `create` can it be written to.
+    """Open the archive, for writing only if `create` is set. Any failure of the file becomes a `UserError`.
 
-    A `scratch` one need not outlast a power cut. `survey` checks the readings of one from before checksums.
-    `progress` is told of a repair or a takeover.
+    A `scratch` archive need not outlast a power cut. `survey` checks the readings of an archive from before
+    checksums. `progress` is told of a repair or an upgrade.
     """
     if not create and not path.is_file():
         raise UserError(f"{path}: there is no such archive; `frostline fly` makes one")
@@ -98,7 +98,7 @@ def open_archive(
 
 @contextmanager
 def _collecting_seldom() -> Iterator[None]:
-    """Rows make no cycles, and Python would search all that were read for those again and again."""
+    """Run the garbage collector less often. Rows make no cycles, yet it would search them again and again."""
     usual = gc.get_threshold()[0]
     gc.set_threshold(_OBJECTS_PER_COLLECTION)
     try:
@@ -118,7 +118,10 @@ def open_for_flight(
 
 @contextmanager
 def sole_flight(path: Path) -> Iterator[None]:
-    """Two flights with one record of rosters could give one version two meanings, so a second is refused."""
+    """Hold the lock that lets one flight use the archive, or raise `UserError` if another flight has it.
+
+    Two flights that began with one survey state could give one roster version two meanings.
+    """
     folder = os.open(path.parent, os.O_RDONLY)  # since the file may be replaced
     try:
         if not _lock(folder, fcntl.LOCK_EX):
@@ -135,7 +138,10 @@ def awaits_upgrade(path: Path) -> bool:
 
 
 def seems_flown(path: Path, survey: Survey | None) -> bool:
-    """Unchecked, so that an archive need not be checked or taken over just to be found."""
+    """Whether the file seems to have a flight of this survey.
+
+    Nothing is verified, so that an archive need not be checked or upgraded just to be found.
+    """
     with suppress(*UNREADABLE), closing(open_as_it_is(path)) as connection:
         known = connection.execute("SELECT fingerprint FROM survey, flights LIMIT 1").fetchone()
         return known is not None and (not survey or known == (fingerprint_of(survey),))
@@ -143,7 +149,9 @@ def seems_flown(path: Path, survey: Survey | None) -> bool:
 
 
 def kept_before_upgrade(path: Path, flights_s: Collection[float]) -> Path | None:
-    """The archive as an earlier release left it, unless that lacks a flight of one of these times."""
+    """The copy of the archive from before its upgrade, or None unless it has a flight at each of
+    `flights_s`.
+    """
     file = path.resolve()
     for kept in sorted(file.parent.glob(f"{file.name}.{_BEFORE_UPGRADE}-*"), key=_changed_ns, reverse=True):
         with suppress(*UNREADABLE), closing(open_as_it_is(kept)) as connection:
@@ -154,7 +162,7 @@ def kept_before_upgrade(path: Path, flights_s: Collection[float]) -> Path | None
 
 @contextmanager
 def _reading(path: Path, survey: Survey | None, progress: Progress) -> Iterator[Tables]:
-    """The archive as it was at one instant."""
+    """Open the archive's tables for reading, as they were at one instant."""
     with ExitStack() as stack:
         file = stack.enter_context(path.open("rb", buffering=0))
         is_still, written = _lock(file.fileno(), fcntl.LOCK_SH), _last_write_of(file)
@@ -182,7 +190,10 @@ def _reading(path: Path, survey: Survey | None, progress: Progress) -> Iterator[
 
 
 def _join_the_flight(path: Path) -> sqlite3.Connection:
-    """If this outlasts the flight, it is the one that moves the log into the file, as it closes."""
+    """Open a reading connection to an archive that a flight is writing.
+
+    If the connection outlasts the flight, it moves SQLite's log into the file as it closes.
+    """
     connection = sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True, isolation_level=None)
     with suppress(*UNREADABLE):  # the first check then meets that damage too
         add_later_tables(connection, are_temporary=True)
@@ -192,7 +203,10 @@ def _join_the_flight(path: Path) -> sqlite3.Connection:
 
 @contextmanager
 def _updating(path: Path, survey: Survey | None, is_durable: bool, progress: Progress) -> Iterator[Tables]:
-    """The archive itself, which is first made, mended or taken over if need be. One program at a time."""
+    """Open the archive for writing, after making, repairing or upgrading it if need be.
+
+    One program at a time.
+    """
     beside(path, ".part").unlink(missing_ok=True)
     if not _is_fit_to_fly(path):
         mend(path, survey, progress)
@@ -209,7 +223,9 @@ def _updating(path: Path, survey: Survey | None, is_durable: bool, progress: Pro
 
 
 def _is_fit_to_fly(path: Path) -> bool:
-    """Whether all that a flight changes is whole, and all that motes could still give again."""
+    """Whether the archive is sound in all that a flight changes, and in all that motes could still give
+    again.
+    """
     if not path.exists() or any(size_of(beside(path, log)) for log in (LOG, "-journal")):
         return False
     with path.open("rb") as file, suppress(Damaged), closing(open_as_it_is(path)) as connection:
@@ -224,7 +240,10 @@ def _is_fit_to_fly(path: Path) -> bool:
 
 @contextmanager
 def _without_readers(path: Path) -> Iterator[None]:
-    """No flight waits for a reader. Any that there are keep the old file, and it goes on with a copy."""
+    """Lock the file for a flight without waiting.
+
+    Any readers keep the old file, and the flight gets a copy.
+    """
     with ExitStack() as stack:
         file = stack.enter_context(path.open("rb"))
         if not _lock(file.fileno(), fcntl.LOCK_EX):
@@ -266,7 +285,7 @@ def _failing_to_write(path: Path) -> Iterator[None]:
 
 @contextmanager
 def _drafting(path: Path) -> Iterator[Path]:
-    """What is written there takes the archive's place in one step, once it is safe from a power cut."""
+    """Yield the path of a draft, which replaces the archive in one step once it is safe from a power cut."""
     draft = beside(path, ".part")
     try:
         draft.unlink(missing_ok=True)
@@ -281,7 +300,10 @@ def _drafting(path: Path) -> Iterator[Path]:
 
 @contextmanager
 def replacing(given: Path, is_kept: bool) -> Iterator[Path]:
-    """Likewise, by an archive that has all that this one and its log have."""
+    """Yield the path of a draft that will replace the archive, and set the old write-ahead log aside.
+
+    The draft must have all that the old archive and its log have.
+    """
     path = given.resolve()
     with _failing_to_write(path):
         with _drafting(path) as draft:
@@ -294,7 +316,7 @@ def replacing(given: Path, is_kept: bool) -> Iterator[Path]:
 
 
 def _keep_aside(path: Path, kind: str) -> Path:
-    """Give the file a second name, or else a copy, so that the archive is at no instant without its own."""
+    """Keep the file under a second name, by a link or else a copy, so that its own name is never missing."""
     kept = _free_name(path, kind)
     try:
         os.link(path, kept)
@@ -310,7 +332,10 @@ def _copy_aside(path: Path, image: Path, kept: Path) -> None:
 
 
 def mend(path: Path, survey: Survey | None, progress: Progress) -> None:
-    """Check all of it, and replace it if need be. A log is left only if it was whole with the file."""
+    """Check the whole archive, and replace it by a repaired copy if need be.
+
+    SQLite's log stays only if the file and the log were sound together.
+    """
     with _failing_to_write(path):
         if not path.exists() or is_blank(path, beside(path, LOG)):
             with _drafting(path) as draft, new_archive(draft):
@@ -343,9 +368,10 @@ def _replace(path: Path, images: Images, mended: Path) -> None:
 
 
 def _keep_before_upgrade(path: Path, images: Images) -> None:
-    """The motes may be yet to be upgraded, and only the earlier release can fly over them.
+    """Keep a copy of an earlier release's archive, as that release would have read it with its log, if
+    possible.
 
-    It is kept as that release would have read it, with its log, or not at all.
+    The motes may not have been upgraded yet, and then only the earlier release can fly over them.
     """
     has_checksums = head_of(images.own[0]) is not None
     image = images.own[0] if has_checksums else (images.stray or images.own)[0]
@@ -358,7 +384,7 @@ def _keep_before_upgrade(path: Path, images: Images) -> None:
 
 
 def _begin_draft(path: Path, draft: Path) -> None:
-    """It is to be open to the same people as the file that it replaces."""
+    """Create the draft with the owner and permissions of the file that it will replace."""
     with suppress(FileNotFoundError):
         was = path.stat()
         draft.touch(0o600)
@@ -370,7 +396,7 @@ def _begin_draft(path: Path, draft: Path) -> None:
 
 
 def _refuse_another_surveys(path: Path, image: Path, survey: Survey) -> None:
-    """Before anything is replaced, since this survey's key cannot check its readings."""
+    """Raise `UserError` if the image is of another survey, whose readings this survey's key cannot check."""
     with closing(open_as_it_is(image)) as connection:
         for name, fingerprint in connection.execute("SELECT name, fingerprint FROM survey").fetchall():
             if fingerprint != fingerprint_of(survey):
@@ -378,7 +404,10 @@ def _refuse_another_surveys(path: Path, image: Path, survey: Survey) -> None:
 
 
 def _require_closed(path: Path) -> None:
-    """A program that has the old file open would take the new one's log for its own, and delete it."""
+    """Raise `UserError` if another program has the archive open.
+
+    That program would take the new file's log for its own, and delete it.
+    """
     with path.open("r+b") as file:
         try:
             fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, *_SQLITES_LOCK)

@@ -66,7 +66,7 @@ class Images(NamedTuple):
 
 
 def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
-    """It changes when the file or its log does."""
+    """A value that changes whenever the archive's file or its log does."""
     stats = []
     for file in path, beside(path.resolve(), LOG):
         with suppress(FileNotFoundError):
@@ -76,7 +76,10 @@ def stamp_of(path: Path) -> tuple[tuple[int, int, int], ...]:
 
 @contextmanager
 def examining(path: Path, survey: Survey | None, progress: Progress) -> Iterator[tuple[Images, Path]]:
-    """The images, and a sound one. They are in `TMPDIR`, or beside the archive if only that has room."""
+    """Copy the archive, and yield its images together with a sound one.
+
+    The copies are in `TMPDIR`, or beside the archive if only that folder has room.
+    """
     log_bytes = size_of(beside(path, LOG))
     needed_bytes = (3 if log_bytes else 2) * (size_of(path) + log_bytes)  # enough to mend it
     free_bytes = {
@@ -99,7 +102,9 @@ def examining(path: Path, survey: Survey | None, progress: Progress) -> Iterator
 
 
 def is_blank(path: Path, log: Path) -> bool:
-    """As an earlier release left it, if it was killed before it had made any table."""
+    """Whether the file is an empty database, as an earlier release left if it was killed before making a
+    table.
+    """
     if size_of(path) > PAGE_BYTES or size_of(log):
         return False
     raw = path.read_bytes()
@@ -107,7 +112,11 @@ def is_blank(path: Path, log: Path) -> bool:
 
 
 def _copy(path: Path, folder: Path) -> Path:
-    """A flight may be writing. The file and the log then go together unless the log was begun anew."""
+    """Copy the archive and its log into `folder`, and return the copy's path.
+
+    A flight may be writing. The two copies then belong together unless the log was begun anew, in which case
+    they are made again.
+    """
     copy, log = folder / "alone", beside(path, LOG)
 
     def stamp() -> object:
@@ -128,7 +137,7 @@ def _copy(path: Path, folder: Path) -> Path:
 
 
 def _copy_file(source: Path, copy: Path) -> None:
-    """A page that the disk cannot read becomes zeros, which the checksums then show."""
+    """Copy a file, with zeros for any page that the disk cannot read. The checksums then show that damage."""
 
     def read(at: int, size: int) -> bytes:
         try:
@@ -164,7 +173,7 @@ def _images(alone: Path, folder: Path) -> Images:
 
 
 def _sound_image(path: Path, found: Images, folder: Path, survey: Survey | None, progress: Progress) -> Path:
-    """One of the images, or else one that is made of them."""
+    """A sound, current archive: one of the images, or else a new file that is made from them."""
     images, mended = [*found.own, *found.stray], folder / "mended"
     for image in images:
         _refuse_newer(path, image)
@@ -190,7 +199,11 @@ def _sound_image(path: Path, found: Images, folder: Path, survey: Survey | None,
 
 
 def _refuse_newer(path: Path, image: Path) -> None:
-    """A later format has its number in the head too, or has no such head. So damage is not taken for one."""
+    """Raise `NewerFormat` if the image is of a later format.
+
+    A later format has its number in the `head` table too, or has no such table. So damage is not taken for a
+    later format.
+    """
     header = _header_of(image)
     found, head = int.from_bytes(header[60:64]), head_of(image)
     if header[68:72] == _HEADER[68] and found > ARCHIVE_FORMAT and not (head and head.format != found):
@@ -211,7 +224,10 @@ def has_todays_number(image: Path) -> bool:
 
 
 def give_todays_number(image: Path) -> None:
-    """By which an earlier release refuses it, since that would drop what it does not know of a record."""
+    """Give the image today's format number and tables.
+
+    An earlier release then refuses the archive, as it must: it would drop any fields that it does not know.
+    """
     with closing(sqlite3.connect(image, isolation_level=None)) as connection:
         add_later_tables(connection, are_temporary=False)
         connection.executescript(
@@ -232,7 +248,9 @@ def require_sound_start(tables: Tables) -> None:
 
 
 def _has_its_tables(found: int, schema: list[str]) -> bool:
-    """An upgrade adds tables at the end, so their order is free."""
+    """Whether `schema` has the tables of format `found`, in any order, since an upgrade adds tables at the
+    end.
+    """
     later = [f"CREATE {DEFINITIONS[table]}" for table in SINCE_FORMAT_10 if found < ARCHIVE_FORMAT]
     return found in WITH_THESE_TABLES and sorted(SCHEMA) in (sorted(schema), sorted(schema + later))
 

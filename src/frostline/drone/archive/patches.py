@@ -20,7 +20,10 @@ def patch_text(number: int, old: Fields, new: Fields) -> str:
 
 
 def joined(texts: Iterable[str]) -> Fields:
-    """The record that these rows come to, in whatever order they are given. It is empty if there are none."""
+    """The state that these rows add up to, in whatever order they are given.
+
+    It is empty if there are none.
+    """
     record: Fields = {}
     for row in sorted(map(_DECODER.decode, texts), key=lambda row: row.get("number", 0)):
         record = _patched(record, row["patch"]) if "patch" in row else row

@@ -15,7 +15,10 @@ from frostline.drone.numbered import RIGHT_TO_S, Boot, Span
 
 
 class Interval(NamedTuple):
-    """From one dated report to the next. The first begins at hour 0, and the last has no end."""
+    """The time from one dated report to the next.
+
+    The first interval begins at hour 0, and the last has no end.
+    """
 
     before: HealthRow | None
     report: HealthRow | None
@@ -47,7 +50,9 @@ class Interval(NamedTuple):
         return gain_s if gain_s > RIGHT_TO_S / 2 else 0
 
     def surely_whole(self, boots: Sequence[Boot]) -> list[Span]:
-        """The true times in the interval that the numbers prove, in order."""
+        """The spans of true time in the interval in which reading numbers prove that nothing is missing, in
+        order.
+        """
         flight = self.before.flight if self.before else -1
         booted_s = self.report.booted_s if self.report else inf
         boots = [one for one in boots if self.from_s <= one.last_s and one.first_s <= self.until_s]
@@ -78,7 +83,7 @@ def intervals_of(reports: Sequence[HealthRow]) -> Iterator[Interval]:
 
 
 def _placed(boot: Boot, flight: int) -> list[Span]:
-    """The boot's whole spans, up to where its clock first went back after that flight.
+    """The spans in which the boot lacks no reading, up to where its clock first went back after `flight`.
 
     Later stamps are too early. That does no harm if the boot has been whole ever since the flight.
     """
@@ -89,7 +94,7 @@ def _placed(boot: Boot, flight: int) -> list[Span]:
 
 
 def _in_order(boots: Sequence[Boot], after_s: float) -> Iterator[Boot]:
-    """Those whose stamps follow that time, and overlap no other's."""
+    """Yield the boots whose stamps follow `after_s`, and overlap no other boot's."""
     for one, following in zip(boots, [*boots[1:], None], strict=False):
         if after_s - RIGHT_TO_S <= one.first_s and (
             not following or one.last_s - RIGHT_TO_S <= following.first_s

@@ -37,7 +37,7 @@ _READINGS_AT_ONCE = 400_000  # of all motes in order of time, which take about 2
 
 
 class KeptSummary(NamedTuple):
-    """A row of `summaries`, with what shows how far it still holds."""
+    """A row of `summaries`: one source's summary, with the facts that show whether it is still up to date."""
 
     summary: Summary = Summary()
     flights: int = 0  # it has the rows of so many
@@ -58,7 +58,7 @@ class Queries(Record):
         self._kept: tuple[object, dict[int, KeptSummary]] = None, {}  # and the connection that they are of
 
     def is_of(self, survey: Survey) -> bool:
-        """One that has had no flight yet may become any survey's."""
+        """Whether this is the archive of `survey`. An archive with no flight yet may become any survey's."""
         if known := self._run("SELECT fingerprint FROM survey").fetchone():
             return bool(known[0] == fingerprint_of(survey))
         some = self.tables.some("readings", "1 LIMIT 1")  # that row was lost to damage
@@ -69,7 +69,7 @@ class Queries(Record):
             raise of_another_survey(self.path, self.survey_name())
 
     def check(self, motes: Iterable[int] | None = None) -> None:
-        """Find any damage to these motes' readings now, or to anything at all."""
+        """Check these motes' readings for damage now, or the whole archive if `motes` is None."""
         if motes is None:
             self.tables.require_all()
             return
@@ -89,38 +89,43 @@ class Queries(Record):
     # Readings
 
     def columns_of(self, mote: int, from_s: float = -inf, until_s: float = inf) -> Readings:
-        """The mote's readings from the first time on and before the second, in order of time."""
+        """The mote's readings from `from_s` to just before `until_s`, as columns, in order of time."""
         stamps_s = (-inf, inf) if from_s <= self._errors_of(mote).moved_until_s else (from_s, until_s)
         found = self._dated(series.columns_of(self.tables, "readings", int(mote), *stamps_s))
         return found.between(from_s, until_s)
 
     def closed_until_s(self, mote: int) -> float:
-        """None of the mote's blocks has a later stamp."""
+        """The latest stamp in the mote's closed blocks of readings, or -inf if it has none."""
         return self._kept_summaries().get(mote, KeptSummary()).closed_until_s
 
     def readings_of(self, mote: int) -> Iterator[Recovered]:
-        """In order of time."""
+        """All of the mote's readings, in order of time."""
         return self.columns_of(mote).rows()
 
     def recent_readings_of(self, mote: int, since_s: float = inf) -> Readings:
-        """Its loose ones, among which are all that are pending, and those of its blocks since that time."""
+        """The mote's readings that are not yet packed in blocks, and those of its blocks since `since_s`.
+
+        All pending readings are among the first kind.
+        """
         closed = series.closed_blocks(self.tables, "readings", mote, since_s) if since_s < inf else []
         return self._dated(series.joined("readings", closed, self.tables.rows("readings", mote)))
 
     def pending_or_since(self, mote: int, since_s: float) -> Readings:
-        """That time is after `closed_until_s`."""
+        """The mote's readings that are pending or stamped from `since_s` on, which must follow
+        `closed_until_s`.
+        """
         self.tables.require_part("readings", mote)
         rows = self.tables.some("readings", "mote = ? AND (at_s >= ? OR state = 'pending')", mote, since_s)
         return self._dated(series.joined("readings", (), rows))
 
     def readings(self) -> Iterator[Recovered]:
-        """In order of time."""
+        """All readings of all motes, in order of time."""
         for from_s, until_s in self.stretches():
             every = (self.columns_of(mote, from_s, until_s).rows() for mote in self.sources())
             yield from sorted(chain.from_iterable(every), key=lambda one: one.at_s)
 
     def stretches(self) -> list[tuple[float, float]]:
-        """They cut all time at whole hours, so that the readings of each fit in memory."""
+        """Spans that divide all time at whole hours, so that the readings of each span fit in memory."""
         cuts_s, count = [-inf], 0
         for hour, readings in sorted(self._stored_by_hour().items()):
             if (count := count + readings) > _READINGS_AT_ONCE:
@@ -131,7 +136,10 @@ class Queries(Record):
         return Counter(dict(self._ask("hours", "hour, readings")))
 
     def _dated(self, stored: Sequence[Sequence[Any]]) -> Readings:
-        """Of one mote. A reading's row keeps the time that was signed."""
+        """One mote's stored columns of readings, with their true times.
+
+        The rows keep the times that were signed.
+        """
         if not any(stored):
             return Readings()
         if not all(map(lt, stored[TIME], stored[TIME][1:])):
@@ -153,7 +161,7 @@ class Queries(Record):
         return self._errors().get(mote, ClockErrors())
 
     def _dating_of(self, mote: int) -> object:
-        """It changes with all that the drone's record says of the times of the mote's readings."""
+        """A value that changes with all that the survey state says of the times of the mote's readings."""
         errors, misleading = self._errors().get(mote), self.dates().misleading
         return (errors, self._rosters().clocks.slow_clocks, misleading) if errors or misleading else None
 
@@ -167,12 +175,14 @@ class Queries(Record):
         }
 
     def version_of(self, mote: int) -> object:
-        """It changes with any of the mote's readings or reports, or with their times."""
+        """A value that changes with any of the mote's readings or reports, or with their times."""
         totals = [self.tables.total(table, mote) for table in (*SERIES, "blocks")]
         return totals, self._dating_of(mote), self.undated_flights()
 
     def version_before(self, until_s: float, motes: Iterable[int]) -> int:
-        """It changes with any of these motes' readings from before that hour, or with their times."""
+        """A checksum that changes with any of these motes' readings from before `until_s`, or with their
+        times.
+        """
         summaries = self.summaries()
         redated = sum(self._redated_sum(mote, summaries[mote], until_s) for mote in summaries.keys() & motes)
         stamped = self._ask("hours", "checksum", "WHERE hour < ? ORDER BY hour", until_s / HOUR_S)
@@ -183,7 +193,9 @@ class Queries(Record):
         return ()
 
     def has_office_extent(self, extent: Sequence[int]) -> bool:
-        """Whether it still has all the office's readings that it had when it gave that extent."""
+        """Whether the archive still has all the office's readings that it had when `office_extent` gave
+        `extent`.
+        """
         return not extent
 
     def _redated_sum(self, mote: int, summary: Summary, until_s: float) -> int:
@@ -200,7 +212,10 @@ class Queries(Record):
         return chain.from_iterable(map(self.health_of, self.sources()))
 
     def health_columns_of(self, mote: int, from_s: float = -inf) -> list[list[Any]]:
-        """Those of the table, in the order of flights, with None as the time of a report that has no date."""
+        """The mote's health reports as the table's columns, by flight.
+
+        A report with no date has None as its time.
+        """
         columns = series.columns_of(self.tables, "health", mote, from_s)
         if all(map(self.dates().is_report_dated, *columns[1:3])) and columns[1] == sorted(columns[1]):
             return columns
@@ -218,7 +233,10 @@ class Queries(Record):
         return [mote for (mote,) in self._ask("health", "mote", "WHERE flight = ?", flight)]
 
     def _reports(self, rows: Iterable[Row]) -> list[HealthRow]:
-        """One that has no date came after the time at which its flight is filed."""
+        """These rows as `HealthRow`s, by flight.
+
+        An undated report gets the earlier time where its flight is filed.
+        """
         dates = self.dates()
         return [
             HealthRow(mote, flight, at_s, Battery(mv, percent), Vitals(*vitals), is_dated)
@@ -231,12 +249,15 @@ class Queries(Record):
 
     @remembered()
     def sources(self) -> list[int]:
-        """The motes that have given a reading or a report. Each keeps some of those loose."""
+        """The motes that have given a reading or a report.
+
+        Each always has some such rows outside its blocks.
+        """
         return sorted({mote for table in SERIES for mote in self.tables.totals(table)})
 
     @remembered()
     def summaries(self) -> dict[int, Summary]:
-        """By source."""
+        """The up-to-date summary of each source, by mote."""
         kept, flights = self._kept_summaries(), self.flights()
         finished = {one.flight for one in flights if one.finished}
         fetched_s = {one.flight: self._flights().fetched_by_s(one.flight) for one in flights}
@@ -276,7 +297,10 @@ class Queries(Record):
         return sorted({flight for flight, *_ in self.damaged_times_s()})
 
     def _after_sightings(self, mote: int) -> list[int]:
-        """A flight may meet another board before it has the mote's report, or after."""
+        """The flights that saw another board under the mote's id, and the flight after each.
+
+        A flight may meet the other board before it has the mote's report, or after.
+        """
         seen = (
             one.at.flight for one in self._rosters().devices.sightings.get(mote, ()) if one.kind != "later"
         )
@@ -290,7 +314,7 @@ class Queries(Record):
     def _brought_up(
         self, mote: int, kept: KeptSummary, basis: Basis, totals: tuple[int, ...]
     ) -> tuple[KeptSummary, Summary]:
-        """As far as flights have settled, and with all the rest too."""
+        """Update a kept summary. Return one of the settled flights, to keep, and one of all flights."""
 
         def after(summary: Summary | None, rows: Sequence[Sequence[Row]]) -> Summary | None:
             if not summary or not any(rows):
@@ -330,15 +354,15 @@ class Queries(Record):
     # What the summaries say
 
     def reading_counts(self) -> dict[int, int]:
-        """By mote, for those that have any."""
+        """The number of readings of each mote that has any."""
         return {mote: one.readings for mote, one in self.summaries().items() if one.readings}
 
     def counts_in_doubt(self) -> Counter[int]:
-        """By mote: its readings whose times are."""
+        """The number of each mote's readings whose times are in doubt."""
         return +Counter({mote: one.in_doubt for mote, one in self.summaries().items()})
 
     def last_health(self) -> dict[int, HealthRow]:
-        """By mote, for those that ever gave a report."""
+        """The last health report of each mote that ever gave one."""
         last = (row for one in self.summaries().values() for row in one.reports[-1:])
         return {row.mote: row._replace(is_bridged=False) for row in last}
 
@@ -349,14 +373,16 @@ class Queries(Record):
         return {row.mote: row.heard_s for row in sound if row.is_dated and row.flight in finished}
 
     def _with_failures(self) -> Iterator[tuple[HealthRow, bool]]:
-        """Each report, and whether its mote's flash had failed since the one before."""
+        """Yield each report, and whether its mote's flash had failed since the report before."""
         reports = (row for one in self.summaries().values() for row in one.reports)
         for before, row in with_the_one_before(reports):
             errors = before.vitals.flash_errors if before and (row.is_bridged or row.continues(before)) else 0
             yield row, row.vitals.flash_errors != errors
 
     def motes(self) -> list[MoteRow]:
-        """By id, up to the last that has a reading, even if no flight was told of that one."""
+        """A row for each mote by id, up to the last id with a reading, even if no flight was told of that
+        mote.
+        """
         rows = {row.mote: row for row in self._listed_motes()}
         every = range(max([*rows, *self.reading_counts()], default=-1) + 1)
         return [rows.get(mote) or MoteRow(mote, None, None, "unvisited", None) for mote in every]
@@ -366,7 +392,7 @@ class Queries(Record):
         return Places(positions_m, self.geography())
 
     def hours(self) -> list[HourSummary]:
-        """From the survey's start to the last take-off."""
+        """The verdict and counts of each hour, from the survey's start to the last take-off."""
         return self.every_hour()[: len(self.chain().hours)]
 
     def counts_by_hour(self) -> dict[int, list[int]]:
@@ -383,7 +409,10 @@ class Queries(Record):
 
     @remembered()
     def every_hour(self) -> list[HourSummary]:
-        """With the later ones from which a long flight has brought readings. The next flight judges those."""
+        """The `hours`, and any later hours from which a long flight brought readings.
+
+        The next flight judges those.
+        """
         counts = self.counts_by_hour()
         verdicts: list[Verdict] = [one.verdict for one in self.judged()]
         # A clock that runs ahead stamps hours that have yet to begin.
@@ -394,7 +423,7 @@ class Queries(Record):
         return [HourSummary(hour, one, *counts.get(hour, (0, 0))) for hour, one in enumerate(verdicts)]
 
     def _last_heard_s(self) -> float:
-        """An undated flight has only the motes' clocks to go by."""
+        """When a mote was last heard. For an undated flight, the median of the motes' clocks stands in."""
         heard = [(row.health, row.is_dated) for row in self._listed_motes() if row.health]
         clocks_s = [one.heard_s + (one.clock_error_s or 0) for one, is_dated in heard if not is_dated]
         return max([median_low(clocks_s or [0]), *(one.heard_s for one, is_dated in heard if is_dated)])

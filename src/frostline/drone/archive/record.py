@@ -51,7 +51,10 @@ def of_another_survey(path: Path, name: str) -> UserError:
 
 
 def remembered(*tables: str) -> Callable[[Callable[[_Self], _Answer]], Callable[[_Self], _Answer]]:
-    """Until one of these changes, or any if none is named. Whoever asks must leave the answer as it is."""
+    """A decorator that caches a query's answer until one of `tables` changes, or any table if none is named.
+
+    Callers must not change the answer.
+    """
     parts = f"SELECT total FROM totals WHERE name IN ({', '.join(map(repr, tables))})"
     state_query = parts if tables else "SELECT total FROM head"
 
@@ -80,7 +83,9 @@ class Record:
 
     @contextmanager
     def snapshot(self) -> Iterator[None]:
-        """All that a reader reads is of one instant, even while a flight is saving. This makes sure of it."""
+        """Check at the end that all the reads inside were of one instant, as they are even while a flight
+        saves.
+        """
         yield
         self.tables.require_unchanged()
 
@@ -88,7 +93,9 @@ class Record:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
     def damage(self) -> list[str]:
-        """What it was found to have lost, unless a flight before the last has landed since. For the user."""
+        """A warning for the user of what damage has cost, unless a flight before the last has
+        landed since.
+        """
         query = """
             SELECT flight, what, first_hour, last_hour FROM damage
             WHERE flight > (
@@ -130,7 +137,9 @@ class Record:
         return bool(was_damaged) and self.rosters() is None
 
     def rosters_lost_s(self) -> float:
-        """Damage has taken all that the record of rosters knew before this."""
+        """The time before which damage has taken all that the survey state knew, or 0 if it has taken
+        nothing.
+        """
         (flight,) = self._run("SELECT max(flight) FROM damage WHERE what = 'rosters'").fetchone()
         return 0 if flight is None else self.landings_s().get(flight, inf)
 
@@ -140,11 +149,11 @@ class Record:
         return datetime.fromtimestamp(row[0], UTC) if row else None
 
     def depths_m(self) -> tuple[float, ...]:
-        """Of the probe's sensors, if the survey declares them."""
+        """The depths of the probe's sensors, if the survey declares them."""
         return tuple(depth_m for (depth_m,) in self._run("SELECT depth_m FROM depths ORDER BY 1"))
 
     def geography(self) -> Geography:
-        """As the last flight that knew any was told it."""
+        """The site's geography, as the last flight that knew any was told it."""
         row = self._run("SELECT record FROM geography").fetchone()
         try:
             return msgspec.json.decode(row[0], type=Geography) if row else UNKNOWN
@@ -152,7 +161,7 @@ class Record:
             raise UserError(f"{self.path}: its record of places is damaged ({error})") from error
 
     def rosters(self) -> SurveyState | None:
-        """The record as it was last kept, or None before the first flight."""
+        """The survey state as it was last saved, or None before the first flight."""
         try:
             state = unflattened(SurveyState, fields) if (fields := record_in(self.tables)) else None
         except msgspec.DecodeError as error:
@@ -163,7 +172,7 @@ class Record:
         return state
 
     def paused(self) -> bytes | None:
-        """What its latest sortie left, if the last flight has yet to end."""
+        """What the last flight's latest sortie saved for the next, or None if that flight has ended."""
         query = """
             SELECT record FROM paused JOIN flights USING (flight)
             WHERE NOT finished AND flight = (SELECT max(flight) FROM flights)"""
@@ -176,12 +185,19 @@ class Record:
         return Dates(list(map(StoredFlight._make, rows)), self._rosters())
 
     def undated_flights(self) -> dict[int, float]:
-        """When each is filed, which is just after the flight before. Damage may have taken the date."""
+        """The flights with no trusted date, each with the time at which it is filed, just after the flight
+        before.
+
+        Damage may have taken a flight's date too.
+        """
         return self.dates().undated
 
     @remembered("flights", "landings", "rosters")
     def numbered_s(self) -> int | None:
-        """As in `SurveyState`. If the flight that noted it has no date, it is just after those before."""
+        """The time since which readings have serial numbers, as the survey state has it.
+
+        If the flight that noted this has no date, the time is just after the flights before it.
+        """
         since_s = self._rosters().facts.numbered_s
         if not since_s or (first := self.dates().undated_at(since_s)) is None:
             return since_s
@@ -189,15 +205,21 @@ class Record:
         return date_of(max((self.landings_s()[flight] for flight in earlier), default=0)) + SURELY_LATER_S
 
     def links(self) -> Iterator[tuple[int, Link]]:
-        """Each mote's, as it last told them."""
+        """Yield each mote with each of its links, as it last reported them."""
         return ((mote, Link(*link)) for mote, *link, _ in self._ask("links", "*", "ORDER BY 1, 2"))
 
     def flash_bytes(self) -> int:
-        """Of each mote. An earlier release did not note it, so until the next flight it is the usual."""
+        """The size of a mote's flash.
+
+        An earlier release did not note it, so until a flight does it is the default.
+        """
         return self._rosters().facts.flash_bytes or FLASH_BYTES
 
     def window_s(self) -> float:
-        """An earlier release noted only where a flight's window began, once that was after hour 0."""
+        """The survey's window in seconds, or inf if it is unknown.
+
+        An earlier release noted only where a flight's window began, once that was after hour 0.
+        """
         if window_s := self._rosters().facts.window_s:
             return window_s
         spans_s = self._run("SELECT at_s - given_up_s FROM flights WHERE given_up_s > 0")
@@ -205,7 +227,7 @@ class Record:
 
     @remembered()
     def judged(self) -> list[HourVerdict]:
-        """By hour, from hour 0 to that of the last flight."""
+        """The verdict on each hour, from hour 0 to the hour of the last flight."""
         chain = self.chain()
         last = len(chain.covers) - 1
         since = self.damaged_hours()
@@ -252,12 +274,15 @@ class Record:
         return judged
 
     def _is_just_merged(self, flights: int) -> bool:
-        """Then its last flight may be of a team that knew nothing of the other's doubts."""
+        """Whether no flight has followed a merge.
+
+        The last flight may then know nothing of the other team's doubts.
+        """
         query = "SELECT 1 FROM damage WHERE what = 'branches' AND flight = ?"
         return bool(self._ask("branches", "1") or self._run(query, (flights,)).fetchone())
 
     def _last_hour_before(self, flight: int) -> int:
-        """In which a batch may have sealed that this flight was to fetch."""
+        """The last hour in which a batch may have sealed that this flight was to fetch."""
         landings_s = self.landings_s()
         at_s = max(landings_s.get(one, inf) for one in range(flight + 1))
         return int(at_s // HOUR_S) if at_s < inf else LAST_HOUR
@@ -275,11 +300,14 @@ class Record:
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_gap])
 
     def early_hours(self) -> list[tuple[int, int]]:
-        """Likewise of the hours before a real survey's first flight, for which no mote can vouch."""
+        """The first and last of each run of hours before a real survey's first flight.
+
+        No mote can vouch for them.
+        """
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_early])
 
     def early_lines(self) -> list[str]:
-        """Those hours in words, if there are any."""
+        """A line for the user about the `early_hours`, if there are any."""
         if not (spans := self.early_hours()):
             return []
         line = (
@@ -291,7 +319,7 @@ class Record:
         return [line]
 
     def was_first_flight_late(self) -> bool:
-        """Whether some of those hours had left the window by then."""
+        """Whether some of the `early_hours` had left the window by the time of the first flight."""
         return any(last * HOUR_S >= self.window_s() for _, last in self.early_hours())
 
     def unwatched_hours(self) -> int:
@@ -299,7 +327,10 @@ class Record:
 
     @remembered()
     def chain(self) -> CoverChain:
-        """What the flights have made sure of. Verdicts and the deadline both rest on this."""
+        """The times for which the flights have fetched all that sealed.
+
+        Verdicts and the deadline rest on this.
+        """
         chain, rosters = self.chain_if_upheld(), self._rosters()
         # Release 0.4.0 could be killed between a flight's cover and the rest of its landing.
         is_upheld = (
@@ -316,7 +347,10 @@ class Record:
 
     @remembered("flights", "rosters")
     def chain_if_upheld(self) -> CoverChain:
-        """For a flight to build on. It gets a cover only once it has settled the doubt of a missed one."""
+        """The `chain` as it is if no missed flight has changed the roster, for a new flight to build on.
+
+        The new flight gets a cover only once it has settled that doubt.
+        """
         rosters, covers = self._rosters(), self.dates().covers
         if rosters.deadline.reopened_s is not None:  # as a merge leaves it, for the next flight to write
             covers = doubted(covers, rosters.deadline.reopened_s, rosters)
@@ -324,7 +358,9 @@ class Record:
         return CoverChain(covers, unwatched_s, dates.fetched_s(), dates.undated, dates.joins_from_s)
 
     def given_up_s(self) -> float:
-        """A flight that called every mote has failed to close any gap before this."""
+        """The time before which gaps are given up, since a flight that called every mote failed to close
+        them.
+        """
         return self.dates().given_up_s
 
     def needed_s(self) -> float:
@@ -363,20 +399,25 @@ class Record:
         ]
 
     def lineage(self, flights: int) -> int:
-        """It stays the same for as long as the archive has just what its first so many flights brought."""
+        """A checksum that stays the same while the archive has just what its first `flights`
+        flights brought.
+        """
         query = "SELECT began_s, landings.* FROM landings LEFT JOIN flights USING (flight) WHERE flight < ?"
         others = (self._run(select(table)).fetchall() for table in ("survey", "damage"))
         return checksum("flights", [self._run(query, (flights,)).fetchall(), *others])
 
     def times_in_the_air(self) -> list[tuple[float, float]]:
-        """By flight that had a dated health report: its take-off, and the last of them."""
+        """For each flight that had a dated health report: its take-off, and the time of its last report."""
         query = "SELECT flight, at_s, heard_s FROM flights JOIN landings USING (flight) WHERE heard_s NOTNULL"
         timeless = self.dates().without_times
         return [(at_s, heard_s) for flight, at_s, heard_s in self._run(query) if flight not in timeless]
 
     @remembered()
     def landings_s(self) -> dict[int, float]:
-        """By flight: when all its readings had come. For an undated one only a later flight can tell."""
+        """By flight: when all its readings had come.
+
+        For an undated flight, the next dated flight's time is used.
+        """
         undated, last_reports_s = self.undated_flights(), dict(self.times_in_the_air())
         landings_s, by_s = {}, inf
         for flight, at_s in self._run("SELECT flight, at_s FROM flights ORDER BY 1 DESC"):
@@ -387,7 +428,7 @@ class Record:
         return self.dates().is_report_dated(*visit)
 
     def earliest_s(self, visit: Moment) -> float:
-        """Its true time, or a bound on that."""
+        """The true time of a visit, or a lower bound if it has no date."""
         filed = self.dates().covers[visit.flight : visit.flight + 1]  # unless damage has taken its row
         return (
             visit.clock_s
@@ -396,14 +437,19 @@ class Record:
         )
 
     def latest_s(self, visit: Moment, its_clock_s: float) -> float:
-        """A merge files a flight with no date too early, so one of the two clocks must allow the bound."""
+        """The latest true time that a visit may have had.
+
+        `its_clock_s` is what the visited board's clock showed.
+
+        A merge files a flight with no date too early, so one of the two clocks must allow the bound.
+        """
         later_s = (at_s for flight, at_s in self.landings_s().items() if flight > visit.flight)
         by_s = min((at_s for at_s in later_s if at_s >= min(visit.clock_s, its_clock_s)), default=inf)
         at_s = visit.clock_s if self.is_dated(visit) else by_s
         return max(at_s, self._rosters().clocks.slow_clocks.latest_s(date_of(at_s))) if at_s < inf else inf
 
     def earliest_setting_s(self, clock_s: float) -> float:
-        """Of a visit that is known only by the time that it told."""
+        """The earliest true time of a visit that is known only by the time that it told the mote."""
         return min([clock_s, *self.dates().filed_if_wrong_s(clock_s)])
 
     def last_visit_to(self, mote: int) -> Health | None:
@@ -411,7 +457,7 @@ class Record:
         return next(map(Health._make, self._run(query, (mote,)).fetchall()), None)
 
     def batches(self, period: int | None = None) -> dict[BatchName, bool]:
-        """Those that were rebuilt, of one `period_of` or of all, and whether each is known to have sealed."""
+        """The rebuilt batches of one `period_of` or of all, and whether each is known to have sealed."""
         periods = self.tables.totals("batches") if period is None else [period]
         rows = (row for one in periods for row in self.tables.rows("batches", one))
         return {BatchName.unpack(name): bool(sealed) for name, sealed, in_doubt, *_ in rows if not in_doubt}
@@ -425,7 +471,7 @@ class Record:
         return {BatchName.unpack(name) for (name,) in self._ask("codewords", "DISTINCT name")}
 
     def codewords(self, name: BatchName) -> list[tuple[int, bytes]]:
-        """Each with its mote, of a batch that is not yet rebuilt."""
+        """The codewords kept of a batch that is not yet rebuilt, each with its mote."""
         return self._ask("codewords", "mote, row", "WHERE name = ?", name.pack())
 
     def frontiers(self) -> list[tuple[int, RoundName]]:
@@ -443,7 +489,9 @@ class Record:
         return {name[:PAGE_NAME_BYTES] for (name,) in self._run("SELECT name FROM missing")}
 
     def first_sound_flight(self) -> int:
-        """Damage may have taken some of what the flights before it fetched."""
+        """The first flight after the last damage, which may have taken some of what earlier
+        flights fetched.
+        """
         query = "SELECT coalesce(max(flight), 0) FROM damage WHERE what != ?"
         return int(self._run(query, (STRUCTURE,)).fetchone()[0])
 
@@ -454,7 +502,10 @@ class Record:
 
     @remembered("damage", "rosters")
     def _damaged_spans(self) -> list[tuple[int, int, int]]:
-        """As in `damage`, which goes by stamps, and with the hours in which a wrong clock gave those."""
+        """For each damage: the next flight, and the first and last true hour that may have lost readings.
+
+        The table `damage` goes by stamps, so the hours in which a wrong clock gave those stamps are added.
+        """
         spans, rosters = set(), self._rosters()
         query = (
             "SELECT flight, first_hour, last_hour FROM damage WHERE first_hour <= last_hour AND ids IS NOT ?"
@@ -474,7 +525,7 @@ class Record:
         return sorted((flight, first * HOUR_S, (last + 1) * HOUR_S) for flight, first, last in rows)
 
     def _ask(self, table: str, columns: str, rest: str = "", *values: Any) -> list[Row]:
-        """Of a table that opening the archive has not checked."""
+        """Check a table that opening the archive has not checked, and select `columns` from it."""
         self.tables.require(table)
         return self._run(f"SELECT {columns} FROM {table} {rest}", values).fetchall()
 

@@ -1,7 +1,11 @@
 """How many readings a source refused, and when (docs/data.md).
 
-Three things tell of a refusal, and it is counted once. The mote's *spells* outlast a boot, but are by its
-clock. Its counter is of one boot, and lies between two reports in true time. The next reading has a mark.
+Three things report a refusal, which must be counted once:
+
+- the mote's *spells*, which are intervals of refusals that outlast a boot, but are timed by its own clock;
+- its counter, which is of one boot, and lies between two reports in true time;
+- a mark on the next reading.
+
 A spell stands unless the reports show that its times are wrong.
 """
 
@@ -18,14 +22,14 @@ from frostline.drone.state.devices import Spell
 
 
 class Refusal(NamedTuple):
-    """So many readings were offered in vain, at some times between these."""
+    """A number of readings that a mote refused, at some times between `from_s` and `until_s`."""
 
     from_s: float
     until_s: float
     readings: int
 
     def meets(self, other: "Refusal | Span", lead_s: float = 0) -> bool:
-        """The other is by a clock with that lead."""
+        """Whether this overlaps `other`, which was timed by a clock that was `lead_s` ahead."""
         return (
             other[0] - RIGHT_TO_S <= self.until_s + lead_s and self.from_s + lead_s <= other[1] + RIGHT_TO_S
         )
@@ -39,7 +43,11 @@ def refusals_of(
     unwatched: Sequence[Span],
     may_be_of_two_boards: bool,
 ) -> list[Refusal]:
-    """Readings have `marked` one in each of those spans. A boot that gave no report was `unwatched`."""
+    """One source's refusals, each counted once, in order of time.
+
+    In each span of `marked`, a reading's mark shows a refusal. `unwatched` has the spans of boots that gave
+    no report.
+    """
     told = list(starmap(Refusal, spells))
     # After a merge, a report that has no date may be out of its order.
     counted = list(
@@ -90,7 +98,9 @@ def refusals_of(
 def _counted(
     reports: Sequence[HealthRow], jumps: Sequence[Lead], may_be_of_two_boards: bool
 ) -> Iterator[tuple[Refusal, list[float]]]:
-    """Each with the leads of the mote's clock, if it was wrong, and 0 for one that nobody has measured.
+    """Yield the refusals that each report has counted, with the leads of the mote's clock if it was wrong.
+
+    A lead of 0 stands for a step that nobody has measured.
 
     A report that has no date came at some time before the next that has one.
     """

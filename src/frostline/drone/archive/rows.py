@@ -1,4 +1,4 @@
-"""What the archive gives and takes. Times are survey seconds."""
+"""The types of the rows that the archive returns and stores. Times are survey seconds."""
 
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
@@ -55,7 +55,10 @@ class Readings(NamedTuple):
         ]
 
     def marked_places(self) -> list[int]:
-        """The readings that their source has marked as in doubt. Ids with a flag are the longest."""
+        """The indexes of the readings that their source has marked as in doubt.
+
+        Ids with a flag are the longest.
+        """
         if not (self.reading and has_flags(max(self.reading, key=len))):
             return []
         return [place for place, one in enumerate(self.reading) if is_marked_in_doubt(one)]
@@ -105,14 +108,16 @@ class HealthRow(NamedTuple):
 
     @property
     def booted_s(self) -> float:
-        """At the latest, since its uptime may leave out a gap of its clock."""
+        """The latest time at which the mote may have booted. Its uptime may leave out a gap of its clock."""
         return self.heard_s - self.vitals.up_s
 
     def erase_cycles(self, flash_bytes: int) -> float:
         return erase_cycles_of(self.vitals.blocks_written, flash_bytes)
 
     def continues(self, before: "HealthRow") -> bool:
-        """Whether both are of one boot of one mote, so that their counts can be compared."""
+        """Whether this report and `before` are of one boot of one mote, so that their counts can
+        be compared.
+        """
         has_counted_on = all(now >= then for now, then in zip(self.vitals, before.vitals, strict=True))
         # A clock that has gained can put a boot just after that visit before it, but hardly at the same boot.
         drift_s = DRIFT_MAX * self.vitals.up_s
@@ -132,7 +137,7 @@ class ArchivedFlight(NamedTuple):
 
 
 class MissingBatch(NamedTuple):
-    """A batch that a flight left short of rank, and the hours that it may have held."""
+    """A batch for which a flight got too few independent sums, and the hours that it may have held."""
 
     name: BatchName
     first_hour: int
@@ -159,7 +164,7 @@ class HourVerdict(NamedTuple):
 
 @cache
 def erase_cycles_of(blocks_written: int, flash_bytes: int) -> float:
-    """Of each block of a mote's flash."""
+    """How often each block of a mote's flash has been erased, on average."""
     return round(blocks_written * BLOCK_BYTES / flash_bytes, 2)
 
 

@@ -51,7 +51,7 @@ Identify = Callable[[Row], tuple[Part, Row] | None]
 
 
 class Heap:
-    """Sound rows of any table, as they are found. The bulk of them waits in a scratch file."""
+    """A collection of sound rows of any table, as they are found. The large tables wait in a scratch file."""
 
     def __init__(self, path: Path) -> None:
         self.tables = defaultdict[str, list[Row]](list)
@@ -75,7 +75,9 @@ class Heap:
             self.tables[table].append(row)
 
     def rebuild_blocks(self) -> Iterator[Row]:
-        """Add those that parities can give back. Each ends in its checksum."""
+        """Add the lost blocks that parities can rebuild, and yield each as a row that ends in its
+        checksum.
+        """
         for parity in self._rows("name = 'parities'"):
             if block := blocks.rebuilt_by(
                 parity, lambda one: next(iter(self._rows("checksum = ?", one)), None)
@@ -97,7 +99,7 @@ class Heap:
 
 
 def open_as_it_is(path: Path) -> sqlite3.Connection:
-    """The file alone, whatever lies beside it, and even if it is shorter than its header says."""
+    """Open the file read-only, ignoring any log beside it, and even if it is shorter than its header says."""
     connection = sqlite3.connect(
         f"{path.absolute().as_uri()}?immutable=1", uri=True, isolation_level=None, check_same_thread=False
     )
@@ -122,7 +124,10 @@ def head_of(path: Path) -> Head | None:
 
 
 def salvage(images: Sequence[Path], new: Archive, progress: Progress) -> bool:
-    """All sound rows of the first image, and the readings of the others. False if there are none."""
+    """Fill `new` with the first image's sound rows and the other images' readings.
+
+    False if there are none.
+    """
     with closing(Heap(new.path.with_name("heap"))) as heap:
         if (damaged := gather(images, heap, identified)) is None:
             return False
@@ -142,7 +147,10 @@ def salvage(images: Sequence[Path], new: Archive, progress: Progress) -> bool:
 
 
 def gather(images: Sequence[Path], heap: Heap, identify: Identify) -> set[Part] | None:
-    """Return the parts that are damaged, or None if nothing shows the first image to be such an archive."""
+    """Add the images' sound rows to `heap`, and return the parts that are damaged.
+
+    Returns None if nothing shows the first image to be such an archive.
+    """
     found, recorded, head = Totals(), Totals(), head_of(images[0])
     for place, image in enumerate(images):
         for _, row in rows_in(image):
@@ -189,7 +197,7 @@ def identified(row: Row) -> tuple[Part, Row] | None:
 
 
 def typed(table: str, row: Row) -> Row:
-    """A page has a float that is a whole number as an integer."""
+    """A row from a raw SQLite page, with its floats restored. A page stores a whole float as an integer."""
     pairs = zip(row, TYPES[table], strict=False)
     return tuple(float(value) if kind == "REAL" and type(value) is int else value for value, kind in pairs)
 
@@ -207,7 +215,11 @@ def _damaged_parts(head: Head | None, found: Totals, recorded: Totals) -> set[Pa
 
 
 def record_damage(new: Archive, lost: set[str], hours: Mapping[int, int | None]) -> None:
-    """`lost` are tables. `hours` have lost readings, and each has the sum that its ids had, if known."""
+    """Record a loss in the table `damage`, and drop or doubt whatever rested on the lost rows.
+
+    `lost` names tables. `hours` has the hours that lost readings, each with the sum that its ids had, if
+    known.
+    """
     tables, flights, lost = new.tables, len(new.flights()), lost.intersection(COLUMNS)
     if "flights" in lost and not flights and (saves := saves_in(tables)):  # only the record shows them
         flights = max(len(exact_take_offs_s(saves) - {0}), 1)

@@ -1,10 +1,11 @@
 """The saves of the survey state: which sorties have made any, and how many.
 
-Each sortie draws a random id, and counts its saves. One record goes on from another only if it has all of
-that one's saves. So a merge tells a backup from a copy that flew apart, and a flight tells its own archive's
-visits from another team's (state/visit_names.py).
+Each sortie draws a random id, and counts its saves. One state continues another only if it has all of the
+other's saves. So a merge can tell a backup from a copy that flew apart, and a flight can tell its own
+archive's visits from another team's (state/visit_names.py).
 
-The saves are a field of the record's own text, so that damage takes both or neither. None is ever forgotten.
+The saves are a field of the state's own text, so that damage takes both or neither. No save is ever
+forgotten.
 """
 
 import secrets
@@ -23,7 +24,7 @@ TWINS = "rosters", "rosters_copy"  # the tables with the state's two copies
 
 
 class Saved(NamedTuple):
-    """By one sortie."""
+    """How many times one sortie has saved the survey state."""
 
     take_off_s: float  # of its flight, by the drone's clock
     times: int
@@ -49,7 +50,7 @@ class Saver:
         self._stored: tuple[int, Fields] = 0, {}  # the table's checksum after the last save, and its record
 
     def save(self, rosters: SurveyState) -> VisitName:
-        """Return the name of the visits that follow this save."""
+        """Save the survey state, and return the name that the visits after this save will carry."""
         tables = self._tables
         query = "SELECT coalesce(began_s, at_s) FROM flights ORDER BY flight DESC LIMIT 1"
         (take_off_s,) = tables.run(query).fetchone() or (0.0,)
@@ -71,15 +72,15 @@ class Saver:
         return VisitName(self._sortie, saves[self._sortie].times, rosters.keys.recovered_epoch)
 
     def note_voiding(self) -> None:
-        """Earlier flights' covers are being voided, and a save follows in the same transaction."""
+        """Note that earlier flights' covers are being voided. A save must follow in the same transaction."""
         self._covers_stand_since = count_of(self._own_saves()) + 1
 
     def has(self, name: VisitName) -> bool:
-        """Whether the archive has the save that a visit is named for."""
+        """Whether the archive has the save whose name a visit carries."""
         return has_save(self._own_saves(), name.sortie, name.saves)
 
     def compact(self) -> None:
-        """Replace the record and its patches by one row."""
+        """Replace the stored state and its patches by one row."""
         if len(rows := self._tables.run(select("rosters")).fetchall()) > 1:
             rows = as_one_row(rows)
             for table in TWINS:
@@ -95,7 +96,10 @@ def count_of(saves: Saves) -> int:
 
 
 def covers_stand_since(tables: Tables) -> int:
-    """A backup with at least so many saves has each of its flights' covers as this archive last had it."""
+    """The count of saves since which no cover was voided.
+
+    A backup with at least that many saves has each of its flights' covers as this archive last had it.
+    """
     since = msgspec.convert(record_in(tables), _Text, str_keys=True).covers_stand_since
     return count_of(saves_in(tables)) if since is None else since
 
@@ -120,7 +124,10 @@ def saves_in(tables: Tables) -> Saves:
 
 
 def of_earlier_release(in_the_air_s: Mapping[int, int]) -> Saves:
-    """It noted from and until when each sortie flew, if its clock was trusted. No other calls the roll."""
+    """Saves that stand in for an earlier release's, made from when each of its sorties was in the air.
+
+    That release noted only the sorties whose clocks were trusted, but no other sortie calls the roll.
+    """
     return {str(from_s): Saved(float(from_s), until_s) for from_s, until_s in in_the_air_s.items()}
 
 
@@ -129,7 +136,7 @@ def exact_take_offs_s(saves: Saves) -> set[float]:
 
 
 def lacks_last_flight(rows: Iterable[Row], flights: Iterable[Row]) -> bool:
-    """Whether the last flight has saved a record, and these rows are of an older one."""
+    """Whether the last flight has saved a survey state, and these rows are of an older state."""
     last = dict(zip(COLUMNS["flights"], max(flights, key=lambda row: row[0], default=()), strict=False))
     known_s = exact_take_offs_s(
         msgspec.convert(joined(row[0] for row in rows), _Text, str_keys=True).saves or {}
@@ -142,5 +149,5 @@ def pooled(every: Iterable[Saves]) -> Saves:
 
 
 def lacking_in(other: Saves, own: Saves) -> set[float]:
-    """The take-offs of the sorties of which the other lacks some save."""
+    """The take-offs of the sorties in `own` of which `other` lacks some save."""
     return {one.take_off_s for name, one in own.items() if name not in other or one.times > other[name].times}

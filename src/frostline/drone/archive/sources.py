@@ -65,7 +65,9 @@ class Account(NamedTuple):
         return any(first_s <= from_s and until_s <= last_s for first_s, last_s in self.proved)
 
     def rows(self) -> Iterator[tuple[str, float, float, int | None, int | None]]:
-        """Each stretch: its kind, its ends, how many readings, and the number of the first."""
+        """Yield each doubtful stretch: its kind, its two ends, how many readings, and the number of the
+        first.
+        """
         yield from (("missing", *one) for one in self.holes)
         yield from (("refused", *one, None) for one in self.refusals)
         yield from (("unchecked", *one, None, None) for one in self.unchecked)
@@ -73,12 +75,18 @@ class Account(NamedTuple):
 
     @property
     def named_silences(self) -> list[Span]:
-        """It may have run before `first_s`, and been wiped. A minute is too short for that."""
+        """The silences that are shown to users.
+
+        They include the time before `first_s`, when the mote may have run and been wiped, unless that is
+        under a minute.
+        """
         return self.silences if self.first_s > RIGHT_TO_S else self.silences_in_service
 
     @property
     def silences_in_service(self) -> list[Span]:
-        """Without the time before it is known to have run, since most motes are switched on after hour 0."""
+        """The silences after the mote is first known to have run, since most motes are switched on after hour
+        0.
+        """
         return [(max(first, self.first_s), last) for first, last in self.silences if last > self.first_s]
 
 
@@ -91,7 +99,7 @@ class HourDoubts(NamedTuple):
 
 
 class _Ground(NamedTuple):
-    """What all the accounts of an archive rest on."""
+    """The facts about the archive that every source's account needs."""
 
     window_s: float
     numbered_s: float | None
@@ -101,7 +109,10 @@ class _Ground(NamedTuple):
 
 
 def accounts_of(archive: Queries) -> dict[int, Account]:
-    """By mote. Where motes give reports, one that has given nothing at all has an account too."""
+    """The account of each mote.
+
+    Where motes give reports, a mote that has given nothing at all has one too.
+    """
     summaries = archive.summaries()
     rosters = archive.rosters() or SurveyState.at_deployment(0)
     landings_s = archive.landings_s()
@@ -200,7 +211,7 @@ def _first_s(summary: Summary, dated: Sequence[HealthRow]) -> float:
 
 
 def _vouched_from_s(interval: Interval, window_s: float) -> float:
-    """The visit at its end has taken all that the source accepted since then."""
+    """The time since which the visit at the interval's end has taken all that the source accepted."""
     if not (report := interval.report):
         return inf
     if report.is_bridged:
@@ -212,7 +223,9 @@ def _vouched_from_s(interval: Interval, window_s: float) -> float:
 
 
 def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:
-    """Whether or not the flight at its end had a slow clock."""
+    """The result of `_vouched_from_s`, made later if the flight at the interval's end may have had a slow
+    clock.
+    """
     from_s = _vouched_from_s(interval, ground.window_s)
     if not (report := interval.report) or (from_s <= interval.from_s and interval.is_one_boot):
         return from_s
@@ -220,14 +233,18 @@ def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:
 
 
 def _lag_s(at_s: float, ground: _Ground) -> float:
-    """By which that time may be too early."""
+    """How much too early `at_s` may be, if a slow clock showed it."""
     return ground.slow.latest_s(date_of(at_s)) - date_of(at_s) if at_s < inf else 0
 
 
 def _lost_to_damage(
     dated: Sequence[HealthRow], whole: Sequence[Span], jumps: Sequence[Lead], ground: _Ground
 ) -> Iterator[Span]:
-    """No report from before it vouches for what it touched. The next is like the source's first."""
+    """Yield the spans of which damage may have taken readings that the source has not given again.
+
+    No report from before the damage vouches for what it touched. The next report counts as the source's
+    first.
+    """
     for flight, *stamps_s in ground.damaged_s:
         report = next((row._replace(is_bridged=False) for row in dated if row.flight >= flight), None)
         given_again_s = _vouched_from_s(Interval(None, report), ground.window_s)
@@ -246,7 +263,7 @@ def _lost_to_damage(
 
 
 def doubts_by_hour(accounts: Mapping[int, Account], hours: int) -> list[HourDoubts]:
-    """From hour 0."""
+    """How many sources may lack readings of each hour, from hour 0."""
     refusing = _count_by_hour((one.refusals for one in accounts.values()), hours)
     silent = _count_by_hour((one.named_silences for one in accounts.values()), hours)
     lacking = _count_by_hour((one.holes for one in accounts.values()), hours)
@@ -272,7 +289,10 @@ def _hours_of(span: Span | Refusal | Hole, hours: int) -> range:
 
 
 def source_lines(accounts: Mapping[int, Account], archive: Queries, since_s: float = 0) -> list[str]:
-    """For the user, of what has come to light since that time. A finished run's record has no reports."""
+    """Warnings for the user of readings found missing, refused or unaccounted for since `since_s`.
+
+    A finished run's record has no health reports, so it gives no warning that rests on them.
+    """
     take_offs_s = [one.at_s for one in archive.flights()]
     if not take_offs_s:
         return []

@@ -23,7 +23,9 @@ _RISE_PERCENT_MAX = 10  # a gauge wanders with the temperature; a larger rise is
 
 
 class Discharge(NamedTuple):
-    """The dated percentages of a mote's present battery: enough to fit a straight line to them."""
+    """Running sums of the dated percentages of a mote's present battery, enough to fit a straight line to
+    them.
+    """
 
     reports: int = 0
     first_percent: int = 0
@@ -63,7 +65,7 @@ class Basis(NamedTuple):
 
 
 class Summary(NamedTuple):
-    """Of one source."""
+    """What one source's readings and health reports add up to."""
 
     readings: int = 0
     first_s: float = inf  # the earliest stamp
@@ -79,7 +81,9 @@ class Summary(NamedTuple):
     redated_sum: int = 0  # of those readings, as `sum_of_times` gives it
 
     def after(self, readings: Readings, reports: Iterable[HealthRow], basis: Basis) -> "Summary | None":
-        """With those of later flights. None if that takes rows which it has left out."""
+        """This summary with later flights' readings and reports added, or None if that needs rows it has left
+        out.
+        """
         rows, moved, since_s = list(readings.rows()), Counter(dict(self.moved)), basis.numbered_s
         new = [
             numbered(one, (basis.fetched_s or basis.landings_s).get(flight, inf), flight)

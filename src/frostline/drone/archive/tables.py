@@ -100,8 +100,10 @@ class Damaged(Exception):
 
 
 class Head(NamedTuple):
-    """Which state of the archive this is. A *session* is all that one program writes between its opening and
-    its closing of the file."""
+    """The row of `head`, which identifies this state of the archive.
+
+    A *session* is all that one program writes between its opening and its closing of the file.
+    """
 
     format: int
     total: int
@@ -188,19 +190,28 @@ class Tables:
         return self.is_a_copy or not self._checked.isdisjoint([table, (table, part)])
 
     def require_newest(self, table: str, count: int) -> None:
-        """Of a table that only grows. Its rows are numbered from 1, which shows any that is lacking."""
+        """Check the newest `count` rows of a table that only grows.
+
+        Its rows are numbered from 1, so a gap shows.
+        """
         self._mending(self._check_newest, table, count)
 
     def require_room(self) -> None:
-        """A damaged list of free pages would have new rows written over old ones."""
+        """Check SQLite's list of free pages.
+
+        If that were damaged, new rows would be written over old ones.
+        """
         self._mending(self._check_structure, "sqlite_schema")
 
     def rows(self, table: str, part: int) -> list[Row]:
-        """All of the part. Each ends in its checksum."""
+        """All rows of one part of a table, checked. Each row ends in its checksum."""
         return self._mending(self._read_part, table, part)
 
     def some(self, table: str, where: str, *values: Any) -> list[Row]:
-        """Each is checked, but only `require` or `require_part` can show that none is lacking."""
+        """The rows that match `where`, each checked.
+
+        Only `require` or `require_part` shows that none is missing.
+        """
         return self._mending(self._read, table, where, values)
 
     def _mending(self, read: Callable[..., _Result], *arguments: Any) -> _Result:
@@ -233,7 +244,10 @@ class Tables:
         self._checked.update(tables)
 
     def _structure_check_by(self, helper: ThreadPoolExecutor, *tables: str) -> Callable[[], None]:
-        """It begins at once if there is a `second` connection. What is returned brings it to its end."""
+        """Prepare SQLite's integrity check of these tables, and return a function that finishes it.
+
+        The check begins at once, in the `helper` thread, if there is a `second` connection.
+        """
         if self.second and not self.is_a_copy:
             return helper.submit(Tables(self.second)._check_structure, *tables).result
         return partial(self._check_structure, *tables)
@@ -267,7 +281,7 @@ def select(table: str) -> str:
 
 
 def into(table: str) -> str:
-    """What follows the verb of an insert."""
+    """The SQL that follows `INSERT` for one row of this table."""
     return f"INTO {table} ({', '.join(COLUMNS[table])}) VALUES ({', '.join('?' * len(COLUMNS[table]))})"
 
 
@@ -278,7 +292,10 @@ def checksum(table: str, values: object) -> int:
 
 
 def _sum_of(table: str, rows: Iterable[Row]) -> int:
-    """`checksum` is written out, since a flight waits for this to run over a third of a million rows."""
+    """The sum of the rows' checksums. Raises `Damaged` if a row's checksum is wrong.
+
+    `checksum` is inlined, since a flight waits for this to run over a third of a million rows.
+    """
     total, fresh, number_of = 0, _HASHES[table].copy, _CHECKSUM.unpack
     for row in rows:
         digest = fresh()
@@ -306,7 +323,10 @@ def add_later_tables(connection: sqlite3.Connection, are_temporary: bool) -> Non
 
 
 def keep_checksums(connection: sqlite3.Connection) -> None:
-    """The triggers are this connection's alone, so what another program writes shows as damage."""
+    """Install the triggers that keep the checksums up to date.
+
+    They belong to this connection alone, so what another program writes shows as damage.
+    """
     connection.create_function("checksum_of", -1, lambda table, *row: checksum(table, row))
     connection.execute("PRAGMA recursive_triggers = ON")  # so that a row which is replaced counts as deleted
     connection.execute("PRAGMA secure_delete = ON")  # so that no row which was deleted is found in the pages

@@ -35,7 +35,7 @@ Lead = tuple[float, float, float]  # between two true times, a clock may have be
 
 
 class Flights(NamedTuple):
-    """What the times of all sources rest on."""
+    """The facts about the flights that the times of every source's readings depend on."""
 
     dates: Dates
     landings_s: Mapping[int, float]
@@ -84,7 +84,7 @@ class Period(NamedTuple):
 
     @property
     def drift_s(self) -> float:
-        """How far out a sound clock may be by its end."""
+        """How far out a sound clock may be by the period's end."""
         return allowed_s(self.until.at_s - self.since.at_s)
 
     @property
@@ -95,7 +95,7 @@ class Period(NamedTuple):
 
     @property
     def is_unbroken(self) -> bool:
-        """Whether the reports at its two ends show no restart and no gap of the clock."""
+        """Whether the reports at the period's two ends show no restart and no gap of the clock."""
         return bool(self.since.report) and self._is_one_boot_without("clock_gaps")
 
     def _is_one_boot_without(self, *events: str) -> bool:
@@ -138,7 +138,9 @@ def periods_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) 
     periods = [Period(*pair, []) for pair in pairwise([_DEPLOYMENT, *visits, _FUTURE])]
 
     def places_at(clock_s: float) -> Iterator[tuple[int, int]]:
-        """Those of the periods just before and just after a drone's clock may have shown this at a visit."""
+        """For each visit that may have been at `clock_s`, yield the indexes of the periods before
+        and after.
+        """
         for flight in dates.flights_at(clock_s):
             if flight in untimed:
                 place = sum(one.flight < flight for one in visits)
@@ -197,7 +199,10 @@ class TrueTimes:
         self._candidates: dict[int, list[Period]] = {}  # by flight
 
     def of(self, stamped: Readings) -> Readings:
-        """These readings, which are in order of their stamps, in order of their times."""
+        """These readings with their true times, in order of those.
+
+        They must come in order of their stamps.
+        """
         if not (places := self._places_to_judge(stamped)):
             return stamped
         at_s, is_corrected, between_s = [*stamped.at_s], [*stamped.is_corrected], [*stamped.between_s]
@@ -209,7 +214,7 @@ class TrueTimes:
         return dated.at(sorted(range(len(at_s)), key=at_s.__getitem__)) if any(is_corrected) else dated
 
     def _places_to_judge(self, stamped: Readings) -> Sequence[int]:
-        """Those of all the readings that may be in doubt. This only saves time."""
+        """The indexes of the readings that may be in doubt. Leaving out the others only saves time."""
         errors, window_s = self._errors, self._flights.window_s
         if errors.has_conclusions:
             return range(len(stamped.at_s))
@@ -264,7 +269,9 @@ class TrueTimes:
         return reading._replace(between_s=self._within(periods, flight))
 
     def _periods_at(self, at_s: float, salt: int, flight: int) -> list[Period]:
-        """Those in which a reading may have been taken, if it has this time and this flight brought it."""
+        """The periods in which a reading may have been taken, if it has this time and this flight
+        brought it.
+        """
         window_s, landed_s = self._flights.window_s, self._landed_s(flight)
         if flight not in self._candidates:
             self._candidates[flight] = [
@@ -298,7 +305,9 @@ class TrueTimes:
         return bool(period.leads_s) and has_salts and self._flights.follows_closely(flight, period.until.at_s)
 
     def _landed_s(self, flight: int) -> float:
-        """By the first landing since that flight's whose time can be relied on."""
+        """The latest true time at which this flight may have landed, by the next landing with a reliable
+        time.
+        """
         dates, landings_s = self._flights.dates, self._flights.landings_s
         while any(landings_s.get(flight) == landings_s.get(one, -1) for one in dates.misleading):
             flight += 1
@@ -307,7 +316,10 @@ class TrueTimes:
     def _within(
         self, periods: Sequence[Period], flight: int, from_s: float = -inf, until_s: float = inf
     ) -> tuple[float, float]:
-        """What the visits leave of a span. If that is nothing, it rested on too much."""
+        """The span from `from_s` to `until_s`, cut to the times that the visits around `periods` allow.
+
+        If nothing is left, the span assumed too much, and the visits' own bounds are returned.
+        """
         first_s = max(periods[0].since.at_s - AGREES_WITHIN_S, 0.0)
         last_s = max(min(periods[-1].until.by_s, self._landed_s(flight)) + VISIT_S_MAX, first_s)
         from_s, until_s = max(from_s, first_s), min(until_s, last_s)
@@ -315,7 +327,7 @@ class TrueTimes:
 
 
 def _creeping_leads_s(periods: Sequence[Period], measured: Correction | None, is_marked: bool) -> list[float]:
-    """The leads that bound a reading's error, if its clock has only crept. Otherwise nothing bounds it."""
+    """The clock leads that bound a reading's error if its clock has only drifted, or else an empty list."""
     if measured and abs(measured.step_s) <= max(one.drift_s for one in periods) < inf:
         return [-measured.step_s]
     if is_marked or not all(one.is_steady for one in periods if one.leads_s):

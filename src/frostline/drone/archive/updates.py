@@ -65,7 +65,7 @@ class Archive(Queries):
 
     @contextmanager
     def saving(self) -> Iterator[None]:
-        """What is written inside is on disk when it ends, or none of it is. An inner one joins the outer."""
+        """A transaction: what is written inside is on disk at its end, or none of it is. It may be nested."""
         if self.tables.connection.in_transaction:
             yield
             return
@@ -102,7 +102,10 @@ class Archive(Queries):
     def begin_flight(
         self, survey: Survey, places_m: Sequence[Point | None], at_s: float, is_provisional: bool = False
     ) -> int:
-        """A provisional time is no date until its clock is trusted (dates.py)."""
+        """Add a new flight, and return its number.
+
+        A provisional time is no date until the clock is trusted.
+        """
         self.require_of(survey)
         if self._flight >= 0:  # a testbed makes many flights before it closes the archive
             self.settle()
@@ -125,13 +128,16 @@ class Archive(Queries):
             self.tables.replace("paused", [(self._flight, record)])
 
     def resume_flight(self, places_m: Sequence[Point | None]) -> int:
-        """In place of `begin_flight`, for one that is `paused`. Motes may have been added meanwhile."""
+        """Go on with the `paused` flight, and return its number. Motes may have been added meanwhile."""
         self.place_motes(places_m)
         (self._flight,) = self._run("SELECT max(flight) FROM flights").fetchone()
         return int(self._flight)
 
     def date_flight(self, at_s: float) -> list[int]:
-        """Return the earlier flights that are dated after it. They lose their dates, and cover nothing."""
+        """Date this flight, and return the earlier flights dated after it.
+
+        They lose their dates and covers.
+        """
         query = "SELECT flight FROM flights WHERE at_s > ? AND flight < ? ORDER BY 1"
         later, dates = self._run(query, (at_s, self._flight)).fetchall(), self.dates()
         for (flight,) in later:
@@ -144,7 +150,9 @@ class Archive(Queries):
         return [flight for (flight,) in later if flight not in dates.undated]
 
     def mark_misdated(self) -> None:
-        """So that those flights stay without dates if damage takes the record."""
+        """Mark the flights whose clocks proved wrong, so that they stay undated if damage takes the survey
+        state.
+        """
         query = "UPDATE flights SET is_undated = ? WHERE flight = ? AND NOT is_undated"
         for flight in sorted(self.dates().misdated):
             self._run(query, (DISPLACED, flight))
@@ -154,7 +162,7 @@ class Archive(Queries):
         return nextafter(self._run(query, (flight,)).fetchone()[0], inf)
 
     def undate_flight(self, flight: int) -> float:
-        """File it, and the motes' reports to it, just after the flight before. Return that time."""
+        """File a flight and the motes' reports to it just after the flight before, and return that time."""
         at_s = self._just_after(flight - 1)
         query = """
             UPDATE flights SET at_s = ?, since_s = ?, in_round_s = ?, given_up_s = 0, is_undated = 1
@@ -172,7 +180,10 @@ class Archive(Queries):
         return self.undated_flights()[flight]
 
     def void_covers(self, from_s: float, rosters: SurveyState) -> None:
-        """The flights since then may have counted motes that a roster which could still seal had left out."""
+        """Void the covers of the flights since `from_s`.
+
+        Those flights may have counted motes that a roster which could still seal had left out.
+        """
         self._saver.note_voiding()
         covers = list(
             starmap(Cover, self._run("SELECT at_s, since_s, in_round_s FROM flights ORDER BY flight"))
@@ -203,7 +214,9 @@ class Archive(Queries):
         self._run(f"INSERT OR IGNORE {into('codewords')}", (name.pack(), mote, row))
 
     def add_readings(self, readings: Iterable[Recovered]) -> None:
-        """A reading is kept once: sealed if anyone says so, and with a sealed batch's name if it has one."""
+        """Add readings, each only once: as sealed if anyone says so, and with a sealed batch's name if it has
+        one.
+        """
         counts, added = HourCounts(), 0
         for one in readings:
             if row := self._run(f"{select('readings')} WHERE reading = ?", one[:1]).fetchone():
@@ -230,7 +243,7 @@ class Archive(Queries):
         counts.add([(*row[:STATE], state, batch)])
 
     def add_batch(self, name: BatchName, readings: Sequence[Recovered]) -> None:
-        """A rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
+        """Add a rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
         packed = name.pack()
         self.add_readings(readings)
         self._run(
@@ -254,7 +267,7 @@ class Archive(Queries):
             self._run(f"INSERT {into('missing')}", row)
 
     def note_found(self, name: BatchName) -> None:
-        """All the readings of this batch are here."""
+        """Record that all the readings of this batch are here, so that it is no longer missing."""
         self._run("DELETE FROM missing WHERE name = ?", (name.pack(),))
 
     def seal_batch(self, name: BatchName) -> None:
@@ -270,7 +283,10 @@ class Archive(Queries):
     def end_flight(
         self, cover: Cover, missing: Iterable[MissingBatch], window_start_s: int, tried_all: bool
     ) -> None:
-        """After a flight that `tried_all` motes, later ones stop trying to close gaps before its window."""
+        """Mark the flight as finished, with its cover and the batches that are missing.
+
+        After a flight that `tried_all` motes, later flights stop trying to close gaps before its window.
+        """
         query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
         self._run(query, (*cover[1:], self._flight))
         if tried_all and isfinite(cover.since_s):
@@ -304,7 +320,7 @@ class Archive(Queries):
         self._declare("depths", zip(survey.depths_m))
 
     def _declare(self, table: str, rows: Iterable[Sequence[Any]]) -> None:
-        """What the survey says of itself is kept as it was first told, or told again after damage."""
+        """Fill a table that describes the survey, but only if it is empty, as at first or after damage."""
         if not self._run(select(table)).fetchone():
             self.tables.replace(table, rows)
 
