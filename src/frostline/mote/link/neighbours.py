@@ -24,6 +24,7 @@ _GOOD = 0.66  # of a typical link's PRR
 _USABLE = 0.42
 _PROMISED = 0.5  # of all frames
 _PROMISED_PERCENT = 100 * _PROMISED
+_ASLEEP_SHARE = 0.8
 _GREY_HOPS = 900
 _CALLED_MIN = 2  # neighbours, however poor their links
 _WARY = 0.5  # standard errors, taken off an estimate in choosing a neighbour
@@ -169,6 +170,10 @@ class NeighbourTable:
     def is_sound_asleep(self, mote: int) -> bool:
         """Sound on the drone's channel, which is all that a neighbour on standby samples."""
         return self[mote].prr_min * self[mote].asleep_share >= min(_GOOD * self.typical_prr, _PROMISED)
+
+    def is_only_awake(self, mote: int) -> bool:
+        """Whether the link owes its rating to channels that a neighbour on standby does not sample."""
+        return self[mote].asleep_share < _ASLEEP_SHARE and not self.is_sound_asleep(mote)
 
     def usable(self) -> list[int]:
         return list(filter(self.is_usable, self.table))

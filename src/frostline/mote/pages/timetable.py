@@ -163,9 +163,9 @@ class Timetable:
         self.is_new = False
         self.callers.note_terms(wave.name)
         lacks_motes = forecast.reach < mote.roster.size() // mote.config.stripes
-        if forecast.can_seal:
+        if forecast.can_seal or not lacks_motes:  # with all present there is nobody to search for
             mote.radio.layer.note_connected(lacks_motes)
-        elif lacks_motes:
+        else:
             mote.radio.layer.note_too_few()
         if wave.turn == self.turn:
             self.forecast, self.new_readings, was_fast = forecast, terms.earning, self._is_fast

@@ -51,8 +51,14 @@ class Ways:
         if link and not self.is_sparse:
             link.note_calls(was_answered, misses)
 
-    def own_list(self) -> dict[int, int]:
-        best = sorted([(-self.percent(mote), mote) for mote in self._radio.neighbours.worth_calling()])
+    def own_list(self, are_awake: bool = False) -> dict[int, int]:
+        """The best links. Unless the neighbours `are_awake`, only those over which one can be woken.
+
+        A flood leaves out a link that has a way round, and must still reach a mote that sleeps.
+        """
+        links = self._radio.neighbours
+        worth = [mote for mote in links.worth_calling() if are_awake or not links.is_only_awake(mote)]
+        best = sorted([(-self.percent(mote), mote) for mote in worth])
         return {mote: -negated for negated, mote in best[:LINKS_MAX]}
 
     def take_list(self, neighbour: int, percents: dict[int, int]) -> None:
@@ -104,7 +110,7 @@ class Ways:
         """The neighbours to call, and for each how many ways of two better hops lead to it."""
         links, counts = self._radio.neighbours, {}
         worth = links.worth_calling()
-        working = [mote for mote in worth if self._is_working(mote)]
+        working = [mote for mote in worth if self._is_working(mote) and not links.is_only_awake(mote)]
         good = _GOOD_PERCENT * links.typical_prr
         tries_poor = not self._lists or not self._rng.randrange(_POOR_FLOODS)
         for mote in worth:
@@ -121,7 +127,7 @@ class Ways:
     def helpers(self, target: int, but: list[int], may_be_far: bool = True) -> list[int]:
         """The neighbours that have the best ways to it, of one hop or, if they `may_be_far`, of two."""
         found = []
-        for via, first in sorted(self.own_list().items()):
+        for via, first in sorted(self.own_list(self.is_fading).items()):
             if via == target or via in but:
                 continue
             costs = [cost_of(self._between(via, target))]

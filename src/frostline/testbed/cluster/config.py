@@ -98,8 +98,9 @@ def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
         del plain["flash_bytes"]
     if scenario.record_bytes == PAYLOAD_BYTES:
         del plain["record_bytes"]
-    if scenario.board and not scenario.board.bytecode_us:
-        del plain["board"]["bytecode_us"]
+    for name in "bytecode_us", "redraw_hours":
+        if scenario.board and not plain["board"][name]:
+            del plain["board"][name]
     for fault, fields in zip(scenario.faults, plain["faults"], strict=True):
         if isinstance(fault, Corrupt) and fault.to < 0:
             del fields["to"]
