@@ -53,6 +53,11 @@ def _never_seal(**marks):
     return never_seal
 
 
+def _fly_in_silence(record):
+    for flight in some([one for one in record.of("flight") if "NOTHING IS SEALING" in one["errors"]]):
+        flight["errors"] = ""
+
+
 def _delay(is_meant, hours):
     """Those readings are still pending so many hours after they were taken."""
 
@@ -82,6 +87,7 @@ OF_LANDSLIDES = {
     "H4 a source that is joined to a quorum refuses nothing": _refuse_in_the_wait,
     "H5 a held reading seals": _never_seal(),
     "H5 a held reading seals, after it was erased": _never_seal(erased=True),
+    "H7 a flight says that nothing is sealing": _fly_in_silence,
     "U2 an urgent reading seals within 3 minutes": _delay(_is_lone_and_urgent, 0.06),
     "U3 a sensor that marks everything makes no other late": _delay(_is_beside_the_urgent, 3.1),
 }

@@ -19,7 +19,7 @@ from checks.history.record import FRAME, OF_A_TWIN
 
 TWIN_TOS = 4  # in the IP header of a twin's datagrams (shim.c)
 _FORK = multiprocessing.get_context("fork")
-_COPROCESSOR_VERSION = 3
+_COPROCESSOR_VERSION = 4
 _SIOCGSTAMP = 0x8906  # when the last datagram arrived, however late this process reads it
 _PR_SET_PDEATHSIG = 1
 _TICKS_AN_HOUR = 32_768 * 3_600

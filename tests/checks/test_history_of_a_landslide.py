@@ -58,9 +58,11 @@ def probe(hour, size):
     return export(hour, "probe", "he", motes=motes, visited=motes, taken=(hour, hour))
 
 
-def flight(hour):
+def flight(hour, errors=""):
     facts = {"flight": hour, "at": hour, "motes": {}, "is_dated": True, "next_flight": {"flash_until": 99}}
-    return event(hour, "flight", options=[], mishap=None, delivery=1, visits={}, facts=facts)
+    return event(
+        hour, "flight", options=[], mishap=None, delivery=1, visits={}, facts=facts, errors=errors, over=None
+    )
 
 
 def record(all_urgent=0):
@@ -84,6 +86,8 @@ def record(all_urgent=0):
         probe(8, 8),
         probe(8.5, 10),
         look(9, is_heard=True),
+        flight(9.2, "NOTHING IS SEALING"),
+        export(9.2, "export", "upqeh"),
         event(12, "outage", 14, of="gateway_full", motes=[GATEWAY], mended_h=14),
         look(13.5, is_heard=False),
         published(15, "alarms/office_disk_full", kind="office_disk_full"),

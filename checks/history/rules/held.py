@@ -108,7 +108,22 @@ def a_held_reading_seals(history):
             yield name, is_in_time, f"{one.id} of hour {one.h0} is pending at {pending}"
 
 
+def a_flight_says_in_the_air_that_nothing_seals(history):
+    """It met all the survivors, and was not calling the roll."""
+    for slide in (slide for slide in history.landslides if slide.get("end") != "partition"):
+        for flight in history.flights:
+            is_within = slide["h0"] + _HOLD_HOURS < flight.h0 and flight.h1 < slide["h1"] - _SETTLE_HOURS
+            is_plain = flight.is_clean and not flight.over and "--roll-call" not in flight.options
+            if is_within and is_plain and len(slide["motes"]) >= history.survey.quorum:
+                yield (
+                    "H7 a flight says that nothing is sealing",
+                    "NOTHING IS SEALING" in flight.errors,
+                    flight.where,
+                )
+
+
 RULES = (
+    a_flight_says_in_the_air_that_nothing_seals,
     a_held_reading_has_its_voters,
     its_voters_decode_it,
     a_mark_is_kept,

@@ -59,8 +59,19 @@ def motes_count_again(history):
     """A mote is current a window after the first visit that followed its last trouble, or sooner."""
     for flight in history.flights:
         for mote in map(int, flight.visits):
-            if _is_a_calm_visit(history, flight, mote) and mote not in flight.facts.get("twins", ()):
+            is_owed = _is_a_calm_visit(history, flight, mote) and mote not in flight.facts.get("twins", ())
+            if is_owed and not _may_have_erased_undated(history, flight, mote):
                 yield from _standing(history, flight, mote)
+
+
+def _may_have_erased_undated(history, flight, mote):
+    """Its flash is full, and no visit from before the window came after the rounds that it has erased."""
+    first = history.flights[0].facts
+    erased_until = flight.h1 - (first["next_flight"]["flash_until"] - first["at"])
+    visits = (one.h0 for one in history.flights if _is_a_calm_visit(history, one, mote))
+    return erased_until > first["at"] and not any(
+        erased_until <= hour < flight.h0 - history.survey.window for hour in visits
+    )
 
 
 def twins_are_named(history):
