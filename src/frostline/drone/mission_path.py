@@ -41,7 +41,10 @@ _STEPS_MAX = 100_000  # which is more than an autopilot has room for, or a batte
 
 
 def path_of(path: Path) -> list[Point]:
-    """Longitudes and latitudes, from the mission's home if it has one. Empty if it goes nowhere."""
+    """The longitudes and latitudes that a mission flies through, from its home if it has one.
+
+    It may be empty.
+    """
     home, items = read_mission(path)
     for item in items:
         _require_known(item, path)
@@ -79,7 +82,7 @@ def _require_known(item: Item, path: Path) -> None:
 
 
 def _place_of(item: Item, path: Path) -> Point | None:
-    """None for "here", which is written as 0, 0 or left open."""
+    """An item's longitude and latitude, or None for "here", which is written as 0, 0 or left open."""
     place = item.longitude, item.latitude
     if item.command == Command.NAV_RETURN_TO_LAUNCH:
         return None
@@ -96,7 +99,7 @@ def _place_of(item: Item, path: Path) -> Point | None:
 
 
 def _in_order(items: Sequence[Item], path: Path) -> Iterator[int]:
-    """The index of each as it is carried out. As in both autopilots, a jump's count is never reset."""
+    """Yield each item's index as it is carried out. As in both autopilots, a jump's count is never reset."""
     indexes = {item.number: index for index, item in enumerate(items)}
     jumps, index = Counter[int](), 0
     for _ in range(_STEPS_MAX):

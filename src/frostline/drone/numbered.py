@@ -1,7 +1,9 @@
-"""What the numbers of one source's readings prove, with no quorum and no report (formats/numbers.py).
+"""What the serial numbers of one source's readings prove, with no quorum and no report (formats/numbers.py).
+
+A *hole* is a range of numbers that the archive lacks, and a span of time is *whole* if it lacks none.
 
 Times are the readings' own. A reading whose time is in doubt proves no time whole, and bounds a hole only by
-its earliest and latest time. One that is stamped after the drone fetched it bounds nothing.
+its earliest and latest time. A reading that is stamped after the drone fetched it bounds nothing.
 
 Two numbers prove something only within one boot. Each boot draws its first at random, so among many boots
 some are near each other. A hole is therefore named only where nothing tells of a restart across it.
@@ -25,7 +27,7 @@ Span = tuple[float, float]
 
 
 class Hole(NamedTuple):
-    """So many readings were accepted between these times, and the archive lacks them."""
+    """A number of readings that the source accepted between two times, and that the archive lacks."""
 
     from_s: float
     until_s: float
@@ -34,12 +36,14 @@ class Hole(NamedTuple):
 
     @property
     def is_least(self) -> bool:
-        """Whether there may be more, since the first number of a boot is known only to 256."""
+        """Whether more readings may be missing, since the first number of a boot is known only to
+        within 256.
+        """
         return not numbers.surely_before(self.first_number)
 
 
 class Proof(NamedTuple):
-    """Each list is in order of time."""
+    """The spans that the numbers prove whole, the holes, and the refusals. Each list is in order of time."""
 
     whole: list[Span]  # the archive has all that was accepted in each, and nothing was refused
     holes: list[Hole]
@@ -67,7 +71,9 @@ class Boot(NamedTuple):
     set_backs: list[tuple[int, float]]  # the flight and the stamp of each reading that went back in time
 
     def until_set_back(self, flight: int) -> list[Span]:
-        """Its whole spans from before its clock first went back, since that flight."""
+        """The boot's whole spans from before its clock first went back, in the readings brought after
+        `flight`.
+        """
         back_s = min((at_s for by, at_s in self.set_backs if by > flight), default=inf)
         return [span for span in self.proof.whole if span[1] <= back_s]
 
@@ -82,7 +88,7 @@ def numbered(reading: Recovered, fetched_by_s: float, flight: int = 0) -> Number
 
 
 def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[Numbered] | None:
-    """The few that prove the same as all, in order. None if `earlier` has left out some that now matter.
+    """The few readings that prove the same as all, in order. None if `earlier` left out some that now matter.
 
     A *run* has consecutive numbers, no refusal, and times that never go back or are all in doubt. A proof
     rests on its ends, and on its readings on either side of the time at which any run begins.
@@ -149,9 +155,10 @@ def boots_of(
     met_s: float | None = None,
     ran_s: Sequence[Span] = (),
 ) -> list[Boot]:
-    """They are in the order of their numbers. `up_s` has each report's boot and its own time.
+    """Divide one source's readings, which are in order of their numbers, into boots, with what each proves.
 
-    `met_s` is for a source that may have been upgraded. `ran_s` lie within one boot, which may be earlier.
+    `up_s` has, for each health report, its boot's time and its own. Each span of `ran_s` lies within one
+    boot, which may have begun earlier. `met_s` is given for a source that may have been upgraded.
     """
     times_s, boots = _times_of(numbered), []
     for readings in _parted(numbered, times_s, up_s, ran_s):
@@ -181,7 +188,10 @@ def _parted(
 def _is_one_boot(
     before: Numbered, one: Numbered, times_s: Sequence[float], up_s: Sequence[Span], ran_s: Sequence[Span]
 ) -> bool:
-    """No reading has a number between theirs. `times_s` are those of all the source's."""
+    """Whether two readings with no number between theirs are of one boot.
+
+    `times_s` are all the source's times.
+    """
     lacking = one.number - before.number - 1
     if one.is_bridged or lacking <= 0 or lacking < numbers.surely_before(one.number):
         return True
@@ -199,7 +209,7 @@ def _is_one_boot(
 
 
 def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
-    """It began after that time."""
+    """Add to `proof` what the readings of one boot prove. The boot began after `after_s`."""
     expected = boot[0].number - numbers.surely_before(boot[0].number)
     holes: list[tuple[int, int]] = []  # since the last reading that has a time
     has_refused, is_joined, is_run = False, False, False
@@ -232,7 +242,7 @@ def _add_boot(proof: Proof, boot: Sequence[Numbered], after_s: float) -> None:
 
 
 def united(spans: Iterable[Span]) -> list[Span]:
-    """In order, with those that overlap as one."""
+    """These spans in order, with those that overlap joined into one."""
     joined: list[Span] = []
     for from_s, until_s in sorted(spans):
         if joined and from_s < joined[-1][1]:
@@ -243,7 +253,7 @@ def united(spans: Iterable[Span]) -> list[Span]:
 
 
 def without(spans: Iterable[Span], cuts: Sequence[Span]) -> list[Span]:
-    """What is left of the first. The `cuts` are in order."""
+    """What is left of `spans` once the `cuts`, which must be in order, are taken out."""
     left = []
     for from_s, until_s in spans:
         for first_s, last_s in cuts:

@@ -38,7 +38,7 @@ class Orders(NamedTuple):
 
     @property
     def named(self) -> Sequence[int] | None:
-        """All the motes that are still the operator's, if they are given."""
+        """The operator's list of all the motes that they still have, or None if they gave no list."""
         return self.new_key_for if self.recover is None else self.recover
 
     @property
@@ -49,12 +49,15 @@ class Orders(NamedTuple):
         return Changes(frozenset(self.retire), frozenset(self.reinstate), recover, self.new_key, key_for)
 
     def inherits_a_call(self, paused: Paused) -> bool:
-        """The operator may have given that flight up, and be flying a routine one."""
+        """Whether a roll call is due only because the paused flight ordered one.
+
+        The operator may have given that flight up, and be flying a routine one.
+        """
         is_asked_for = self.roll_call or self.new_key or self.named is not None
         return paused.roll_call and not is_asked_for and (self.sortie.is_first or paused.is_call_inherited)
 
     def after(self, paused: Paused) -> "Orders":
-        """For a flight that goes on, and has made its changes."""
+        """These orders for a later sortie of the `paused` flight, which has already made its changes."""
         roll_call = self.roll_call or paused.roll_call
         sortie = place_in(paused, self.sortie, roll_call)
         done = self._replace(retire=(), reinstate=(), recover=None, new_key=False, new_key_for=None)
@@ -82,7 +85,7 @@ class Orders(NamedTuple):
 
 
 def obey(orders: Orders, rosters: SurveyState, survey: Survey, clock_s: float) -> Orders:
-    """Change the record as the operator says. Return the orders with the roll call that this calls for."""
+    """Change the survey state as the operator says. Return the orders, with a roll call if that needs one."""
     # A key that waits has been given to motes, perhaps to those that are now retired.
     has_spoilt_a_key = (
         rosters.keys.next_key_epoch > rosters.keys.key_epoch and set(orders.retire) - rosters.members.retired

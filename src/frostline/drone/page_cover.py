@@ -1,4 +1,7 @@
-"""How far back a flight over thin shares covers, and where the next may begin to read (docs/design.md).
+"""How far back a flight covers, and where the next may begin to read the motes' logs (docs/design.md).
+
+A flight *covers* the time for which it fetched all that sealed. That time begins at its *horizon*, and ends
+at its *frontier*, which is the last page that it accounts for.
 
 The archive keeps each flight's frontier as a few pages, and their horizon is that flight's. So whatever voids
 or moves a flight's cover does the same to its frontier.
@@ -32,7 +35,7 @@ def coverages(
     frontiers: Sequence[Frontier] = (),
     ids: int = 0,
 ) -> list[Coverage]:
-    """By stripe."""
+    """What the motes' logs prove, as one `Coverage` for each stripe."""
     stripes: list[dict[int, MoteLog]] = [{} for _ in range(survey.stripes)]
     for mote, log in logs.items():
         stripes[survey.stripe_of(mote)][mote] = log
@@ -47,7 +50,10 @@ def _furthest(
     frontiers: Sequence[Frontier],
     ids: int,
 ) -> Coverage:
-    """In a mesh that is split, the chain with the most shares may be of the side that counts for less."""
+    """The coverage of one stripe that reaches further back: that of all its motes, or of its earliest quorum.
+
+    In a mesh that is split, the chain of pages with the most shares may be of the side that counts for less.
+    """
     of_all = Coverage(logs, on_rosters_s, quorum, now_s, frontiers, ids=ids)
     joined_s = sorted(on_rosters_s[mote] for mote in logs)[quorum - 1 :]
     if not joined_s or joined_s[0] >= min(joined_s[-1], of_all.horizon_s):
@@ -63,9 +69,10 @@ def certain_coverages(
     now_s: float,
     frontiers: Sequence[Frontier],
 ) -> list[Coverage]:
-    """By stripe, of all motes but half a quorum, one of which has whatever sealed under any roster.
+    """The coverage of each stripe that holds under any roster, or an empty list if too few motes were met.
 
-    There are none if too few were met. The frontiers must be of such coverages, since others rest on rosters.
+    It takes all motes but half a quorum, since one of those has whatever sealed under any roster. The
+    frontiers must be of such coverages too, since others rest on rosters.
     """
     stripes = []
     for stripe, size in Counter(map(survey.stripe_of, range(survey.motes))).items():
@@ -77,7 +84,10 @@ def certain_coverages(
 
 
 def frontier_pages(coverage: Coverage) -> list[bytes]:
-    """What the archive is to keep. A frontier holds for the pages of the chain before it too."""
+    """The last few pages up to the frontier, for the archive to keep.
+
+    A frontier holds for earlier pages too.
+    """
     frontier = coverage.frontier()
     return coverage.chain[: coverage.chain.index(frontier.page) + 1][-FRONTIER_PAGES:] if frontier else []
 
@@ -91,7 +101,7 @@ def assigned_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mappin
 
 
 def stored_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:
-    """Likewise, before it was stored."""
+    """The latest of the motes' earlier visits that, by the word of two, came before the page was stored."""
     return _visited_before_s(page, 0, logs, visited_s)
 
 
@@ -117,7 +127,7 @@ def needed_s(archive: Archive, flight: int) -> float:
 
 
 def undated_s(at_s: float, clocks: SlowClocks) -> float:
-    """A time that a slow clock may have given says only that it was before the flight that showed this.
+    """`at_s`, or if a slow clock may have shown it, the time of the flight that found that clock slow.
 
     A horizon is picked from times by their order, which this keeps. So it need be applied only to the result.
     """
@@ -137,7 +147,10 @@ class Earlier(NamedTuple):
 
 
 def earlier_frontiers(archive: Archive, flight: int) -> list[Earlier]:
-    """Those before damage are left out, since the archive may have lost what they fetched."""
+    """The frontiers of the flights before this one.
+
+    Those from before damage are left out, since the archive may have lost what those flights fetched.
+    """
     chain, first = archive.chain_if_upheld(), archive.first_sound_flight()
     covers, pages = chain.covers, defaultdict(list)
     for number, name in archive.frontiers():
@@ -163,7 +176,7 @@ def _sound_visits_s(archive: Archive, flight: int) -> dict[int, float]:
 
 
 class Starts:
-    """From where a flight reads each mote's pages.
+    """Decides from where a flight reads each mote's log of pages.
 
     That is before the last frontier that leaves nothing to confirm, and before the mote's last whole visit.
     So every share of every mote is offered to some flight, whether or not its page can seal.
@@ -185,14 +198,17 @@ class Starts:
         self._unjudged = {one.mote for one in reports if covers[one.flight].since_s == inf}
 
     def tick_for(self, mote: int) -> int:
-        """0 for all that it has."""
+        """The tick from which to read this mote's log, or 0 to read all of it."""
         if mote in self._unjudged or self._whole[self._survey.stripe_of(mote)] < _WHOLE_INDEXES:
             return 0
         return min(self._tick, tick_of(self.visited_s.get(mote, 0) - _ROOT_LEAD_S))
 
     def is_far_enough(self, mote: int, tick: int, log: MoteLog) -> bool:
-        """Whether an index from that tick on will do. It may begin at a later page with a slow clock's name,
-        so only the mote's record of its last visit shows that it reaches back to that."""
+        """Whether `log`, which was read from `tick` on, reaches far enough back.
+
+        It may begin at a later page that a slow clock has named, so only the mote's record of its last visit
+        shows that it reaches back to that visit.
+        """
         pages = [page for series in log.series for page in series]
         has_frontier = not self._pages.isdisjoint(pages)
         self._whole[self._survey.stripe_of(mote)] += has_frontier and not tick
@@ -206,7 +222,7 @@ class Starts:
         return page if at_s >= self.visited_s.get(mote, inf) else b""
 
     def note_offered(self, mote: int, log: MoteLog, at_s: int) -> None:
-        """The mote has now given what was wanted of that index, which was far enough.
+        """Record that the mote has given all the wanted shares of `log`, which reached far enough back.
 
         Shares that it loses from now on cost no verdict, even if it votes for them late. That is not so of a
         share in a hole, which may be read again later.

@@ -31,15 +31,19 @@ _SORTIES_MIN = 2  # of a flight whose sorties have no numbers
 
 
 def with_every_id(survey: Survey, archive: Archive, orders: Orders) -> Survey:
-    """The survey with the ids that the archive or the orders have. Its file may be from before those."""
+    """The survey, extended to the ids that the archive or the orders have.
+
+    Its file may be older than those.
+    """
     listed = () if orders.named is None else (*orders.named, *orders.retire)
     counts = (mote + 1 for mote in listed if mote < ids_max(survey.deployed))
     return replace(survey, added=max(survey.motes, len(archive.motes()), *counts) - survey.deployed)
 
 
 class RealSortie:
-    """Call `find_a_mote` and `take_off`, exhaust `visits` and `briefings`, and then `pause` or land `flight`.
+    """One sortie of a real drone, from its take-off to its pause or landing.
 
+    Call `find_a_mote` and `take_off`, exhaust `visits` and `briefings`, and then `pause` or land `flight`.
     Nothing is written before `take_off`, so a sortie that meets no mote leaves the archive as it was.
     """
 
@@ -55,7 +59,7 @@ class RealSortie:
         speed: float,
         is_told_to_land: Callable[[], bool],
     ) -> None:
-        """`speed` is the survey's seconds to one of the link's own."""
+        """Prepare the sortie. `speed` is how many seconds of the survey pass in one second of the link's."""
         self._archive, self._link, self._is_told_to_land = archive, link, is_told_to_land
         self.rosters = rosters = _state_to_fly_with(archive, survey, places)
         self.earlier = earlier = _flight_that_goes_on(archive, survey, link.now_s(), orders)
@@ -138,12 +142,14 @@ class RealSortie:
 
     @property
     def has_added_nothing(self) -> bool:
-        """Whether it goes on with a flight, and no visit got so far as to compare clocks."""
+        """Whether this sortie continues a flight, and no visit got so far as to compare clocks."""
         return self.earlier is not None and not self.flight.clock.is_trusted and not self.flight.clock.leads_s
 
     @property
     def must_land(self) -> bool:
-        """Whether the flight ends here. It also does with a clock in doubt or an old archive, and says so."""
+        """Whether the flight ends with this sortie, as it also does with a clock in doubt or a
+        stale archive.
+        """
         flight = self.flight
         is_in_doubt = not flight.clock.is_trusted or flight.has_two_clocks
         return self._ends_the_flight() or is_in_doubt or flight.has_met_a_newer_roster
@@ -158,7 +164,10 @@ class RealSortie:
         return set(self.motes) - self.flight.answered
 
     def _ends_the_flight(self) -> bool:
-        """A last sortie whose radio failed is flown again, rather than all the sorties before it."""
+        """Whether this sortie ends the flight.
+
+        A last sortie whose radio failed does not: it is flown again, rather than all the sorties before it.
+        """
         has_missed = self._link.is_down or (self._link.may_have_missed_motes and self._unanswered())
         return self.orders.sortie.is_last and not (self.earlier and has_missed and not self.flight.roll_call)
 
@@ -200,7 +209,7 @@ def _flight_that_goes_on(archive: Archive, survey: Survey, now_s: float, orders:
 def _carry_out(
     orders: Orders, earlier: Paused | None, rosters: SurveyState, survey: Survey, now_s: float
 ) -> Orders:
-    """Change the state in memory, and return the orders that are left for this sortie."""
+    """Apply the orders to the survey state in memory, and return those that are left for this sortie."""
     if earlier or orders.named is None:  # or else the operator lists the motes anew
         rosters.retire_the_unnamed(survey)
     if earlier:

@@ -22,7 +22,7 @@ Kind = Literal["dismissed", "moved", "changed", "back", "later", "twin"]
 
 
 class Moment(NamedTuple):
-    """Of a visit."""
+    """When a visit took place: its flight, and the time on the drone's clock."""
 
     flight: int
     clock_s: float  # the drone's, which may be no date
@@ -37,9 +37,9 @@ class Uptime(NamedTuple):
 
 
 class Sighting(NamedTuple):
-    """A visit that found a twin, or not the board or the flash that the one before had left.
+    """A visit that found a duplicate of a mote, or another board or flash than the visit before had left.
 
-    A `later` one is to the same flash. Such visits are noted until one has a date.
+    A sighting of the kind `later` is a further visit to the same flash. Those are noted until one has a date.
     """
 
     at: Moment
@@ -75,17 +75,20 @@ class Dating(Protocol):
 
 
 def was_up_at(then_s: float, heard_s: float, up_s: float) -> bool:
-    """Whether a board that had been up so long when it was heard was surely running at that earlier time."""
+    """Whether a board with the uptime `up_s` at `heard_s` was surely already running at `then_s`."""
     return 0 <= heard_s - then_s < up_s - allowed_s(up_s)
 
 
 def pooled(sightings: Iterable[Sighting]) -> list[Sighting]:
-    """Each once, in the order in which they were made."""
+    """The sightings without repeats, in the order in which they were made."""
     return sorted(dict.fromkeys(sightings), key=lambda one: one.at.flight)
 
 
 def renumbered(one: Sighting, numbers: Sequence[int]) -> Sighting:
-    """`numbers` is by flight."""
+    """The sighting, with its flights renumbered for a merged archive.
+
+    `numbers` has each flight's new number.
+    """
 
     def moved(visit: Moment) -> Moment:
         return visit._replace(flight=[0, *numbers[: visit.flight + 1]][-1])

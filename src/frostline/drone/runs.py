@@ -1,12 +1,14 @@
-"""What the motes' pages streams prove that a flight cannot have missed (docs/design.md).
+"""What the motes' logs of pages prove that a flight cannot have missed (docs/design.md).
 
-A mote's stream is a series of *runs*, within each of which it has lost nothing that it voted for. Rounds are
-in order, so a *chain* of pages cuts time into *stretches*: stretch n ends with the assignment of the chain's
+A mote's log is a series of *runs*, within each of which it has lost nothing that it voted for. Rounds are in
+order, so a *chain* of pages cuts time into *stretches*: stretch n ends with the assignment of the chain's
 page n, and the last ends now. Where a quorum's runs cover a stretch, every page that sealed in it shows.
+
 A seal takes the votes of most of a roster. So where the runs of half of all motes cover a stretch, one of
 them names each such page, and any other mote that has all of those has lost none of its votes there either.
 
-A *horizon* is a true time. No sealed page that was assigned after it can be missing.
+A *horizon* is a true time after which no page that was assigned and has sealed can be missing. A *frontier*
+is the last page up to which a flight's horizon holds.
 
 A page that seals late does so in the stretch of the round that listed it. A mote whose vote in that round is
 void (late_votes.py) counts there only for the pages that it stored after its loss.
@@ -45,7 +47,7 @@ class Run:
 
 @dataclass(slots=True)
 class MoteLog:
-    """What one mote's stream says of order and time. Its last run reaches to the visit."""
+    """What one mote's log says of the order and the times of its pages. Its last run reaches to the visit."""
 
     runs: list[Run] = field(default_factory=lambda: [Run()])
     series: list[list[bytes]] = field(default_factory=lambda: [[]])  # of pages that are surely in order
@@ -69,10 +71,10 @@ class MoteLog:
         is_retired: bool = False,
         offered: bytes = b"",
     ) -> "MoteLog":
-        """`visited_s` is the latest true time at which the items can have been read.
+        """Parse a mote's index, the `items`, which were read at the true time `visited_s` or before.
 
-        If a run's visits are out of order, one drone's clock was wrong. The later time then stands, until
-        the earlier has left the window. A mote that `is_retired` may be stolen, and speaks only for itself.
+        If a run's visits are out of order, one drone's clock was wrong. The later time then stands, until the
+        earlier has left the window. A mote that `is_retired` may be stolen, and speaks only for itself.
         Earlier visits have offered the archive all of the mote's shares up to the page named `offered`.
         """
         log, undated, opened, late = cls(), list[bytes](), b"", LateVoteReader()
@@ -136,18 +138,23 @@ class MoteLog:
         return len(last) == _ROUNDS_OF_A_STOP and self.unsealed.issuperset(last)
 
     def date_birth(self, items: bytes, met_s: float) -> None:
-        """The mote has booted only once, and had by then. So that dates its first run as a visit would."""
+        """Date the first run of a mote that has booted only once, and had done so by `met_s`, as a visit
+        would.
+        """
         for record, marks in islice(page_log.parse_items(items), 1):
             if record and record[0] & AFTER_BOOT and not marks & page_log.UNSURE:
                 self.runs[1].since_s = min(self.runs[1].since_s, met_s)
 
     def date_boot(self, met_s: float) -> None:
-        """Its present boot had begun by then, which dates the run that the last boot opened."""
+        """Date the run that the mote's last boot opened, given that this boot had begun by `met_s`."""
         if self.boot:
             self.boot.since_s = min(self.boot.since_s, met_s)
 
     def cleared_up_to(self, pages: set[bytes]) -> "MoteLog":
-        """Without the boots before the last of these. No boot can since have come between earlier records."""
+        """This log, with the runs joined across the boots before the last of `pages`.
+
+        No boot can since have come between earlier records.
+        """
         last = max((at for at, run in enumerate(self.runs) if not pages.isdisjoint(run.pages)), default=0)
         runs = self.runs[:1]
         for at, run in enumerate(self.runs[1:], 1):
@@ -167,10 +174,10 @@ class Frontier(NamedTuple):
 
 
 class Coverage:
-    """The logs of one stripe's motes, all read after one take-off and before `now_s`.
+    """Works out horizons from the logs of one stripe's motes, all read after one take-off and before `now_s`.
 
-    `on_rosters_s` is by mote: since when it has been on every roster that could seal, or infinity.
-    The chain is of the motes that were so by `chain_by_s`. No roster is larger than `ids`, if it is given.
+    `on_rosters_s` is by mote: since when it has been on every roster that could seal, or infinity. The chain
+    is made from the motes that were so by `chain_by_s`. No roster is larger than `ids`, if that is given.
     """
 
     def __init__(
@@ -197,7 +204,7 @@ class Coverage:
         self._horizons_s = self._horizons_of_stretches(self._since_s)
 
     def _dates_of_stretches(self, now_s: float) -> NDArray[np.float64]:
-        """Each had ended by then."""
+        """For each stretch, a true time by which it had ended."""
         dates_s = np.full(len(self.chain) + 1, now_s, float)
         for log in self._logs.values():
             for page in log.dates_s.keys() & self._places.keys():
@@ -205,7 +212,9 @@ class Coverage:
         return np.minimum.accumulate(dates_s[::-1])[::-1]
 
     def _covered_since(self, log: MoteLog, reaches_now: bool) -> NDArray[np.float64]:
-        """By stretch: the mote has its votes for the pages of it that were assigned after this time."""
+        """For each stretch, a time such that the mote has all its votes for the pages assigned
+        later in it.
+        """
         now = len(self.chain)
         since_s = np.full(now + 1, inf)
         for run in log.runs:
@@ -234,13 +243,13 @@ class Coverage:
         return np.minimum(self._dates_s, quorum_s)
 
     def _apply_void_votes(self, log: MoteLog, since_s: NDArray[np.float64]) -> None:
-        """Raise the mote's times, which are by stretch, wherever it may have cast such a vote."""
+        """Raise the mote's `since_s` in each stretch in which it may have cast a late vote that is void."""
         for one in log.void:
             own_s = since_s[self._stretches_of_pages.get(one.round, slice(None))]
             np.maximum(own_s, one.since_s, out=own_s)
 
     def _carried(self, horizons_s: NDArray[np.float64]) -> NDArray[np.float64]:
-        """By stretch: the horizon of all up to its end, with what earlier flights fetched."""
+        """For each stretch, the horizon of all pages up to its end, counting what earlier flights fetched."""
         horizons_s = horizons_s.copy()
         for page, horizon_s in self._frontiers:
             end = self._places.get(page, -1) + 1
@@ -249,14 +258,17 @@ class Coverage:
 
     @property
     def horizon_s(self) -> float:
-        """For all that had sealed by the take-off, with what the flights of the `frontiers` fetched."""
+        """The horizon of all that had sealed by the take-off, counting what the flights of the `frontiers`
+        fetched.
+        """
         return float(self._carried(self._horizons_s)[-1])
 
     def frontier(self) -> Frontier | None:
-        """It holds once every page of these logs is decoded, or is short of rank in all their shares.
+        """The last page of the chain up to which this flight's horizon holds, or None.
 
-        It must hold for pages that seal later too. A mote that has not voted for a page of the chain may
-        still be in an earlier round, so here no run reaches beyond its last vote.
+        It holds once every page of these logs is decoded, or is short of rank in all their shares. It must
+        hold for pages that seal later too. A mote that has not voted for a page of the chain may still be in
+        an earlier round, so here no run reaches beyond its last vote.
         """
         horizons_s = self._voted_horizons_s()
         places = np.flatnonzero(horizons_s <= self.horizon_s)
@@ -271,10 +283,11 @@ class Coverage:
         return self._carried(self._horizons_of_stretches(voted_s))[:-1]
 
     def horizons_s(self, with_frontiers: bool = False) -> dict[int, float]:
-        """By mote: it counts towards the quorum for every page that was assigned after this.
+        """Each mote's own horizon: the mote counts towards the quorum for every page that was assigned after
+        it.
 
-        Outside its runs, or off a roster, it does if the quorum shows all that sealed there and it has that.
-        `with_frontiers`, it need not count for what earlier flights fetched.
+        Outside its runs, or off a roster, a mote counts if the quorum shows all that sealed there and the
+        mote has that. With `with_frontiers`, it need not count for what earlier flights fetched.
         """
         stretches = self._stretches_of_pages
         unsealed = set[bytes]().union(*(log.unsealed for log in self._logs.values()))
@@ -293,7 +306,7 @@ class Coverage:
 
     @cached_property
     def _stretches_of_pages(self) -> dict[bytes, slice]:
-        """Those in which each may have been assigned."""
+        """For each page, the stretches in which it may have been assigned."""
         stretches = {page: slice(place, place + 1) for page, place in self._places.items()}
         for series in (series for log in self._witnesses for series in log.series):
             if not stretches.keys() >= set(series):
@@ -311,7 +324,9 @@ class Coverage:
 def _where_it_has_all(
     log: MoteLog, stretches: Mapping[bytes, slice], times_s: NDArray[np.float64]
 ) -> NDArray[np.float64]:
-    """Those times by stretch, but infinity wherever it may lack one of these pages."""
+    """A copy of `times_s`, which is by stretch, with infinity wherever the mote may lack one of
+    these pages.
+    """
     times_s = times_s.copy()
     for page in set(stretches).difference(*(run.pages for run in log.runs)):
         times_s[stretches[page]] = inf
@@ -319,14 +334,17 @@ def _where_it_has_all(
 
 
 def _has_in_order(log: MoteLog, first: bytes, then: bytes) -> bool:
-    """It may have pages between them which another witness missed."""
+    """Whether the mote has page `first` before page `then`. It may have pages between that another missed."""
     return any(first in series and then in series[series.index(first) + 1 :] for series in log.series)
 
 
 def _chain_of(logs: Collection[MoteLog], witnesses: int, frontiers: Sequence[Frontier]) -> list[bytes]:
-    """Any series of pages, each of which a mote has before the next, is sound. This has the most shares.
+    """The chain of pages that has the most shares.
 
-    A log may have been read only from a recent frontier on, so a share of that stands for all the others.
+    Any series of pages that motes have in order would be sound.
+
+    A log may have been read only from a recent frontier on, so a share of a frontier stands for all the
+    others.
     """
     shares, steps = Counter[bytes](), Counter[tuple[bytes, bytes]]()
     for log in logs:

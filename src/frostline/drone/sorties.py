@@ -17,7 +17,7 @@ _BEGIN_AGAIN = "begin again with the first --sortie"
 
 
 class Sortie(NamedTuple):
-    """Its place in a flight. Only sorties that have numbers can show that none was left out."""
+    """A sortie's place in its flight. Only sorties that have numbers can show that none was left out."""
 
     is_first: bool
     is_last: bool
@@ -46,7 +46,7 @@ class Changes(NamedTuple):
 
     @property
     def vouched_for(self) -> frozenset[int]:
-        """The motes that they name as the operator's own."""
+        """The motes that these orders name as the operator's own."""
         return self.reinstate.union(self.recover or (), self.new_key_for or ())
 
 
@@ -65,7 +65,7 @@ class Paused(NamedTuple):
     is_call_inherited: bool = False  # from a first sortie that was cut short, by one that did not ask for it
 
     def left_out(self) -> list[int]:
-        """The numbers of those before the last that are yet to be flown."""
+        """The numbers of the sorties before the last that are yet to be flown."""
         return sorted(set(range(1, self.of)) - self.flown)
 
     @property
@@ -79,7 +79,7 @@ class Paused(NamedTuple):
 
 
 def read_paused(archive: Archive, survey: Survey, now_s: float) -> Paused:
-    """Raises `UserError` unless the archive's last flight can go on now."""
+    """What the last sortie left for the next. Raises `UserError` unless that flight can go on now."""
     if (record := archive.paused()) is None:
         raise UserError(f"{archive.path} has no flight that waits for another sortie; {_BEGIN_AGAIN}")
     try:
@@ -97,7 +97,10 @@ def read_paused(archive: Archive, survey: Survey, now_s: float) -> Paused:
 
 
 def last_sortie_due(archive: Archive, survey: Survey, paused: Paused) -> NextFlight:
-    """The motes that are yet to be met go on erasing, so the flight's deadline holds for every sortie."""
+    """When the last sortie of a paused flight is due.
+
+    The motes that are yet to be met go on erasing, so the flight's deadline holds for every sortie.
+    """
     latest_s = paused.flight.at_s + _longest_hours(survey) * HOUR_S
     return next_flight(survey, archive.chain(), paused.landed_s, archive.damaged_hours(), latest_s)
 
@@ -107,7 +110,11 @@ def _longest_hours(survey: Survey) -> int:
 
 
 def place_in(paused: Paused, sortie: Sortie, roll_call: bool) -> Sortie:
-    """Raises `UserError` if a roll call might then write off the motes of a sortie that was not flown."""
+    """The sortie, with its number and count filled in from the paused flight.
+
+    Raises `UserError` if the counts differ, or a roll call might write off the motes of a sortie that was not
+    flown.
+    """
     if paused.of and sortie.of not in (0, paused.of):
         raise UserError(
             f"the flight that waits has {paused.of} sorties, and not {sortie.of}; give {paused.way_on} (a"
@@ -126,9 +133,10 @@ def place_in(paused: Paused, sortie: Sortie, roll_call: bool) -> Sortie:
 def flight_to_repeat(
     archive: Archive, survey: Survey, now_s: float, sortie: Sortie, changes: Changes
 ) -> Paused | None:
-    """For a first sortie: the flight that waits for it to be flown again, or None if no flight waits.
+    """For a first sortie: the paused flight that waits for it to be flown again, or None if no flight waits.
 
-    Raises `UserError` at any other, since a new flight's roll call would write off the motes that it has met.
+    Raises `UserError` if a flight waits for a later sortie, since a new flight's roll call would write off
+    the motes that the paused one has met.
     """
     try:
         paused = read_paused(archive, survey, now_s)

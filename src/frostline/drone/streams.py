@@ -1,4 +1,7 @@
-"""Reading a mote's streams: all of one, or its index and then the entries picked.
+"""Reading a mote's logs (*streams*) over the radio: a whole log, or its index and then chosen entries.
+
+An *index* has the *heads* of the records, which describe them without their contents. An *outline* is shorter
+still: it has a digest for each *section* of the index, so sections that motes share are fetched once.
 
 Every dialogue raises `Malformed` at nonsense, and `VisitFailed` if the stream changes under it.
 """
@@ -42,7 +45,7 @@ class Listing(NamedTuple):
 
 
 class Index(NamedTuple):
-    """Of the pages stream, from somewhere to its end."""
+    """The index of a mote's log of pages, from some position to its end."""
 
     items: bytes  # heads. Those that are in no listing may have another mote's rows, and have no flags
     listings: list[Listing]
@@ -54,7 +57,7 @@ def pack_items(items: Iterable[Item]) -> bytes:
 
 
 def _ask(client: VisitClient, request: LogRequest) -> Dialogue[tuple[list[Item], int]]:
-    """The items, and the position of the last."""
+    """Send one request for entries. Return the items, and the position of the last."""
     raw = (yield from client.fetch(request)).raw
     return list(page_log.parse_items(raw[:-POSITION_BYTES])), int.from_bytes(raw[-POSITION_BYTES:])
 
@@ -62,7 +65,7 @@ def _ask(client: VisitClient, request: LogRequest) -> Dialogue[tuple[list[Item],
 def read_listings(
     client: VisitClient, request: LogRequest, flash_bytes: int
 ) -> Dialogue[tuple[list[Listing], int]]:
-    """One for each reply, up to the stream's end, and the position of that."""
+    """Read a stream up to its end. Return one listing for each reply, and the position of the end."""
     listings = []
     for _ in range(flash_bytes // _REPLY_STANDS_FOR_BYTES_MIN):
         items, position = yield from _ask(client, request)
@@ -76,7 +79,7 @@ def read_listings(
 
 
 def read_stream(client: VisitClient, request: LogRequest, flash_bytes: int) -> Dialogue[list[Item]]:
-    """All its items, the end among them."""
+    """Read all of a stream's items, including the empty item that stands for its end."""
     listings, _ = yield from read_listings(client, request, flash_bytes)
     return joined(listings)
 
@@ -104,7 +107,10 @@ def read_picked(
     places: Sequence[int],
     take: Callable[[Sequence[int], list[Item]], None],
 ) -> Dialogue[None]:
-    """The entries at these places from the origin. `take` gets each reply before the next is asked for."""
+    """Fetch the entries at these places from `origin`.
+
+    `take` gets each reply before the next is asked for.
+    """
     first = 0
     while places:
         bitmap = sum(1 << place - first for place in places)
@@ -120,7 +126,9 @@ def read_picked(
 def read_records(
     client: VisitClient, listing: Listing, places: Sequence[int], take: Callable[[list[Item]], None]
 ) -> Dialogue[None]:
-    """Those whose heads are at these places of the listing."""
+    """Fetch the records whose heads are at these places of the listing, check them, and give them
+    to `take`.
+    """
     is_of_pages = listing.origin.stream == PAGES
 
     def check(some: Sequence[int], items: list[Item]) -> None:
@@ -156,7 +164,7 @@ class _Known(NamedTuple):
 
 
 class Sections:
-    """Reads indexes, and remembers their sections. `is_finished` is as in `Haul`."""
+    """Reads motes' indexes, and remembers their sections for later motes. `is_finished` is as in `Haul`."""
 
     def __init__(self, flash_bytes: int, is_finished: Callable[[bytes, bool], bool]) -> None:
         self._flash_bytes = flash_bytes
@@ -189,13 +197,17 @@ class Sections:
         return Index(pack_items(items), listings, listed)
 
     def remember(self, index: Index) -> None:
-        """Only once its listings have been noted, or a page might pass for finished with a batch unseen."""
+        """Remember the sections of an index.
+
+        Call this only once its listings have been noted, or a page might pass for finished with a batch
+        unseen.
+        """
         for digest in index.sections.keys() - self._known.keys():
             heads = [(head, marks & ~FLAGGED) for head, marks in index.sections[digest]]
             self._known[digest] = _Known(heads, {page_log.name_in(head) for head, _ in heads})
 
     def _heads_if_finished(self, record: bytes, marks: int, has_voted_late: bool) -> list[Item]:
-        """Nothing, if the mote must be asked for them."""
+        """The known heads for an item of an outline, or an empty list if the mote must be asked for them."""
         if not _is_section(record):
             return [(record, marks)]
         known = self._known.get(page_log.parse_section(record)[2])
@@ -206,7 +218,7 @@ class Sections:
         )
 
     def _spans_to_list(self, outline: Sequence[Item], parts: Sequence[list[Item]]) -> list[_Span]:
-        """Of the sections that have no heads yet, as many together as one request can pick."""
+        """Group the sections that have no heads yet, as many together as one request can pick."""
         spans: list[_Span] = []
         total = 0
         for at, (record, _) in enumerate(outline):
@@ -221,7 +233,10 @@ class Sections:
         return spans
 
     def _heads_of(self, heads: list[Item], form: int, digest: bytes) -> list[Item]:
-        """From what the mote gave of the section with that digest."""
+        """The heads of a section, from what the mote gave.
+
+        Raises `VisitFailed` unless they have this digest.
+        """
         if not all(head for head, _ in heads) or any(marks & BEFORE_BITS for _, marks in heads[1:]):
             raise VisitFailed
         if form == ROWS:

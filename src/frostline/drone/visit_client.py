@@ -1,5 +1,8 @@
-"""The drone's side of a visit (formats/visit.py), with no I/O: a `Dialogue` yields each frame to send, and is
-sent the frames that came back. So it serves both a drone with one radio and a testbed with many sockets."""
+"""The drone's side of a visit (formats/visit.py), with no I/O.
+
+A `Dialogue` yields each frame to send, and is sent the frames that came back. So it serves both a drone with
+one radio and a testbed with many sockets. The drone's *record* is its survey state (state/).
+"""
 
 import secrets
 from collections.abc import Callable, Collection, Generator, Iterable
@@ -64,8 +67,11 @@ class VisitFailed(Exception):
 
 
 class BackupCheck:
-    """Whether a real drone's record is an old copy. One mote may be all that is in reach to say so, and the
-    next flight may meet none. So one mote's word is enough, and is kept at once."""
+    """Checks whether a real drone's survey state is an old copy.
+
+    One mote may be all that is in reach to say so, and the next flight may meet none. So one mote's word is
+    enough, and is saved at once.
+    """
 
     def __init__(
         self,
@@ -99,9 +105,10 @@ class BackupCheck:
         return self._has_made_visit(name) or name.recovered_epoch < rosters.keys.recovered_epoch
 
     def must_wait_for_key(self, mote: int) -> bool:
-        """Whether it has never had the key in use, and the operator has not named it to this flight.
+        """Whether the mote has never had the key in use, and the operator has not named it to this flight.
 
-        The record may be a backup that lacks its retirement, and no mote in reach need be able to show that.
+        The survey state may be a backup that lacks the mote's retirement, and perhaps no mote in reach can
+        show that.
         """
         has_had = max(self._epochs.get(mote, 0), self._rosters.keys.given_epochs.get(mote, 0))
         if has_had >= self._rosters.keys.key_epoch or mote in self._vouched_for:
@@ -159,12 +166,15 @@ class VisitContext:
 
     @property
     def tells_time(self) -> bool:
-        """Not from an old record, or the newest would take this flight for one that it has missed."""
+        """Whether motes are told the time, which takes a trusted clock and a survey state that is not old.
+
+        Otherwise the newest archive would take this flight for one that it has missed.
+        """
         return self.clock.is_trusted and not self.rosters.staleness.is_old
 
     @property
     def took_off_by_s(self) -> int:
-        """A clock that is in doubt dates nothing."""
+        """The take-off, or the survey's last possible time if the drone's clock is in doubt."""
         return self.take_off_s if self.clock.is_trusted else LAST_S
 
     def trusted_now_s(self) -> float | None:
@@ -205,16 +215,24 @@ class VisitClient:
 
     @property
     def horizon_s(self) -> float:
-        """Since when the drone's record lets it count. Only its pages can show what it has lost."""
+        """Since when the survey state lets the mote count towards a quorum.
+
+        Only its pages show what it has lost.
+        """
         return max(self._own_horizon_s, self._met_s)
 
     @property
     def claimed_horizon_s(self) -> float:
-        """As if the first flash that the drone meets at a mote could not be a copy of a first image."""
+        """`horizon_s`, if the first flash that the drone met at this mote is assumed not to be a
+        replacement.
+        """
         return self.horizon_s if self.mote in self._context.rosters.devices.reflashed else self._own_horizon_s
 
     def open(self) -> Dialogue[None]:
-        """All that the mote will learn of the time is that it lay within the last opening."""
+        """Open the visit, and again if that was slow.
+
+        The mote will learn the time only to within the last opening.
+        """
         for _ in range(self._context.openings):
             self._began_s = self._context.now_s()
             self._nonce = _nonce_at(self._began_s + self._context.nonce_lead_s)
@@ -224,7 +242,11 @@ class VisitClient:
                 return
 
     def turn_to_own_board(self) -> Dialogue[None]:
-        """Two boards may have answered the opening. One that has had a request answers no repeat of that."""
+        """Open the visit again if the board that answered is not the mote's own.
+
+        Two boards may have answered the opening. A board that has had a request answers no repeat of that
+        opening.
+        """
         told = yield from self._ask(
             visit.BoardRequest(self._context.rosters.devices.boards_of(self.mote).own), Data
         )
@@ -233,7 +255,7 @@ class VisitClient:
                 yield from self._open_once()
 
     def turn_from(self, marks: Collection[bytes]) -> Dialogue[bool]:
-        """Likewise, to a board that has none of these. Return whether one has answered."""
+        """Open the visit again until a board answers whose mark is not in `marks`. Return whether one has."""
         for _ in marks:
             if (yield from self._ask_mark()) not in marks:
                 return True
@@ -351,7 +373,7 @@ class VisitClient:
             self._own_horizon_s = rosters.members.horizon_s(self.mote, self.freshness.roster_version)
 
     def _first_requests(self, check: BackupCheck) -> list[Request]:
-        """What a real drone must know before it hands anything over."""
+        """The requests for what a real drone must know before it hands anything over."""
         requests: list[Request] = [visit.FreshnessRequest()] if self._before is None else []
         if self.mote not in check.sound:
             requests.append(_WHICH_KEY)
@@ -359,7 +381,10 @@ class VisitClient:
         return [*requests, visit.BoardRequest(own), visit.BoardRequest(visit.WHICH_BOARD)]
 
     def _is_another_board(self) -> Dialogue[bool]:
-        """A board knows that from its settings, or from being told the radio that the drone met first."""
+        """Whether the board that answered is not the mote's own. What it shows is recorded.
+
+        A board knows that from its settings, or from being told the radio that the drone met first.
+        """
         context, rosters = self._context, self._context.rosters
         told = (yield from self._ask(visit.BoardRequest(rosters.devices.boards_of(self.mote).own), Data)).raw
         is_another = self.is_another_board = any(told[:1])
@@ -390,7 +415,10 @@ class VisitClient:
         return is_another
 
     def release_board(self) -> Dialogue[None]:
-        """Once all that it holds is on disk, and dated."""
+        """Tell a duplicate board that it has been emptied.
+
+        Call this once all that it holds is on disk, and dated.
+        """
         if self.is_another_board and self.was_told_time:
             word = visit.EMPTIED_AGAIN if self._was_awaited else visit.EMPTIED
             told = yield from self._ask(visit.BoardRequest(word), Data)
@@ -400,12 +428,19 @@ class VisitClient:
         return visited_s + _PROMPT_S < self._context.rosters.clocks.set_s.get(self.mote, 0)
 
     def _lacks_a_saved_visit(self, visited_s: int) -> bool:
-        """A restart loses the visits that its flash did not take, and a merge may misorder two."""
+        """Whether the mote has forgotten a visit that its flash is known to have taken.
+
+        Other visits prove nothing: a restart loses those that the flash did not take, and a merge may
+        misorder two.
+        """
         saved_s = self._context.rosters.clocks.saved_s.get(self.mote, inf)
         return self._has_missed_a_visit(visited_s) and visited_s + _PROMPT_S < saved_s
 
     def _is_another_device(self) -> Dialogue[bool]:
-        """Whether its flash lacks a visit, though it may have the same life. A new life is noted too."""
+        """Whether the mote's flash lacks a visit, and so is another, even under the same random id (*life*).
+
+        A new life is recorded too.
+        """
         devices = self._context.rosters.devices
         visited_s = yield from self._last_visit_s()
         lives = devices.lives.get(self.mote, self.report.life), self.report.life
@@ -425,7 +460,10 @@ class VisitClient:
         )
 
     def _note_replaced(self) -> None:
-        """The operator is told to look for a second board, unless the radios have already shown it."""
+        """Note that the mote has another flash, so that the operator is told to look for a second board.
+
+        That is left out if the radios have already shown such a board.
+        """
         if not self._are_boards_told_apart:
             self._context.replaced.add(self.mote)
             if self._context.backup_check:  # so that a kill does not take the warning with it
@@ -438,7 +476,9 @@ class VisitClient:
         context.keep_news(context.rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
 
     def _keep_wrong_clock(self) -> Dialogue[bool]:
-        """As `_note_jump`, but on disk before the setting, whose reply may never come."""
+        """Return whether the mote's clock was wrong, and save that before the setting, whose reply may never
+        come.
+        """
         if was_wrong := self._note_jump((yield from self._as_found())):
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)  # it may have logged since
             measured = self._measured(told)
@@ -501,9 +541,10 @@ class VisitClient:
             )
 
     def _by_this_clock_s(self, visited_s: int) -> int:
-        """When the mote's last visit was. If that drone's clock was wrong, the mote's is still as far out.
+        """When the mote's last visit was, by this drone's clock.
 
-        Where the clocks cannot show it, it may have come at any time since the record's own last visit.
+        If that visit's drone had a wrong clock, the mote's is still as far out. Where the clocks cannot show
+        the time, the visit may have come at any time since the survey state's own last visit.
         """
         clock, set_s = self._context.clock, self._context.rosters.clocks.set_s.get(self.mote, 0)
         if self.mote in clock.agreeing:
@@ -514,13 +555,17 @@ class VisitClient:
         return max(true_s or 0, set_s + SURELY_LATER_S)
 
     def _note_report(self) -> None:
-        """What the opening shows of the drone's own record."""
+        """Note if the reply to the opening shows a newer roster than the drone's."""
         context, report = self._context, self.report
         if report.roster_version > context.rosters.members.standing.version and not context.backup_check:
             context.newer_rosters.add(self.mote)
 
     def _compare_clocks(self) -> Dialogue[None]:
-        """A record that was lost or restored does not know when the mote was last set. The mote does."""
+        """Count the mote's clock as a vote on the drone's.
+
+        The mote may be asked when it was last set, since a survey state that was lost or restored does not
+        know that.
+        """
         clock, clocks_s = self._context.clock, (self.report.wall_s, *self._bracket_s)
         if self.report.has_health:
             rosters, set_s = self._context.rosters, 0
@@ -559,14 +604,19 @@ class VisitClient:
             check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
-        """Not from a record that is old, since it may have forked from the true one."""
+        """Send the standing roster if the mote lacks it, unless the survey state is old and so may have
+        forked.
+        """
         rosters = self._context.rosters
         is_due = its_version < rosters.members.standing.version and not rosters.staleness.is_old
         for part in parts_of(rosters.members.standing) if is_due else ():
             yield from self._ask(part, Data)
 
     def _hand_key(self, epoch: int) -> Dialogue[bool]:
-        """Return whether the mote has it. One with a false roster drops that, and needs the true one."""
+        """Send the key of this epoch, and return whether the mote has it.
+
+        A mote with a false roster drops that, and is then sent the true roster first.
+        """
         rosters = self._context.rosters
         if self._context.backup_check:
             self._context.keep_news(rosters.keys.note_key_given(self.mote, epoch))
@@ -583,13 +633,16 @@ class VisitClient:
         return (yield from self._ask(request, Data))
 
     def fetch_health(self) -> Dialogue[tuple[Vitals, Battery]]:
-        """Raises `Malformed` at nonsense."""
+        """Fetch the mote's vitals and battery. Raises `Malformed` if the reply is nonsense."""
         if self.report.neighbours:
             yield from self._ask_ahead([visit.HealthRequest(), visit.LinksRequest(0)])
         return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
 
     def count_refusals(self) -> Dialogue[int | None]:
-        """Of its present boot, just after `synchronise`. None if it answers nonsense."""
+        """How many readings the mote has refused in this boot, or None at nonsense.
+
+        Call it after `synchronise`.
+        """
         if not self.freshness.marks & visit.HAS_REFUSED:
             return 0
         with suppress(Malformed):
@@ -597,13 +650,16 @@ class VisitClient:
         return None
 
     def fetch_refusals(self, has_new_ones: bool = False) -> Dialogue[list[Spell]]:
-        """Raises `Malformed` at nonsense."""
+        """Fetch the intervals in which the mote refused readings.
+
+        Raises `Malformed` if the reply is nonsense.
+        """
         if not (has_new_ones or self.freshness.marks & visit.HAS_REFUSED):
             return []
         return parse_spells((yield from self._ask(visit.RefusalsRequest(), Data)).raw)
 
     def fetch_links(self) -> Dialogue[list[Link]]:
-        """Raises `Malformed` at nonsense."""
+        """Fetch the mote's links to its neighbours. Raises `Malformed` if a reply is nonsense."""
         links: list[Link] = []
         while len(links) < min(self.report.neighbours, NEIGHBOURS_MAX):
             first = links[-1].neighbour + 1 if links else 0
@@ -614,7 +670,7 @@ class VisitClient:
         return links[:NEIGHBOURS_MAX]
 
     def _ask_ahead(self, requests: list[Request]) -> Dialogue[None]:
-        """One exchange for what is about to be asked. A reply that does not fit is fetched in its turn."""
+        """Send several coming requests in one exchange. A reply that does not fit is fetched in its turn."""
         data = yield from self._ask(join_requests(requests), Data)
         with suppress(Malformed):
             self._ahead = dict(zip(map(visit.REQUESTS.pack, requests), replies_in(data), strict=False))
@@ -667,14 +723,17 @@ def _nonce_at(now_s: float) -> bytes:
 
 
 def probe_for(survey: Survey, now_s: float, mote: int) -> Exchange:
-    """A mote of an earlier release takes it for an opening, and so replies too."""
+    """A probe, to which the mote replies under its own key. An earlier release takes it for an opening."""
     return Exchange(survey.key_of(mote), b"", visit.OpenRequest(FORMAT, _nonce_at(now_s) + visit.PROBE_MARK))
 
 
 def visit_mote(
     context: VisitContext, mote: int, work: Callable[[VisitClient], Dialogue[_Result]]
 ) -> Dialogue[_Result | None]:
-    """Open a visit and do `work`, afresh if it breaks off. None if it never got to the end."""
+    """Open a visit and return the result of `work`, starting again if it breaks off.
+
+    None if it never ends.
+    """
     for _ in range(ATTEMPTS_PER_VISIT):
         client = VisitClient(context, mote)
         try:
@@ -687,7 +746,7 @@ def visit_mote(
 
 
 def run_dialogue(dialogue: Dialogue[_Result], ask: Callable[[bytes], Iterable[bytes]]) -> _Result:
-    """`ask` sends one frame, and returns those that came back."""
+    """Run a dialogue to its end, and return its result. `ask` sends one frame, and returns the replies."""
     try:
         frame = next(dialogue)
         while True:

@@ -12,7 +12,10 @@ VISIT_S_MAX = 300  # a reading may be taken so long after its mote told of itsel
 
 
 def late_motes(archive: Archive) -> set[int]:
-    """The archive also calls lost readings pending, so only as many count as the mote said that it has."""
+    """The motes that had a reading pending for over three hours, when they were last heard.
+
+    The archive also calls lost readings pending, so only as many count as the mote said that it has.
+    """
     rosters, flights, late = archive.rosters(), archive.flights(), set()
     landings_s = archive.landings_s()
     for row in archive.motes():
@@ -29,7 +32,10 @@ def late_motes(archive: Archive) -> set[int]:
 def _waits_s(
     health: Health, pending: Readings, leads_s: dict[int, int], landings_s: dict[int, float]
 ) -> Iterable[float]:
-    """`leads_s` has the flights before its clock was last set from far out, with how far."""
+    """Yield the least time that each pending reading had waited, when its mote was last heard.
+
+    `leads_s` has the flights from before the mote's clock was last set from far out, with how far.
+    """
     for one, flight in zip(pending.rows(), pending.flight, strict=True):
         if not is_clamped(one.at_s):
             lead_s = 0 if one.is_corrected else leads_s.get(flight, health.clock_error_s or 0)
@@ -39,6 +45,9 @@ def _waits_s(
 
 
 def _least_wait_s(since_stamp_s: float, lead_s: float) -> float:
-    """The clock may have had that lead at the stamp, or none. But no reading is from the future."""
+    """The shortest wait that fits a reading's stamp, whether the clock then had `lead_s` or no lead.
+
+    A wait that would put the reading in the future is left out.
+    """
     waits_s = since_stamp_s, since_stamp_s + lead_s
     return min((wait_s for wait_s in waits_s if wait_s > -VISIT_S_MAX), default=0)

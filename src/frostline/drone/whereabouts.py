@@ -28,7 +28,9 @@ NOTE = "archives.txt"
 
 
 def archive_at(given: str | Path) -> Path:
-    """From the archive itself, the drone's folder, a run's or a survey's folder, or the survey's file."""
+    """The archive's path, given that, the drone's folder, a run's or a survey's folder, or the
+    survey's file.
+    """
     path = Path(given)
     if file := survey_file_at(path):
         return find_archive(file.parent, _survey_in(file))
@@ -36,18 +38,21 @@ def archive_at(given: str | Path) -> Path:
 
 
 def survey_file_at(path: Path) -> Path | None:
-    """If that is one, or a run's or a survey's folder."""
+    """The survey's file, if `path` is that file or a run's or a survey's folder. Otherwise None."""
     file = path / "survey.toml" if path.is_dir() else path
     return file if file.suffix == ".toml" and file.exists() else None
 
 
 def survey_at(path: Path) -> Survey | None:
-    """Likewise. Its key can check the readings of an archive from before checksums."""
+    """The survey at `path`, or None. Its key can check the readings of an archive from before checksums."""
     return _survey_in(file) if (file := survey_file_at(path)) else None
 
 
 def find_archive(home: Path, survey: Survey | None) -> Path:
-    """`home` is the survey's folder. The file need not exist, but only if there is no sign of any flight."""
+    """The path of the archive of the survey whose folder is `home`.
+
+    The file need not exist, but only if there is no sign of any flight.
+    """
     noted = _noted_folders(home, survey)
     likely = [home / DRONE_FOLDER, home, *noted]
     if survey and survey.start_unix_s is not None:
@@ -77,7 +82,10 @@ def find_archive(home: Path, survey: Survey | None) -> Path:
 
 
 def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
-    """`out` is the operator's choice. Neither a card that is out nor a slip may begin a second archive."""
+    """The drone's folder for a flight, which is `out` if the operator chose one.
+
+    Raises `UserError` rather than begin a second archive, because a card is out or by a slip.
+    """
     if out is None:
         return find_archive(home, survey).parent
     noted = _noted_folders(home, survey)
@@ -105,7 +113,11 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
 
 
 def folder_to_merge_into(home: Path, survey: Survey, others: Collection[Path] = ()) -> Path:
-    """Its archive may be the one that is to be restored, but a folder that is gone may be on a card."""
+    """The folder that a merge writes to by default.
+
+    Its archive may be the one that is to be restored. A folder that is gone is refused, since it may be on a
+    card.
+    """
     noted = _noted_folders(home, survey)
     if not noted:
         with suppress(UserError):
@@ -121,9 +133,9 @@ def folder_to_merge_into(home: Path, survey: Survey, others: Collection[Path] = 
 
 
 def note_merge(home: Path, survey: Survey, folder: Path, merged: Collection[Path]) -> Path | None:
-    """That folder takes the place of those whose archives are among these files, if the survey's own is.
+    """Note that `folder` replaces the folders of the `merged` archives, if the survey's own is among them.
 
-    If not, this returns the folder that stays the survey's. It may be on a card that is out.
+    If not, return the folder that stays the survey's. That may be on a card that is out.
     """
     noted, files = _noted_folders(home, survey), {one.resolve() for one in (folder / ARCHIVE, *merged)}
     gone = [one for one in noted if (one / ARCHIVE).resolve() in files]
@@ -148,7 +160,10 @@ def note_folder(home: Path, survey: Survey, folder: Path, instead_of: Collection
 
 
 def _noted_folders(home: Path, survey: Survey | None) -> list[Path]:
-    """Several surveys' files may share `home`. A line without a mark may be any survey's."""
+    """The folders that `archives.txt` lists for this survey, the latest last.
+
+    Several surveys' files may share `home`, and a line without a mark may be any survey's.
+    """
     return [folder for folder, mark in _read_note(home) if not survey or mark in ("", _mark_of(survey))]
 
 
@@ -157,7 +172,10 @@ def _mark_of(survey: Survey) -> str:
 
 
 def _read_note(home: Path) -> list[tuple[Path, str]]:
-    """Each folder, and its survey's mark. They are relative to `home`, so that all can be moved together."""
+    """Each folder in `archives.txt`, with its survey's mark.
+
+    Its paths are relative, so that all can be moved.
+    """
     note = home / NOTE
     lines = os.fsdecode(note.read_bytes()).splitlines() if note.is_file() else []
     entries = (line.partition("\t") for line in lines if line)
@@ -192,14 +210,14 @@ def _has_all_of_the_last_flight(folder: Path, latest: Path) -> bool:
 
 
 def _has_flights(folder: Path, survey: Survey | None) -> bool:
-    """Of any survey, if none is given."""
+    """Whether the folder has an archive with flights of this survey, or of any survey if none is given."""
     path = folder / ARCHIVE
     return path.is_file() and _had_flights(path, stamp_of(path), survey)
 
 
 @lru_cache(maxsize=16)
 def _had_flights(path: Path, _stamp: object, survey: Survey | None) -> bool:
-    """`watch` asks at every request."""
+    """The answer of `_has_flights`, cached until the file changes, since `watch` asks at every request."""
     if seems_flown(path, survey):  # whoever then opens it checks it
         return True
     with open_archive(path) as archive:

@@ -1,9 +1,9 @@
-"""One record of rosters from those of teams that flew apart (docs/archive.md).
+"""Combining the survey states of teams that flew apart into one (docs/archive.md).
 
-A *branch* is what one line of flights has ordered and seen. It is dropped only if another has all its
-flights and every save of its record (saves.py), as with a backup.
-The rest are combined by a function of their set alone, and the merged archive keeps them until
-its next flight. That is why the order of merges does not matter.
+A *branch* is what one line of flights has ordered and seen, and its *record* is its survey state. A branch is
+dropped only if another has all its flights and every save of its record (saves.py), as with a backup. The
+rest, the *tips*, are combined by a function of their set alone, and the merged archive keeps them until its
+next flight. That is why the order of merges does not matter.
 
 One branch must have made every roster and key that any has, and then it *leads*. Otherwise motes hold two
 meanings of one version, and only a recovery goes above both. No doubt is dropped unless a branch explains it.
@@ -38,7 +38,7 @@ _Copies = Mapping[FlightKey, list[FlightRow]]
 
 
 class Branch(NamedTuple):
-    """What an archive holds that two cannot simply pool. Its flights are numbered as it had them."""
+    """The part of an archive that a merge cannot simply pool. Its flights keep that archive's numbers."""
 
     flights: list[FlightKey]
     steps: list[int]  # by flight, as in its row
@@ -63,7 +63,10 @@ class Branch(NamedTuple):
         return encode(self, enc_hook=flattened)
 
     def beyond(self, other: "Branch") -> list[FlightKey]:
-        """Its flights that the other lacks, in whole or in part. Two teams may each have ended one flight."""
+        """This branch's flights that `other` lacks, in whole or in part.
+
+        Two teams may each have ended one flight.
+        """
         known = dict(zip(other.flights, zip(other.steps, other.rows, strict=True), strict=True))
         unsaved = {
             max((key for key in self.flights if date_of(key[0]) <= date_of(at_s)), default=first)
@@ -83,24 +86,32 @@ class Branch(NamedTuple):
         ]
 
     def earliest_s(self, flights: Collection[FlightKey]) -> float:
-        """The first of their take-offs, or 0 if one of them has lost its date."""
+        """The first take-off among `flights`, or 0 if one of them has lost its date."""
         rows = (row for key, row in zip(self.flights, self.rows, strict=True) if key in flights)
         return 0 if any(row.is_undated == DISPLACED for row in rows) else min(flights)[0]
 
     def may_have_heard_undated(self, mote: int, other: "Branch") -> bool:
-        """In a flight that the other lacks. Nothing orders that among the other's."""
+        """Whether this branch may have heard the mote, at an unknown time, in a flight that `other` lacks.
+
+        Nothing orders such a visit among the other branch's visits.
+        """
         if mote not in self.undated:
             return False
         rows = dict(zip(self.flights, self.rows, strict=True))
         return not all(rows[key].has_its_date and rows[key].finished for key in self.beyond(other))
 
     def can_show_whom_it_heard(self, other: "Branch") -> bool:
-        """In the flights that the other lacks. That takes its record and its table of motes, both whole."""
+        """Whether this branch still knows which motes it heard in the flights that `other` lacks.
+
+        That takes its survey state and its table of motes, both undamaged.
+        """
         alone = self.beyond(other)
         return not alone or (bool(self.rosters) and set(self.flights[: self.forgotten]).isdisjoint(alone))
 
     def may_void(self, other: "Branch") -> bool:
-        """Whether it may have voided the other's covers, for a cause that `combined` does not carry over."""
+        """Whether this branch may have voided the covers of `other`, for a cause that `combined` would not
+        keep.
+        """
         return not self.rosters or not other.rosters or _has_further_doubts(self.rosters, other.rosters)
 
     def without_covers(self, flights: Container[FlightKey]) -> "Branch":
@@ -123,7 +134,10 @@ class Branch(NamedTuple):
         return self._replace(rosters=record, saves=saves)
 
     def as_copy_of(self, file: str) -> "Branch":
-        """This branch has all that the damaged file had, so it ends the doubt of `with_lost_flights`."""
+        """This branch, marked as having all that the damaged `file` had.
+
+        That ends `with_lost_flights`'s doubt.
+        """
         return self._replace(saves=pooled([self.saves, {file: Saved(max(self.flights)[0], 2)}]))
 
     def continues(self, other: "Branch") -> bool:
@@ -132,7 +146,7 @@ class Branch(NamedTuple):
 
 
 class Orders(NamedTuple):
-    """What came of combining the branches' records."""
+    """The result of combining the branches' survey states, with the conflicts that were found."""
 
     rosters: SurveyState | None
     rival_rosters: Sequence[int] = ()  # the standing versions, if no branch leads
@@ -142,10 +156,10 @@ class Orders(NamedTuple):
 
 
 def tips_of(branches: Iterable[Branch], unchecked: Sequence[Branch] = ()) -> list[Branch]:
-    """Those that no other continues, the one that flew last at the end."""
+    """The branches that no other branch continues, with the one that flew last at the end."""
 
     def order(one: Branch) -> tuple[object, ...]:
-        """Of two copies of one branch, the longer has lost less to damage."""
+        """The key for sorting branches. Of two copies of one branch, the longer has lost less to damage."""
         is_checked, packed = one not in unchecked, one.pack()
         return (
             one.flights[-1:],
@@ -168,7 +182,10 @@ def _is_outdone(one: Branch, others: Iterable[Branch]) -> bool:
 
 
 def in_order_flown(tips: Sequence[Branch], rows: Mapping[FlightKey, FlightRow]) -> list[FlightKey]:
-    """By their dates. One with none follows the one before it in its branch, or goes by its first report."""
+    """The flights in order of their dates.
+
+    A flight with no date follows the flight before it in its branch, or goes by its first report.
+    """
     places: dict[FlightKey, tuple[float, bool, int]] = {}
     for one in tips:
         at_s = 0.0
@@ -186,10 +203,11 @@ def in_order_flown(tips: Sequence[Branch], rows: Mapping[FlightKey, FlightRow]) 
 def copies_that_count(
     branches: Iterable[Branch], tips: Sequence[Branch], survey: Survey
 ) -> tuple[_Copies, _Copies]:
-    """Of each flight's row: as they are, and with what other branches' rosters leave of their covers.
+    """The copies of each flight's row that count: as they are, and with the covers that other rosters leave.
 
-    A backup's does not count, since the archive that went on from it knows all that it knew. Nor does that of
-    a team which voided its covers only because it met a roster or a key that the other team has made.
+    A backup's copy does not count, since the archive that went on from it knows all that it knew. Nor does
+    the copy of a team which voided its covers only because it met a roster or a key that the other team has
+    made.
     """
     plain, doubted = defaultdict(list), defaultdict(list)
     others = [_without_explained_doubts(one, tips) for one in tips]
@@ -218,7 +236,7 @@ def copies_that_count(
 def _overtaken(
     one: Branch, other: Branch, survey: Survey, clocks: TeamClocks
 ) -> Iterable[tuple[FlightKey, float, float]]:
-    """Its flights that may have counted motes which the other's roster left out.
+    """Yield the flights of `one` that may have counted motes which a roster of `other` left out.
 
     Each comes with the arguments of `Cover.doubted_from`.
     """
@@ -260,7 +278,9 @@ def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) ->
 
 
 def _has_only_missed_ids(record: SurveyState, tips: Sequence[Branch]) -> bool:
-    """Whether its survey's file was old, and the flights that told the motes of more ids are all here."""
+    """Whether the team only had an old survey file, and the flights that told motes of more ids
+    are all here.
+    """
     if record.keys.key_epoch != record.keys.next_key_epoch:  # a third team may have put that key to use
         return False
     return _are_all_missed_visits_here(record, tips) and any(
@@ -276,7 +296,10 @@ def _has_only_missed_ids(record: SurveyState, tips: Sequence[Branch]) -> bool:
 
 
 def _has_made_all_that_was_strange(maker: SurveyState, record: SurveyState, tips: Sequence[Branch]) -> bool:
-    """Or has recovered from it. A third team's roster may have the version of one of the maker's."""
+    """Whether `maker` made, or has recovered from, every unknown roster and key that `record` has met.
+
+    A third team's roster may have the same version as one of the maker's.
+    """
     is_recovered = record.staleness.strange_version < maker.staleness.recovered_version
     has_other_news = (record.news, record.keys.next_key_epoch) != (maker.news, maker.keys.next_key_epoch)
     return (
@@ -308,7 +331,10 @@ def _missed_by_all(record: SurveyState, tips: Sequence[Branch]) -> MissedVisits:
         return any(first_s - 1 <= at_s <= last_s for first_s, last_s in flown)
 
     def is_made(mote: int, at_s: int) -> bool:
-        """A record has only its last unnamed visits to a mote, and the sorties of the earlier ones."""
+        """Whether some branch made the unnamed visit to this mote at `at_s`.
+
+        A survey state has only its last unnamed visits to a mote, and the sorties of the earlier ones.
+        """
         made_s = [own_s for one in others for own_s in one.staleness.unnamed_visits_s.get(mote, ())]
         return at_s in made_s or (is_flown(at_s) and at_s < max(made_s, default=0))
 
@@ -324,7 +350,10 @@ def _are_all_missed_visits_here(record: SurveyState, tips: Sequence[Branch]) -> 
 
 
 def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
-    """`uphold` doubts every mote if a missed flight may have made a roster. A merge may know better."""
+    """The branch without the doubts that came from missed flights, if the merge has all those flights.
+
+    `SurveyState.uphold` doubts every mote if a missed flight may have made a roster.
+    """
     if (
         not (record := one.rosters)
         or record.keys.recovered_epoch
@@ -346,7 +375,7 @@ def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
 
 
 def _has_further_doubts(record: SurveyState, other: SurveyState) -> bool:
-    """Whether it has allowed for some roster that neither of them knows, and that may be of any age."""
+    """Whether `record`, unlike `other`, allows for a roster of any age that neither of them knows."""
     is_doubting = any(
         at_s > other.members.doubted_s.get(mote, 0) for mote, at_s in record.members.doubted_s.items()
     )
@@ -354,7 +383,10 @@ def _has_further_doubts(record: SurveyState, other: SurveyState) -> bool:
 
 
 def combined(tips: Sequence[Branch], numbers: Mapping[FlightKey, int], survey: Survey) -> Orders:
-    """`numbers` are those of the flights in the merged archive."""
+    """Combine the survey states of these branches.
+
+    `numbers` has each flight's number in the merged archive.
+    """
     tips = [_without_explained_doubts(one, tips) for one in tips]
     kept = [(one, _renumbered(one, one.rosters, numbers)) for one in tips if one.rosters]
     partial = [(one, _renumbered(one, one.since_a_loss, numbers)) for one in tips if one.since_a_loss]
@@ -419,7 +451,9 @@ def _allows_for_keys(own: SurveyState, other: Branch) -> bool:
 
 
 def _has_recovered_from(own: SurveyState, other: Branch) -> bool:
-    """As when an archive that was given up for lost is found again."""
+    """Whether `own` made a recovery above all of `other`, as when an archive given up for lost is found
+    again.
+    """
     theirs = other.rosters
     return (
         theirs is not None
@@ -431,7 +465,8 @@ def _has_recovered_from(own: SurveyState, other: Branch) -> bool:
 
 
 def _is_taken_back(mote: int, records: Sequence[SurveyState]) -> bool:
-    """Whether one has reinstated it, and no other has since named it again or made a key without it.
+    """Whether one team has reinstated the mote, and no other has since retired it again or made a key without
+    it.
 
     Two branches may each have counted up to the same number, so only the marks tell retirements apart.
     """
@@ -449,7 +484,7 @@ def _is_taken_back(mote: int, records: Sequence[SurveyState]) -> bool:
 
 
 def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -> bool:
-    """Whether it may have heard a mote that `own` has retired, or have taken that retirement back."""
+    """Whether `other` may have heard a mote that `own` has retired, or have taken that retirement back."""
     if not other.can_show_whom_it_heard(own):
         return True
     own_s, other_s = own.heard_s.get(mote, -inf), other.heard_s.get(mote, -inf)
@@ -506,9 +541,10 @@ def _pool(merged: SurveyState, kept: Sequence[tuple[Branch, SurveyState]], clock
 
 
 def _pool_doubts(merged: SurveyState, tips: Sequence[Branch], every: Sequence[SurveyState]) -> None:
-    """Each branch may have seen signs of the others. Only signs of some further one remain.
+    """Keep in `merged` only the teams' doubts that no other team explains.
 
-    `every` also has the records that were begun after damage took one.
+    Each branch may have seen signs of the others, so only signs of some further branch remain. `every` also
+    has the survey states that were begun after damage took one.
     """
     may_lack_retirements = False
     for record in (tip.rosters for tip in tips if tip.rosters):

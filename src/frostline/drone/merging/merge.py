@@ -1,8 +1,10 @@
 """Making one archive of several: those of teams that flew apart, or an archive and its backups.
 
-It keeps every reading, report, flight and share that is sound in any of them, in any order and however often,
-and decodes what the pooled shares allow. A value that no checksum covers never replaces one that has one.
-A flight's cover says what its own archive held, and stays true of one that holds more.
+A merge keeps every reading, report, flight and share that is sound in any of them, in any order and however
+often, and decodes what the pooled shares allow. A value that no checksum covers never replaces a value that
+has one. A flight's *cover*, the time for which it fetched all that sealed, says what its own archive held,
+and stays true of an archive that holds more.
+
 Which flights are the same is in same_flights.py, and what cannot be pooled in branches.py.
 """
 
@@ -62,7 +64,10 @@ class Merged(NamedTuple):
 def merge_archives(
     path: Path, others: Sequence[Path], survey: Survey, progress: Progress = lambda *_: None
 ) -> Merged:
-    """Into the first, which need not exist. It is replaced in one step, and the others are only read."""
+    """Merge `others` into the archive at `path`, which need not exist.
+
+    That file is replaced in one step, and the others are only read.
+    """
     with sole_flight(path), ExitStack() as stack:
         archives = []
         for one in [path] * path.exists() + list(others):
@@ -89,7 +94,7 @@ def merge_archives(
 
 
 class _Input:
-    """One of the archives. `keys` is as `keys_of` gives it."""
+    """One of the archives that go into a merge. `keys` names its flights, as `keys_of` gives them."""
 
     def __init__(self, archive: Archive, is_checked: bool, keys: dict[FlightKey, FlightKey]) -> None:
         self.archive, self.is_checked, self.keys = archive, is_checked, list(keys.values())
@@ -145,7 +150,9 @@ class _Input:
         )
 
     def has_the_covers_of(self, later: "_Input") -> bool:
-        """Whether it is a backup of `later`, which has since voided no cover and displaced no date."""
+        """Whether this archive is a backup of `later`, which has since voided no cover and
+        displaced no date.
+        """
         own, theirs = self.branch.saves, later.branch.saves
         if not (self.keys and self.branch.rosters and later.branch.rosters) or saves.lacking_in(theirs, own):
             return False
@@ -153,7 +160,9 @@ class _Input:
         return are_in_order and saves.count_of(own) >= saves.covers_stand_since(later.archive.tables)
 
     def confine_damage(self, others: Sequence["_Input"]) -> None:
-        """Damage to every hour then voids only the covers for which no other team's archive stands."""
+        """Limit damage to every hour, so that it voids only the covers for which no other team's archive
+        stands.
+        """
         own = self.branch
         teams = [
             one.branch
@@ -171,7 +180,10 @@ class _Input:
                 self.damage[place] = flight, *rest, last_hour, CONFINED
 
     def lacks_only(self, other: "_Input", but: Row) -> bool:
-        """Whether its damage is all among the other's earlier damage, as that of a backup is."""
+        """Whether all this archive's damage is among the earlier damage of `other`, as a backup's would be.
+
+        `but` is the damage that is to be made good, which does not count.
+        """
         earlier = {row for row in other.tables["damage"] if row[0] <= but[0] and row[:4] != but}
         return all(row[1] == STRUCTURE or row in earlier for row in self.tables["damage"])
 
@@ -185,7 +197,7 @@ class _Input:
 
     @property
     def may_hide_flights(self) -> bool:
-        """Whether its last damage may have taken every trace of some."""
+        """Whether this archive's last damage may have taken every trace of some flights."""
         lost = {row[1] for row in self.tables["damage"] if row[0] == len(self.keys)}
         return lost >= {"flights", "rosters"} and ("health" in lost or not self.keys)
 
@@ -195,7 +207,10 @@ class _Input:
 
 
 class _Merge:
-    """All that it gives depends only on the set of the archives."""
+    """Works out the contents of the merged archive.
+
+    They depend only on the set of archives, not on its order.
+    """
 
     def __init__(self, archives: Sequence[Archive], survey: Survey) -> None:
         are_checked = [not lacks_checksums(one.path) for one in archives]
@@ -227,7 +242,10 @@ class _Merge:
         self.places = self._places()
 
     def _one_flight(self, key: FlightKey, copies: list[FlightRow]) -> FlightRow:
-        """A backup's copy stands in for one that is lost. `damage` says how far its cover still counts."""
+        """The one row that stands for a flight's copies. A backup's copy stands in if all of them are lost.
+
+        The table `damage` says how far that copy's cover still counts.
+        """
         if all(one.is_lost for one in copies):
             copies = [one.branch.rows[one.keys.index(key)] for one in self._inputs if key in one.keys]
         return one_flight(copies)
@@ -313,7 +331,7 @@ class _Merge:
             yield number, *flight._replace(at_s=before_s)
 
     def _since(self, keys: Sequence[FlightKey], flight: int) -> int:
-        """The number of the first flight after all of these that were before that one."""
+        """The merged number of the first flight after all of `keys[:flight]`."""
         return max((self.numbers[key] + 1 for key in keys[:flight]), default=0)
 
     def _due(self, branch: Branch, missing: Row) -> Row:
@@ -321,7 +339,10 @@ class _Merge:
         return *row, None if flight is None else self._since(branch.flights, flight)
 
     def _pool_batches(self, tables: dict[str, list[Row]], missing: set[Row]) -> dict[str, str]:
-        """Return the readings that one archive had and another knew to have sealed, with their batches."""
+        """Pool the tables about batches into `tables`.
+
+        Returns the readings that one archive had and another knew to have sealed, with their batches.
+        """
         due = {row[0] for row in missing if row[-1] is not None}
         surest = sorted(self._pooled("batches"), key=lambda row: (row[0], not row[2], row[1]))
         batches = {name: (name, sealed or int(name in due), *rest) for name, sealed, *rest in surest}
@@ -334,7 +355,7 @@ class _Merge:
         return {reading: str(BatchName.unpack(name)) for name, reading in awaiting if rebuilt.get(name)}
 
     def _decode(self, tables: dict[str, list[Row]]) -> dict[int, list[Row]]:
-        """As the last flight would have. Return the readings by source."""
+        """Decode the pooled shares, as the last flight would have. Return the readings by source."""
         decoded = defaultdict(list)
         with new_archive(Path(":memory:")) as scratch:
             for table in _OF_DECODING:
@@ -349,7 +370,9 @@ class _Merge:
         return decoded
 
     def _damage(self) -> tuple[list[Row], list[Branch]]:
-        """What no other archive makes good, and the branches that give back lost rows of `missing`."""
+        """The damage that no other archive makes good, and the branches that give back lost rows of
+        `missing`.
+        """
         left, healers = set(), []
         for one in self._inputs:
             for flight, what, first, last, ids in one.damage:
@@ -372,7 +395,9 @@ class _Merge:
         return sorted(left, key=repr), healers
 
     def _ids_of_lost_flights(self, one: _Input, damage: Row) -> int | None:
-        """`CONFINED` if the rows that other archives have given for its lost flights can be believed."""
+        """The column `ids` for damage that took flights: `CONFINED` if other archives' rows for them can be
+        trusted.
+        """
         if len(self.tips) == 1 and any(
             other.is_whole and other.has_the_covers_of(one) for other in self._inputs
         ):
@@ -383,7 +408,10 @@ class _Merge:
         return None if has_new_rows and is_from_an_earlier_merge else damage[-1]
 
     def _ids_of(self, flights: Iterable[FlightKey], first_hour: int, last_hour: int) -> int:
-        """The sum of those that any archive has from these flights, as `hours` has it."""
+        """The checksum of the ids of the readings in these hours that any archive has from these flights.
+
+        It is summed as the table `hours` sums them.
+        """
         wanted, found = set(flights), set()
         from_s, until_s = first_hour * HOUR_S, (last_hour + 1) * HOUR_S
         for one in self._all:
@@ -395,7 +423,10 @@ class _Merge:
         return sum(map(series.digest_of_id, found)) & SUM_MASK
 
     def _places(self) -> Places:
-        """By the branch that has mended its layout most often, or else flew last. Backups fill holes."""
+        """The motes' layout, from the branch that corrected it most often, or else flew last.
+
+        Backups fill holes.
+        """
         is_any_lost = any(row[1] in ("motes", "geography") for row in self._pooled("damage"))
         backups = sorted((one.branch for one in self._inputs if is_any_lost), key=lambda one: one.flights)
         places = Places()
@@ -407,7 +438,7 @@ class _Merge:
         return places
 
     def _motes(self) -> dict[str, list[Row]]:
-        """Each as it was last heard."""
+        """The merged tables of motes, links and geography, with each mote as it was last heard."""
         places = self.places
         links: dict[int, tuple[int, list[Row]]] = {}
         heard = []

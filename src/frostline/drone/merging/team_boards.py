@@ -1,4 +1,4 @@
-"""Two teams may each have met one id on another radio, which only their merge can show."""
+"""Finding the ids that two teams have met on different radios, which only their merge can show."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import permutations
@@ -13,7 +13,10 @@ _FLIGHT = COLUMNS["health"].index("flight")
 def sightings_between(
     tips: Sequence[Branch], reports_of: Callable[[int], Iterable[Row]]
 ) -> Iterator[tuple[int, Sighting]]:
-    """Each with its mote. Nothing tells when the boards parted."""
+    """Yield each mote that two teams met on different boards, with a sighting of that.
+
+    Nothing tells when the boards parted.
+    """
     for one, other in permutations(tips, 2):
         if not ((earlier := one.rosters) and (later := other.rosters)):
             continue

@@ -1,4 +1,4 @@
-"""Updates of tables by mote, which several subjects share."""
+"""Helpers that update dicts keyed by mote, for several parts of the survey state."""
 
 from collections.abc import Mapping
 from typing import TypeVar
@@ -14,5 +14,5 @@ def keep_highest(known: dict[_Key, int], other: Mapping[_Key, int]) -> None:
 
 
 def bring_back(times_s: dict[int, int], now_s: float) -> None:
-    """Replace each time that is after `now_s` by that date."""
+    """Lower each time that is after `now_s` to `now_s`, in whole seconds."""
     times_s.update({mote: date_of(now_s) for mote, at_s in times_s.items() if at_s > now_s})

@@ -28,7 +28,9 @@ _Seen = TypeVar("_Seen")
 
 
 class Clocks(Struct):
-    """The drone's clock and the motes'. A testbed's flights keep only what they saw of the motes' errors."""
+    """The survey state's facts about the drone's clock and the motes'. A testbed keeps only the motes'
+    errors.
+    """
 
     in_the_air_s: dict[int, int] = {}  # by the start of each sortie: until when it may have set clocks
     history: ClockHistory = field(default_factory=ClockHistory, name="clocks")  # of the drones' own clocks
@@ -52,7 +54,10 @@ class Clocks(Struct):
     # The drone's clock
 
     def note_in_the_air(self, since_s: int, now_s: int) -> bool:
-        """Return whether it is news, which must be durable before a mote is told the time."""
+        """Record that the sortie begun at `since_s` is still in the air.
+
+        Returns whether that is news, which must be durable before a mote is told the time.
+        """
         if is_news := self.in_the_air_s.get(since_s, -1) < now_s:
             self.in_the_air_s[since_s] = now_s + AHEAD_S
         return is_news
@@ -69,14 +74,14 @@ class Clocks(Struct):
             self.set_by[mote] = at_s, sortie
 
     def note_unsaved_visit(self, mote: int, last_saved_s: int) -> None:
-        """The mote's flash has not taken the time of this visit."""
+        """Record that the mote's flash has not taken the time of this visit."""
         self.saved_s.setdefault(mote, last_saved_s)
 
     def note_saved_visit(self, mote: int) -> None:
         self.saved_s.pop(mote, None)
 
     def note_whether_set(self, mote: int, at_s: int, is_set_for_good: bool) -> bool:
-        """A visit has told the mote the time. Return whether this is news."""
+        """Record whether the time that a visit told the mote will last. Return whether that is news."""
         if is_set_for_good:
             return self.unset_s.pop(mote, None) is not None
         self.unset_s[mote] = at_s
@@ -108,7 +113,9 @@ class Clocks(Struct):
         return has_jumped
 
     def note_last_errors(self, visits: Iterable[tuple[int, float, float]]) -> None:
-        """Release 0.2.0 kept only each mote's last visit: the mote, the time, and its clock's lead."""
+        """Add the clock errors of release 0.2.0, which kept only each mote's last visit: mote,
+        time and lead.
+        """
         for mote, at_s, lead_s in visits:
             if abs(lead_s) > allowed_s(at_s):
                 self.jumps.setdefault(mote, [(date_of(at_s), date_of(at_s), round(lead_s))])
@@ -123,7 +130,9 @@ class Clocks(Struct):
         return bool(jumps) and self.set_s.get(mote, now_s) <= jumps[-1][1] + window_s
 
     def note_correction(self, mote: int, correction: Correction, is_by_a_jump: bool = False) -> bool:
-        """Return whether it is news. A visit may note its measurement twice, and then knows more.
+        """Record a measurement of the mote's stamps, and return whether it is news.
+
+        A visit may note its measurement twice, and the second then replaces the first.
 
         The visits at a jump and soon after it are kept even if they measured nothing, since their salts tell
         on which side of the jump a reading lies.
@@ -136,7 +145,7 @@ class Clocks(Struct):
         return True
 
     def errors(self) -> dict[int, ClockErrors]:
-        """By mote whose clock has ever been wrong or in doubt."""
+        """The observed errors of each mote whose clock has ever been wrong or in doubt."""
         motes = {*self.jumps, *self.steps, *self.corrections, *self.doubts, *self.unset_s}
         return {mote: self._errors_of(mote) for mote in sorted(motes)}
 
@@ -176,7 +185,10 @@ class Clocks(Struct):
             self._merge_setting(mote, [team for team in teams if mote in team.set_s], order)
 
     def _merge_setting(self, mote: int, teams: Sequence["Clocks"], order: TeamClocks) -> None:
-        """Where nothing orders two teams' last visits to a mote, it may remember either."""
+        """Merge the teams' last settings of one mote's clock.
+
+        If nothing orders two, the mote may remember either.
+        """
         last = max(teams, key=lambda team: order.likely_s(team, team.set_s[mote]))
         at_s = self.set_s[mote] = last.set_s[mote]
         unordered = (team for team in teams if order.differ(last, at_s, team, team.set_s[mote]))

@@ -35,7 +35,10 @@ class Deadline(Struct):
     claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
 
     def void_since(self, since_s: int) -> None:
-        """The flights since then may have left sealed readings behind, so they put no other flight off."""
+        """Void the covers since `since_s`.
+
+        Those flights may have left sealed readings, so they move no deadline.
+        """
         self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
         if self.claimed_s + 1 >= since_s:
             self.claimed_s = 0
@@ -43,14 +46,17 @@ class Deadline(Struct):
             self.emptied_s = 0
 
     def note_voided(self) -> None:
-        """The archive has voided the covers since `reopened_s`."""
+        """Note that the archive has voided the covers since `reopened_s`."""
         self.reopened_s = None
 
     def note_unwatched(self, until_s: int | None) -> None:
         self.unwatched_s = until_s
 
     def note_ids(self, ids: int) -> None:
-        """A roster of motes that a flight did not know of may have sealed with no mote that it met."""
+        """Record the number of ids, and if it has grown, forget the covers that held under any roster.
+
+        A roster of motes that a flight did not know of may have sealed with no mote that it met.
+        """
         if ids > self.certain_ids:
             self.certain_since_s, self.certain_frontiers, self.certain_ids = {}, [], ids
 
@@ -98,7 +104,7 @@ class Deadline(Struct):
             self.unwatched_s = min(self.unwatched_s, whole_hour_s(now_s))
 
     def renumber(self, numbers: Sequence[int]) -> None:
-        """`numbers` has each flight's number in a merged archive."""
+        """Give the flights their numbers in a merged archive, which `numbers` has by old number."""
         self.certain_since_s, self.joins_from_s = (
             {new: old_s[old] for old, new in enumerate(numbers) if old in old_s}
             for old_s in (self.certain_since_s, self.joins_from_s)

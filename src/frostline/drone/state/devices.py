@@ -34,7 +34,9 @@ class Boards(NamedTuple):
 
 
 class Offered(NamedTuple):
-    """A mote has offered the archive all its shares up to this page, and all that its late votes covered."""
+    """A page up to which a mote has offered the archive all its shares, and all that its late
+    votes covered.
+    """
 
     at_s: int  # by the drone's clock
     page: bytes
@@ -61,8 +63,8 @@ class Devices(Struct):
     def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
         """Record the flash that a visit has met, and return whether it is a new one.
 
-        Even the first that the drone meets may be a first image, put in place of a flash that had voted.
-        If the time is not known, `bring_back_to` dates it.
+        Even the first flash that the drone meets may be a fresh image, put in place of a flash that had
+        voted. If the time is not known, `bring_back_to` dates it.
         """
         if is_news := is_another or self.lives.get(mote, 0) != life:
             self.reflashed.update({mote} & self.lives.keys())
@@ -80,7 +82,10 @@ class Devices(Struct):
         self.untold_boots |= boots
 
     def note_behind(self, mote: int, horizon_s: int | None) -> None:
-        """`horizon_s` is None if the mote has lost nothing of the window."""
+        """Record since when a mote has lost nothing.
+
+        `horizon_s` is None if it has lost nothing of the window.
+        """
         self.behind_s.pop(mote, None)
         if horizon_s is not None:
             self.behind_s[mote] = horizon_s
@@ -125,7 +130,10 @@ class Devices(Struct):
         self.sightings[mote] = pooled([*self.sightings.get(mote, []), *sightings])
 
     def note_twin(self, mote: int, is_twin: bool) -> bool:
-        """Return whether it is news."""
+        """Record whether the mote only relays since another device has its id.
+
+        Return whether that is news.
+        """
         if is_news := is_twin != (mote in self.twins):
             self.twins ^= {mote}
         return is_news
@@ -133,7 +141,12 @@ class Devices(Struct):
     # Refusals
 
     def note_told_refusals(self, mote: int, told: list[Spell], visited_s: int) -> bool:
-        """Return whether it is news. What a mote had awaited counts for good if it has forgotten it."""
+        """Record the refusals that a mote has reported, both final and awaiting a retry.
+
+        Return whether it is news.
+
+        Refusals that awaited a retry count for good if the mote has forgotten them.
+        """
         was = self.awaited.get(mote)
         has_news = self.note_refusals(mote, [one for one in told if one[2] > 0])
         now = next(((first_s, last_s, -count) for first_s, last_s, count in told if count < 0), None)
@@ -146,7 +159,10 @@ class Devices(Struct):
         return has_news or now != was
 
     def note_refusals(self, mote: int, told: Iterable[Spell]) -> bool:
-        """Return whether it is news. The mote tells all that it remembers, and merges spells for room."""
+        """Record a mote's final refusals, and return whether any is news.
+
+        The mote reports all that it remembers, and merges its intervals of refusals to save room.
+        """
         known = before = self.refusals.get(mote, [])
         for first_s, last_s, count in told:
             within = [one for one in known if one[0] <= last_s and first_s <= one[1]]
@@ -160,12 +176,15 @@ class Devices(Struct):
     # Merging
 
     def renumber(self, numbers: Sequence[int]) -> None:
-        """`numbers` has each flight's number in a merged archive."""
+        """Give the flights their numbers in a merged archive, which `numbers` has by old number."""
         for sightings in self.sightings.values():
             sightings[:] = [renumbered(one, numbers) for one in sightings]
 
     def merge(self, teams: Sequence["Devices"], last_to_meet: Mapping[int, "Devices"]) -> None:
-        """`last_to_meet` is by mote: the team whose visit to it was likely the last."""
+        """Pool the teams' devices.
+
+        `last_to_meet` is by mote: the team whose visit to it was likely the last.
+        """
         for team in teams:
             keep_highest(self.replaced_s, team.replaced_s)
             keep_highest(self.behind_s, team.behind_s)

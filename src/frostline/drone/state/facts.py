@@ -8,7 +8,10 @@ from frostline.formats.survey import Survey
 
 
 class Facts(Struct):
-    """A size is 0 if only an earlier release has flown. In a merge, the highest value of each stands."""
+    """The survey's sizes, and a few other facts.
+
+    A size is 0 if only an earlier release has flown. In a merge, the highest value of each stands.
+    """
 
     window_s: int = 0
     quorum: int = 0

@@ -24,7 +24,7 @@ LEAP = 16  # of versions and keys, at a recovery: over those that only motes whi
 
 
 class Keys(Struct):
-    """The mesh keys that this record has made."""
+    """The mesh keys that this survey state has made, and which motes were given them."""
 
     key_epoch: int = 0  # of the mesh key in use
     next_key_epoch: int = 0  # if higher, of the key that the next roll call to stand will put to use
@@ -53,15 +53,15 @@ class Keys(Struct):
         return stray | self.given_next_key if self.may_lack_retirements else stray
 
     def may_lack_newest_key(self, mote: int) -> bool:
-        """Whether the record cannot show that the mote was sent the newest key."""
+        """Whether the survey state cannot show that the mote was sent the newest key."""
         return self.given_epochs.get(mote, 0) < self.newest_key_epoch
 
     def given_key_in_use(self, motes: Iterable[int]) -> set[int]:
-        """Those of the motes that were sent the key in use. No flight sends the deployment's key."""
+        """Which of `motes` were sent the key in use. No flight sends the deployment's key."""
         return {mote for mote in motes if self.given_epochs.get(mote, 0) >= self.key_epoch > 0}
 
     def is_declined(self, told: KeyReport) -> bool:
-        """Whether the mote's next key is this record's, and will not be put to use."""
+        """Whether the mote's next key was made by this survey state, and will not be put to use."""
         is_waiting = told.epoch in self.key_epochs and told.epoch > max(told.epoch_in_use, self.key_epoch)
         return is_waiting and self.may_lack_retirements
 
@@ -91,7 +91,7 @@ class Keys(Struct):
         self.note_recovery()
 
     def put_to_use(self) -> None:
-        """A roll call has stood."""
+        """Make the newest key the key in use, after a roll call that has stood."""
         self.key_epoch = self.newest_key_epoch
         self.given_next_key.clear()
 
@@ -99,7 +99,10 @@ class Keys(Struct):
         self.may_lack_retirements = True
 
     def note_key_given(self, mote: int, epoch: int) -> bool:
-        """Return whether it is news, which must be durable before the mote is sent that key."""
+        """Record that the mote gets this key.
+
+        Return whether that is news, which must be durable before it is sent.
+        """
         if is_news := epoch > self.given_epochs.get(mote, 0):
             self.given_epochs[mote] = epoch
         return is_news

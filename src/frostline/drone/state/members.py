@@ -86,14 +86,19 @@ class Members(Struct):
         return self.digests | {self.standing.version: digest_of(parts_of(self.standing))}
 
     def has_made_roster(self, told: KeyReport) -> bool:
-        """Whether the mote's roster is this record's. Earlier releases kept no digests, only versions."""
+        """Whether this survey state made the mote's roster.
+
+        Earlier releases kept no digests, only versions.
+        """
         version = told.roster_version
         is_standing = version == self.standing.version
         made = digest_of(parts_of(self.standing)) if is_standing else self.digests.get(version)
         return version <= self.standing.version and (not made or told.roster_digest in (b"", made))
 
     def has_told_of_ids(self, told: KeyReport) -> bool:
-        """Whether the mote knows its number of ids from a roster of this record's, which needs no key."""
+        """Whether the mote knows its number of ids from a roster that this survey state made, which needs no
+        key.
+        """
         is_own = told.roster_digest in self.every_digest().values()
         return is_own and told.roster_ids <= max(self.added, default=-1) + 1
 
@@ -103,12 +108,16 @@ class Members(Struct):
         return is_member and not any(one.may_lack(mote) for one in self.open)
 
     def doubted_until_s(self, mote: int) -> float:
-        """The mote vouches for nothing before this time, whatever it has been told or has proved since."""
+        """The time before which the mote vouches for nothing, whatever it has been told or has
+        proved since.
+        """
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
 
     def horizon_s(self, mote: int, its_version: int) -> float:
-        """The rosters let the mote count towards the quorum for every page that was assigned after this."""
+        """The time after which the rosters let the mote count towards the quorum for every page,
+        or infinity.
+        """
         if its_version != self.standing.version or not self.is_on_every_roster(mote):
             return inf
         horizon_s = max(self.off_until_s.get(mote, 0), self.doubted_until_s(mote))
@@ -121,7 +130,9 @@ class Members(Struct):
         return max((sum(max(count, 0) for count in one.wanted) for one in lacking), default=0)
 
     def presumed_silent(self, survey: Survey) -> set[int]:
-        """The retired motes on whose silence a roster has closed or will close, before this flight."""
+        """The retired motes whose presumed silence has closed a roster or will, except those retired in this
+        flight.
+        """
         at_risk = [one for one in self.presumed_closed if self._may_reopen(survey, one)]
         presumed = {mote for one in (*at_risk, *self.open) for mote in one.moved - one.certain}
         presumed |= {mote for mote in self.retired if mote in self.standing}
@@ -140,7 +151,9 @@ class Members(Struct):
         self.presume_silent(survey, motes, now_s)
 
     def mark_retirement(self, mote: int, mark: int) -> None:
-        """Two copies of a record may count a mote's retirements alike. Random marks tell them apart."""
+        """Record a random mark for a retirement, since two copies of the state may count
+        retirements alike.
+        """
         self.retirement_marks.add((mote, mark))
 
     def reinstate(self, motes: set[int]) -> None:
@@ -185,7 +198,7 @@ class Members(Struct):
         self.called_s = date_of(take_off_s)
 
     def move_to(self, survey: Survey, roster: Roster, now_s: float | None) -> None:
-        """Make this the standing roster. The one that it replaces is open."""
+        """Make `roster` the standing roster. The roster that it replaces becomes open."""
         self.open.append(_replaced(survey, self.standing))
         self._replace_standing(survey, roster, now_s)
 
@@ -230,7 +243,11 @@ class Members(Struct):
     # What visits show
 
     def note_version(self, survey: Survey, mote: int, version: int, now_s: float | None) -> None:
-        """The mote has said that this version is on its flash. No roster closes until the time is known."""
+        """Record that the mote has this version on its flash, and close any older roster that can no longer
+        seal.
+
+        No roster closes until the time is known.
+        """
         # Those met just after a presumed closing may make it certain. It then dates from the last of them.
         for one in *self.open, *self.presumed_closed:
             is_open = one in self.open
@@ -269,7 +286,10 @@ class Members(Struct):
         return closings_s
 
     def doubt(self, motes: Iterable[int], now_s: float | None) -> None:
-        """These motes vouch for nothing before now. If the time is not known, `bring_back_to` dates it."""
+        """Record that these motes vouch for nothing before now.
+
+        If `now_s` is None, `bring_back_to` dates it.
+        """
         self.doubted_s |= dict.fromkeys(motes, LAST_S if now_s is None else date_of(now_s))
 
     def drop_doubts(self, motes: Iterable[int]) -> None:
@@ -277,7 +297,10 @@ class Members(Struct):
             del self.doubted_s[mote]
 
     def note_left_off(self, mote: int, until_s: float) -> None:
-        """For a replay of recorded answers, each of which says what the older rosters meant for its mote."""
+        """Record until when a roster left the mote out.
+
+        This is for a replay of recorded answers, which say so.
+        """
         self.off_until_s[mote] = int(min(until_s, LAST_S))
 
     def note_answers(self, motes: Iterable[int]) -> None:
@@ -347,6 +370,9 @@ def _replaced(survey: Survey, roster: Roster) -> OpenRoster:
 
 
 def _any_roster_of(survey: Survey, motes: Roster) -> OpenRoster:
-    """Every roster has a quorum, so half of a quorum is a majority of no roster."""
+    """An open roster that stands for any roster of these motes.
+
+    Every roster has a quorum, so half of a quorum is a majority of no roster.
+    """
     sizes = stripe_sizes(survey.mesh_key, survey.stripes, motes.members)
     return OpenRoster(motes, set(), [size - survey.stripe_quorum // 2 for size in sizes])

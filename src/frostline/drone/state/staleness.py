@@ -38,7 +38,7 @@ EPOCH_MAX = 1 << 48
 
 
 class MissedVisits(NamedTuple):
-    """The visits that a record lacks, as far as a merge needs to know them."""
+    """The visits that a survey state lacks, as far as a merge needs to know them."""
 
     sorties: dict[str, int]
     unnamed_s: dict[int, int]
@@ -46,7 +46,7 @@ class MissedVisits(NamedTuple):
 
 
 class Staleness(Struct):
-    """What the motes have shown of flights, rosters and keys that this record lacks."""
+    """What the motes have shown of flights, rosters and keys that this survey state lacks."""
 
     # Of a missed flight:
     upholders: set[int] | None = None  # the motes that were met since, and had no newer roster
@@ -87,7 +87,10 @@ class Staleness(Struct):
         return MissedVisits(self.missed_sorties, self.missed_unnamed_s, self.missed_visits_s)
 
     def surely_lacks_a_flight(self, clocks: Clocks) -> bool:
-        """False if the missed visits have no names, and may be ones that its own sorties did not record."""
+        """Whether the archive surely lacks a flight.
+
+        It may not if the missed visits have no names, and may be visits that its own sorties did not record.
+        """
         are_own = [
             sortie_at(clocks.in_the_air_s, at_s) is not None for at_s in self.missed_unnamed_s.values()
         ]
@@ -108,7 +111,10 @@ class Staleness(Struct):
         self.yet_to_name.discard(mote)
 
     def note_reported(self, mote: int, told: FreshnessReport) -> bool:
-        """Return whether this report is new. A mote repeats its report until it is told the time."""
+        """Record the missed visit that a mote reports, and return whether it is new.
+
+        A mote repeats its report until it is told the time.
+        """
         visit = told.visit_name.hex() or str(told.visited_s)
         is_news, self.reported[mote] = self.reported.get(mote) != visit, visit
         return is_news
@@ -144,13 +150,16 @@ class Staleness(Struct):
         self.tells_ids_s = min(self.tells_ids_s, date_of(now_s))
 
     def add_upholders(self, motes: Iterable[int], ids: Mapping[int, int]) -> set[int]:
-        """Return all the upholders."""
+        """Add motes that have shown no newer roster to the upholders, and return all the upholders."""
         self.upholders = {*(self.upholders or ()), *motes}
         self.shown_ids = {**ids, **self.shown_ids}
         return self.upholders
 
     def lose_witnesses(self, motes: set[int]) -> None:
-        """These motes can no longer show what they held, and may have passed a roster to the upholders."""
+        """Forget the upholders if one of `motes` is not among them.
+
+        Such a mote can no longer show what it held, and may have passed a roster to the upholders.
+        """
         if self.upholders and motes - self.upholders:
             self.upholders = set()
 
@@ -162,7 +171,10 @@ class Staleness(Struct):
         self.shown_ids = {}
 
     def forget_missed_visits(self) -> None:
-        """The operator has listed all the motes, so a missed flight's retirements no longer matter."""
+        """Forget the missed visits, once the operator has listed all motes.
+
+        Their retirements no longer matter.
+        """
         self.missed_sorties, self.missed_unnamed_s, self.missed_visits_s = {}, {}, set()
 
     # An old archive
@@ -174,7 +186,7 @@ class Staleness(Struct):
         self.is_forked = True
 
     def note_outdated_by(self, motes: set[int]) -> bool:
-        """Return whether it is news."""
+        """Record that these motes have shown an unknown roster or key. Return whether that is news."""
         is_news = not motes <= self.outdated_by
         self.outdated_by |= motes
         return is_news
@@ -205,7 +217,9 @@ class Staleness(Struct):
         self.upheld_s = LAST_S  # `bring_back_to` or `date_recovery` dates it
 
     def date_recovery(self, earliest_s: float) -> None:
-        """Date a recovery whose flight had no date. By a later date, a merge would excuse flights since."""
+        """Date a recovery whose flight had no date at its earliest time, or a merge would excuse later
+        flights.
+        """
         if self.upheld_s == LAST_S:
             self.upheld_s = min(max(date_of(earliest_s), 1), LAST_S)
 
@@ -232,7 +246,7 @@ class Staleness(Struct):
         self.forget_missed_visits()
 
     def keep_doubts_of(self, team: "Staleness", missed: MissedVisits) -> None:
-        """That team has missed these visits, and no other team made them."""
+        """In a merge, keep the doubts of a team that has missed these visits, which no other team made."""
         keep_highest(self.missed_sorties, missed.sorties)
         keep_highest(self.missed_unnamed_s, missed.unnamed_s)
         self.missed_visits_s.update(missed.times_s if any(missed) else [UNKNOWN_VISIT_S])
@@ -243,5 +257,8 @@ class Staleness(Struct):
 
 
 def visit_that_gave(epoch: int) -> int:
-    """Stands for a missed visit that is known only by its key. The record which made that explains it."""
+    """A negative stand-in for the time of a missed visit that is known only by the key that it gave.
+
+    In a merge, the survey state that made that key explains the visit.
+    """
     return UNKNOWN_VISIT_S - 1 - epoch

@@ -72,5 +72,5 @@ def to_json(state: SurveyState) -> bytes:
 
 
 def from_json(text: str | bytes) -> SurveyState:
-    """Raises `msgspec.DecodeError`."""
+    """Parse a survey state from JSON. Raises `msgspec.DecodeError` if the text is not one."""
     return unflattened(SurveyState, msgspec.json.decode(text))

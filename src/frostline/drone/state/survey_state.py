@@ -1,4 +1,7 @@
-"""The six subjects together, and the changes that touch several of them at once."""
+"""The survey state's six parts together, and the changes that touch several of them at once.
+
+The *record* is this state, as the archive stores it.
+"""
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
@@ -76,7 +79,9 @@ class SurveyState:
         return self.members.standing.version, self.keys.key_epoch
 
     def bring_back_to(self, now_s: float) -> None:
-        """All that is recorded has happened by now, whatever an earlier flight's clock said."""
+        """Move recorded times that lie after `now_s` back, since an earlier flight's clock may have been
+        ahead.
+        """
         for subject in self.members, self.clocks, self.devices, self.staleness, self.deadline:
             subject.bring_back_to(now_s)
 
@@ -102,7 +107,10 @@ class SurveyState:
         self.members.reinstate(named)
 
     def note_speaking(self, survey: Survey, mote: int) -> None:
-        """A retired mote has answered under its own key. It may hold any roster it was not seen to leave."""
+        """Record that a retired mote has answered under its own key.
+
+        It may hold any roster it was not seen to leave.
+        """
         self.deadline.add_holder(mote)
         self._doubt_silence(survey, mote)
 
@@ -117,9 +125,9 @@ class SurveyState:
     def call_roll(
         self, survey: Survey, answered: Collection[int], now_s: float, living: Iterable[int] = ()
     ) -> RollCall:
-        """Those who answered become the roster, under the newest key. If too few did, nothing changes.
+        """Make the motes that answered the roster, under the newest key. If too few did, nothing changes.
 
-        A member that is only known to be `living` stays on it, and helps no roll call to stand.
+        A member that is only known to be `living` stays on the roster, and helps no roll call to stand.
         """
         members, keys, strange_version = self.members, self.keys, self.staleness.strange_version
         old = members.standing
@@ -138,7 +146,9 @@ class SurveyState:
         return RollCall(stands, size, members_heard, len(heard))
 
     def upgrade(self, survey: Survey, versions: Mapping[int, int]) -> None:
-        """As `Members.upgrade`. A recovery has already allowed for every earlier roster."""
+        """Allow for an earlier release's forgotten rosters (`Members.upgrade`), unless a recovery already
+        has.
+        """
         if not self.keys.recovered_epoch and self.members.upgrade(survey, versions):
             for mote in sorted(self.members.speaking):
                 self.note_speaking(survey, mote)
@@ -146,7 +156,7 @@ class SurveyState:
     # Devices
 
     def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
-        """As `Devices.note_life`."""
+        """Record the flash that a visit has met, and return whether it is a new one (`Devices.note_life`)."""
         if is_news := self.devices.note_life(mote, life, now_s, is_another):
             self.staleness.lose_witnesses({mote})
         return is_news
@@ -154,19 +164,26 @@ class SurveyState:
     def note_board(
         self, mote: int, eui64: bytes, is_another: bool, now_s: float | None, had_stopped: bool = False
     ) -> bool:
-        """Return whether it is news. A seal may have counted another board, or one that the id had left."""
+        """Record the board that a visit has met, and return whether that is news.
+
+        Another board, or one that the id had left, puts the mote in doubt, since a seal may have counted that
+        board.
+        """
         if (is_another or eui64 in self.devices.boards_of(mote).left) and not had_stopped:
             self.members.doubt([mote], now_s)
         return self.devices.note_board(mote, eui64, is_another)
 
     def vouches_from_s(self, mote: int) -> float:
-        """Nothing that the mote holds makes it count for an earlier time than this."""
+        """The earliest time for which the mote can count towards a quorum, whatever it holds."""
         return max(self.members.doubted_until_s(mote), self.devices.replaced_s.get(mote, 0))
 
     # The deadline
 
     def note_emptied(self, survey: Survey, emptied_s: Mapping[int, float], has_left_nothing: bool) -> None:
-        """With no cover, only all the motes that a seal may have counted can show that nothing is left."""
+        """Update which motes may hold unfetched readings, and when all of those were last emptied.
+
+        Without a cover, only all the motes that a seal may have counted can show that nothing is left.
+        """
         members, staleness, holders = self.members, self.staleness, self.deadline.holders
         holders = members.in_service(survey) | members.speaking if holders is None else holders
         rosters = [members.standing, *(one.roster for one in members.open)]
@@ -212,7 +229,9 @@ class SurveyState:
             self.staleness.note_missed_name(name)
 
     def _doubt(self, flown_s: int, latest_s: int, missed_s: int) -> None:
-        """A missed flight may have called the roll and retired motes."""
+        """Put the rosters and retirements in doubt, since a missed flight may have called the roll and
+        retired motes.
+        """
         if self.keys.may_lack_retirements and not any(self.staleness.missed_visits):  # by an earlier release
             self.staleness.note_missed_time()
         self.keys.doubt_retirements()
@@ -221,7 +240,12 @@ class SurveyState:
         self.staleness.note_missed_flight(self.clocks, latest_s, missed_s)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
-        """A missed flight that knew of more motes may have a roster of them. Return whether it is news."""
+        """Mark the archive as old if, after a missed flight, motes know of more ids.
+
+        Return whether that is news.
+
+        That flight may have made a roster of those ids.
+        """
         if not self.staleness.has_missed_a_flight:
             return False
         knowing = {mote for mote, count in ids.items() if count > survey.motes} - self.staleness.outdated_by
@@ -230,7 +254,7 @@ class SurveyState:
 
     @property
     def in_doubt_from_s(self) -> int:
-        """The flights since this time may have met only motes that a missed flight wrote off."""
+        """The time since which flights may have met only motes that a missed flight wrote off."""
         missed_s, harmless_s = self.staleness.missed_s, self.staleness.harmless_s
         return max(missed_s, 0 if self.clocks.slow_clocks.may_be_fast(harmless_s) else harmless_s)
 
@@ -294,7 +318,10 @@ class SurveyState:
         return self.keys.is_declined(told) and not self.staleness.is_old
 
     def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int, has_told_when: bool) -> None:
-        """The maker of that key may know of a theft, unless the operator has listed the motes since."""
+        """Record that the mote has a next key from another copy of the survey state.
+
+        The maker of that key may know of a theft, unless the operator has listed the motes since.
+        """
         self.keys.note_stray(mote, told.epoch)
         if told.epoch > self.keys.named_epoch and not self.keys.is_recovering:
             self.keys.doubt_retirements()
@@ -305,11 +332,15 @@ class SurveyState:
             self.staleness.note_missed_time(visit_that_gave(told.epoch))
 
     def may_leave_key(self, told: KeyReport) -> bool:
-        """Whether a stray key may be another team's, whose roll call counts on the mote's having it."""
+        """Whether a foreign key may stay on the mote, since another team's roll call may count on it."""
         return self.keys.next_key_epoch == self.keys.key_epoch and not self._has_missed_a_roll_call(told)
 
     def _has_missed_a_roll_call(self, told: KeyReport) -> bool:
-        """Then so had the maker of its key, who can call none without meeting a mote that knows better."""
+        """Whether the mote has missed a roll call that this survey state has made.
+
+        If so, the maker of the mote's key missed it too, and can call no roll without meeting a mote that
+        knows better.
+        """
         return told.roster_version < self.members.standing.version or told.epoch_in_use < self.keys.key_epoch
 
     # An old archive, and its recovery
@@ -336,7 +367,10 @@ class SurveyState:
         return is_proof and self._note_outdated_by({mote})
 
     def _note_outdated_by(self, motes: set[int]) -> bool:
-        """Nothing dates the fork, so any flight may have counted motes that a roster had left out."""
+        """Mark the archive as old on these motes' word, and void all covers. Return whether that is news.
+
+        Nothing dates the fork, so any flight may have counted motes that a roster had left out.
+        """
         if is_news := self.staleness.note_outdated_by(motes):
             self.deadline.void_since(0)
         return is_news
@@ -376,7 +410,7 @@ class SurveyState:
         self.members.start_afresh(survey, version, motes)
 
     def surpass(self, survey: Survey) -> bool:
-        """Keep a recovery's roster above all that it meets. Return whether that took a new roster.
+        """Keep a recovery's roster version above all that motes show. Return whether that took a new roster.
 
         Otherwise each mote would have to drop its own, and be in doubt until the drone came back.
         """
@@ -388,7 +422,10 @@ class SurveyState:
         return is_due
 
     def surpass_key(self, told: KeyReport) -> bool:
-        """Keep a recovery's key above all that it meets. Return whether that took a new key."""
+        """Keep a recovery's key version above the one that this mote shows.
+
+        Return whether that took a new key.
+        """
         keys = self.keys
         is_outdone = keys.next_key_epoch == keys.recovered_epoch < told.epoch <= EPOCH_MAX
         if is_due := keys.is_recovering and not self.staleness.is_old and is_outdone:
@@ -397,7 +434,10 @@ class SurveyState:
         return is_due
 
     def change_key_for(self, survey: Survey, named: Collection[int]) -> None:
-        """Make a key for these motes, and retire all others. It will do if only retirements are in doubt."""
+        """Make a key for these motes, and retire all others.
+
+        That is enough if only retirements are in doubt.
+        """
         members = self.members
         if retired := (members.retired - members.unnamed - members.newly_retired).intersection(named):
             raise UserError(  # a missed flight may have reinstated them
@@ -408,7 +448,7 @@ class SurveyState:
         members.presume_silent(survey, members.retired, None)
 
     def _name(self, survey: Survey, named: Collection[int], least_epoch: int = 0) -> set[int]:
-        """Retire all the others, and make a key. Return the motes that may have it."""
+        """Retire all motes but the `named`, and make a key. Return the motes that may have that key."""
         _require_ids(survey, named, "keep")
         if (ids := min(self.staleness.known_ids, ids_max(survey.deployed))) > survey.motes:
             raise UserError(

@@ -12,14 +12,17 @@ from frostline.drone.coverage import date_of
 
 
 class Sorties(Protocol):
-    """What one team's record has of its sorties and their clocks."""
+    """What one team's survey state has of its sorties and their clocks."""
 
     in_the_air_s: dict[int, int]
     history: ClockHistory
 
 
 class TeamClocks:
-    """What the teams' records show together. A time always comes with the record that has its sortie."""
+    """What the teams' survey states show together of their clocks.
+
+    Each time is given with its team's state.
+    """
 
     def __init__(self, records: Iterable[Sorties | None]) -> None:
         kept = list(filter(None, records))
@@ -28,7 +31,10 @@ class TeamClocks:
         self._unproved, self._found = history.unproved, history.findings(in_the_air)
 
     def differ(self, own: Sorties | None, own_s: float, other: Sorties | None, other_s: float) -> bool:
-        """Whether nothing orders the two. A sortie that both records have came before they parted."""
+        """Whether two teams' times are by different clocks, and so cannot be ordered.
+
+        A sortie that both teams have came before they parted, so it can be ordered.
+        """
         if not (own and other and self._unproved) or own is other:
             return False
         sorties = _sortie_of(own, own_s), _sortie_of(other, other_s)
@@ -37,7 +43,7 @@ class TeamClocks:
         return self._clock_of(sorties[0]) != self._clock_of(sorties[1])
 
     def likely_s(self, record: Sorties | None, at_s: float) -> float:
-        """Without the lead that its clock was found to have."""
+        """The likely true time of `at_s`, which is without the lead that its clock was found to have."""
         clock = self._clock_of(_sortie_of(record, at_s)) if record and self._found else None
         return at_s - self._found[clock].lead_s if clock in self._found else at_s
 
@@ -48,9 +54,10 @@ class TeamClocks:
 def may_be_after_parting(
     own: Sorties | None, other: Sorties | None, other_s: float, take_offs_s: Iterable[float]
 ) -> bool:
-    """Whether it seems to be of a sortie that both have, and a slow clock has shown that time again.
+    """Whether `other_s` seems to be of a sortie that both teams have, but may be a slow clock's after they
+    parted.
 
-    The take-offs are of the flights that only the other has.
+    `take_offs_s` are those of the flights that only `other` has.
     """
     if not (own and other and _sortie_of(other, other_s) in own.in_the_air_s):
         return False

@@ -24,7 +24,7 @@ class VisitName(NamedTuple):
 
     @classmethod
     def unpack(cls, raw: bytes) -> "VisitName | None":
-        """None for a visit by release 0.5.0 or earlier, which had no name."""
+        """Parse a visit's name, or return None for a visit by release 0.5.0 or earlier, which had no name."""
         with suppress(Malformed):
             if len(numbers := unpack_integers(raw[SORTIE_BYTES:])) == len(cls._fields) - 1:
                 return cls(raw[:SORTIE_BYTES].hex(), *numbers)
