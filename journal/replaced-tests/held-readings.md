@@ -10,3 +10,7 @@
 | `support/ram_tables` | It counts the held ranges, a count in each tally and two registers. It counts 8 unfinished moves, where it counted 64 | The code now has that cap. The limit is the same |
 | `store/test_spreading`: `test_a_round_whose_codewords_reached_nobody_has_spread_nothing` | Its wrapper of `Branch.close` passes on one more argument | That method now takes the round's list |
 | `inputs/test_follow_histories` | Its stand-in for `Sensor.submit` takes `urgent` | The method does |
+
+## The teams' rig reads notices of ranges
+`tests/support/drone/teams.py` took the name in each notice of a seal for a reading's id. A mote now also names a range of serials, so `test_a_merge_keeps_all_that_is_sound_and_claims_nothing_false[14-False]` raised `KeyError` before its assertion.
+The rig now counts every reading of that mote in such a range as sealed. Seeds, steps and assertions are unchanged.

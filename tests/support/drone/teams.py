@@ -9,6 +9,8 @@ from contextlib import closing
 from frostline.drone.archive import ARCHIVE
 from frostline.drone.archive.tables import PAGE_BYTES
 from frostline.drone.merging.merge import merge_archives
+from frostline.formats.numbers import range_in, serial_of
+from frostline.formats.reading import salt_of
 from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.support.desk import Desk
@@ -48,9 +50,17 @@ class Teams:
         taken = {host.offer() for mote, host in desk.awake().items() if motes is None or mote in motes}
         self.hours |= dict.fromkeys(taken, hour)
         desk.wait(hours * HOUR_S)
-        sealed = {one for host in desk.hosts.values() for one, fate in host.notices if fate == "sealed"}
+        sealed = {one for mote, host in desk.hosts.items() for one in self._sealed_on(mote, host)}
         self.sealed_by_s = dict.fromkeys(sealed, desk.now_s) | self.sealed_by_s
         return taken
+
+    def _sealed_on(self, mote, host):
+        """A notice names one reading, or a range of the mote's serials."""
+        names = {name for name, fate in host.notices if fate == "sealed"}
+        ranges = [some for name in names if (some := range_in(name))]
+        own = (one for one in self.hours if one.startswith(f"{mote}-"))
+        in_ranges = {one for one in own if any(serial_of(salt_of(one)) in some for some in ranges)}
+        return in_ranges | {name for name in names if not range_in(name)}
 
     def fly(self, team, *options, over=None):
         """From a laptop that knows of no other team's archive."""
