@@ -50,7 +50,10 @@ _TROUBLES = {
 
 
 class ArchiveView:
-    """It keeps only the readings that may be a mote's latest, since an archive may hold years of them."""
+    """The facts of one archive that the views need.
+
+    Of the readings it keeps only those that may be a mote's latest, since an archive may hold years of them.
+    """
 
     def __init__(self, archive: Archive, metadata: SurveyMetadata) -> None:
         archive.check_recent()
@@ -126,12 +129,14 @@ class ArchiveView:
 
     @property
     def is_sure_since_first_met(self) -> bool:
-        """Whether a quorum lacked nothing since then. They are `behind` for a window all the same."""
+        """Whether a quorum has lost nothing since the drone first met the motes, which are still `behind`
+        then.
+        """
         return any(0 < cover.since_s <= self.chain.unwatched_s for cover in self.chain.covers[-1:])
 
     @property
     def hour(self) -> float:
-        """Of the last flight, or of the last that has a date."""
+        """The survey hour of the last flight, or of the last flight that has a date."""
         return self.flights[-1].at_s / HOUR_S if self.flights else 0.0
 
     @property
@@ -140,7 +145,7 @@ class ArchiveView:
         return max((at_s / HOUR_S for at_s in self.landings_s.values() if at_s < inf), default=None)
 
     def waiting(self, survey: Survey | None) -> list[Waiting]:
-        """By the motes' own counts when they were last heard. The largest first."""
+        """The pending readings by cause, the largest first, from the motes' own counts when last heard."""
         of_the_mesh = self.stoppage(survey) if survey else None
         sources = defaultdict(list)
         for row in self.motes:
@@ -160,7 +165,10 @@ class ArchiveView:
         return sorted(lines, key=lambda line: -line.readings)
 
     def stoppage(self, survey: Survey) -> tuple[str, str] | None:
-        """Motes that no flight has called may well be there."""
+        """What keeps the whole mesh from sealing, and its cure, or None.
+
+        Motes that no flight has called count as present, since they may well be there.
+        """
         if not self.flights:
             return None
         in_service = max(len(self.motes), survey.motes) - self.visits["retired"] - len(self.unused)
@@ -195,7 +203,11 @@ def newly_met(archive: Archive, accounts: Mapping[int, Account]) -> set[int]:
 def _latest_and_pending(
     archive: Archive, mote: int, metadata: SurveyMetadata, landings_s: dict[int, float]
 ) -> Readings:
-    """All the mote's readings, unless its last is plainly later than any in its blocks, by every clock."""
+    """Enough of the mote's readings to find its latest and its pending ones.
+
+    That is all of them, unless its last reading is plainly later, by every clock, than any in its closed
+    blocks.
+    """
     summary, probe = archive.summaries()[mote], metadata.probe
     measured_s = at_s = summary.last_s
     if probe and summary.last_own_s:

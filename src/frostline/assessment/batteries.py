@@ -6,7 +6,7 @@ _FALL_PERCENT_MIN = 3  # a gauge counts whole percents, so a smaller fall says l
 
 
 def flat_at(battery: Discharge) -> float | None:
-    """The survey hour, from the last report at the rate of a straight line through all of this battery's.
+    """The survey hour at which the battery will be flat, going on from its last report at the fitted rate.
 
     None if the gauge gives no percentage, or has not yet fallen far enough.
     """

@@ -13,9 +13,10 @@ from frostline.audit.record import DATA_LOSSES, DEATHS, LedgerRow
 
 
 def fates_of(history: History, home: Container[str] | None, unopened: Sequence[float]) -> list[Fate]:
-    """By row of the ledger. `home` has the ids that the drone returned, if they are known.
+    """The fate of each row of the run's ledger of offered readings.
 
-    `unopened` are the hours of the flights whose readings it lacks.
+    `home` has the ids that the drone returned, if they are known. `unopened` has the hours of the flights
+    whose readings `home` lacks.
     """
     record = history.record
     dead = {mote for fault in record.faults if fault.kind in DEATHS for mote in fault.motes}
@@ -24,9 +25,10 @@ def fates_of(history: History, home: Container[str] | None, unopened: Sequence[f
 
     @cache
     def has_a_sound_quorum(sealed_at: float) -> bool:
-        """A mote that has lost data may have refilled since, but only from others that still had it.
+        """Whether a quorum of motes surely still has a reading that sealed at this hour.
 
-        So may one that was off a roster under which the reading may have sealed.
+        A mote does not count if it has lost data, or was off a roster under which the reading may have
+        sealed. It may have refilled since, but only from others that still had the data.
         """
         sound = can_give.copy()
         for roster in history.rosters.versions:
@@ -67,7 +69,7 @@ def fates_of(history: History, home: Container[str] | None, unopened: Sequence[f
 def with_rows_home_again(
     ledger: Sequence[LedgerRow], fates: Sequence[Fate], has_own_time: Callable[[bytes], bool]
 ) -> list[Fate]:
-    """A reading that is lost is made good if the same row of the same mote has come home.
+    """The fates, with `HOME_AGAIN` for each lost reading whose row has come home from the same mote anyway.
 
     Two equal payloads are the same row only if they hold the time at which it was measured.
     """
@@ -82,7 +84,7 @@ def with_rows_home_again(
 
 
 def headline(lines: Sequence[FateCount]) -> str:
-    """The whole of it, in a sentence or two."""
+    """A sentence or two that sum up how many readings came home, and where the others are."""
     counts = Counter[Whereabouts]()
     for line in lines:
         counts[line.whereabouts] += line.readings

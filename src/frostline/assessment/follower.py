@@ -20,7 +20,10 @@ from frostline.sim.scenario.resolved import by_pair
 
 
 class RunFollower:
-    """A run's record so far. ledger.csv and faults.csv will not do, since they are written at the end."""
+    """Follows a run's event log, to give its record so far.
+
+    ledger.csv and faults.csv will not do, since they are written only at the end.
+    """
 
     def __init__(self, run: Path, survey: Survey) -> None:
         require_whole(run, EVENTS, "links.csv", "flights.csv")
@@ -51,7 +54,7 @@ class RunFollower:
             self.mote_events += parse_mote_events(lines.splitlines())
 
     def record(self, hours: float) -> Record:
-        """It ends at this hour, or at its last event if that is later."""
+        """The run's record, which ends at `hours`, or at its last event if that is later."""
         ledger = [
             LedgerRow(
                 at_s / HOUR_S, mote, payload, outcome, reading, *map(_hours, (sealed_s, expired_s, held_s))

@@ -17,7 +17,7 @@ from frostline.sim.replayed_motes import fly_again
 
 
 def gaps_of(record: Record) -> Iterator[str]:
-    """In words: those of the run's own flights, and those of an archive that `frostline fly` left there."""
+    """Yield a sentence on the gaps of the run's own flights, and one on those of an archive in its folder."""
     calendar = Calendar.of(record.survey)
     if spans := gaps_of_flights(record):
         yield f"the flights leave a gap: {name_spans(spans, calendar)} may lack sealed readings"
@@ -32,8 +32,11 @@ def gaps_of_flights(record: Record) -> list[tuple[int, int]]:
 
 
 def chain_of(record: Record) -> CoverChain:
-    """Only an archive works out whether covers join. Making one means decoding every flight, so it is done
-    only if some cover does not reach the survey's start by itself."""
+    """The times for which the run's flights, taken together, have fetched all that sealed.
+
+    Only an archive works out whether the flights' covers join. Making one means decoding every flight, so
+    that is done only if some cover does not reach the survey's start by itself.
+    """
     covers = [_cover_of(record, flight) for flight in record.flights]
     chain = CoverChain(covers)
     if record.flights_by_recovery is not None:  # that flight's answers were recorded under the old rosters
@@ -58,7 +61,10 @@ def _gaps_in(chain: CoverChain) -> list[tuple[int, int]]:
 
 
 def _cover_of(record: Record, flight: FlightRow) -> Cover:
-    """A run's flight takes all that each mote has, so the motes' horizons are enough to tell."""
+    """The time that one of the run's flights covers.
+
+    It takes all, so the motes' horizons are enough to tell.
+    """
     path = record.path / "flights" / str(flight.number) / "answers.csv"
     horizons_s = dict(read_table(path, lambda row: (int(row["mote"]), _seconds(row["horizon"]))))
     return Cover(round(flight.at * HOUR_S, 5), quorum_horizon_s(record.survey, horizons_s))

@@ -11,7 +11,7 @@ from frostline.audit.record import DEATHS, Mask, Record
 
 
 class Readings:
-    """The accepted readings, as columns. What never happened is at infinity."""
+    """A run's accepted readings, as columns. The time of an event that never happened is infinity."""
 
     def __init__(self, record: Record) -> None:
         self._record = record

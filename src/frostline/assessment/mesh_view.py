@@ -42,10 +42,11 @@ def clock_of(run: Path) -> tuple[float, Phase]:
 
 
 class MeshView:
-    """`home` has the ids of the readings that the drone is known to have.
+    """The testbed's full knowledge of a run: each mote's state, and each reading's fate.
 
-    `unopened` are the hours of the run's own flights whose readings `home` lacks. `drone` is a live mesh's
-    copy of the drone's state, and `has_own_time` says whether a payload holds the time of its measurement.
+    `home` has the ids of the readings that the drone is known to have. `unopened` has the hours of the run's
+    own flights whose readings `home` lacks. `drone` is a live mesh's copy of the drone's state, and
+    `has_own_time` says whether a payload holds the time of its measurement.
     """
 
     def __init__(
@@ -125,7 +126,7 @@ class MeshView:
         return self.history.faults_of(mote, DEATHS)
 
     def gaps(self) -> list[tuple[int, int]]:
-        """Those that the run's own flights leave."""
+        """The spans of hours that the run's own flights leave incomplete."""
         return gaps_of_flights(self.record)
 
     def chain(self) -> CoverChain:

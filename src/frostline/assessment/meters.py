@@ -14,7 +14,10 @@ Amounts = NDArray[np.float64]
 
 
 class Meters:
-    """`hourly_mj` and `peak_frames` are indexed by hour, then mote, and are nan where a mote was never up."""
+    """Each mote's energy and frames by hour, and the life of its battery.
+
+    `hourly_mj` and `peak_frames` are indexed by hour, then mote, and are nan where a mote was never up.
+    """
 
     def __init__(self, record: Record, sleep_ua: float = SLEEP_UA) -> None:
         self._record = record

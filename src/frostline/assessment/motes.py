@@ -13,7 +13,7 @@ if TYPE_CHECKING:  # it needs the testbed, and a real survey has none
 
 
 class Thresholds(NamedTuple):
-    """When a battery is to be replaced."""
+    """The limits at which a battery is to be replaced."""
 
     days: float  # that it must last, which is until the trip after the next
     low_mv: int | None  # it depends on the chemistry, so there is no default
@@ -35,7 +35,7 @@ class Defect(Enum):
 
 
 class MoteFigures(NamedTuple):
-    """A figure that no source gives is None."""
+    """What is shown of one mote. A figure that no source gives is None."""
 
     mote: int
     state: str | None  # in the testbed: a label of the report's map
@@ -54,7 +54,7 @@ class MoteFigures(NamedTuple):
 def mote_figures(
     mesh: "MeshView | None", archive: ArchiveView | None, limits: Thresholds, hour: float
 ) -> list[MoteFigures]:
-    """By id, at this hour. Where both know a figure, the testbed's is the newer."""
+    """The figures of each mote at this hour, by id. The testbed's figure outranks the archive's older one."""
     count = mesh.record.survey.motes if mesh else len(archive.motes) if archive else 0
     motes = []
     for mote in range(count):

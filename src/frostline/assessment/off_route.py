@@ -13,7 +13,9 @@ from frostline.drone.archive import GOOD_LINK_PERCENT, Archive, MoteRow
 
 
 def motes_as_shown(archive: Archive) -> list[MoteRow]:
-    """As `Archive.motes`, with those `unvisited`."""
+    """The rows of `Archive.motes`, with the motes that were only off the route, and unused ids,
+    `unvisited`.
+    """
     rows = archive.motes()
     spared = _off_route(archive, rows) if any(row.state == "silent" for row in rows) else set()
     spared |= unused_ids(archive)
@@ -21,14 +23,20 @@ def motes_as_shown(archive: Archive) -> list[MoteRow]:
 
 
 def unused_ids(archive: Archive) -> set[int]:
-    """Later ones of which nothing has ever come home. They are spares', or were skipped."""
+    """The ids added after deployment from which nothing has ever come home.
+
+    They are spares', or were skipped.
+    """
     rosters, sources = archive.rosters(), set(archive.sources())
     later = archive.motes()[rosters.facts.deployed :] if rosters and rosters.facts.deployed else ()
     return {row.mote for row in later if row.state in ("silent", "unvisited") and row.mote not in sources}
 
 
 def _off_route(archive: Archive, rows: list[MoteRow]) -> set[int]:
-    """They have missed no roll call, no neighbour has lost them, and links join them to the route."""
+    """The silent motes that were probably only off the route.
+
+    Such a mote has missed no roll call, no neighbour has lost it, and links join it to the route.
+    """
     rosters = archive.rosters()
     met = {row.mote for row in rows if row.state in ("current", "behind")}
     if not rosters or not rosters.facts.quorum:

@@ -34,7 +34,7 @@ class GatewayNews(NamedTuple):
 
 
 class Publishing(NamedTuple):
-    """One broker, database or webhook."""
+    """How publishing stands for one broker, database or webhook."""
 
     name: str
     trouble: str  # empty unless the last attempt failed
@@ -42,7 +42,7 @@ class Publishing(NamedTuple):
 
 
 class Loss(NamedTuple):
-    """Motes that were last heard at about one time."""
+    """A group of motes that were last heard at about the same time."""
 
     motes: list[int]
     heard_at: float | None  # the survey hour

@@ -10,7 +10,7 @@ from frostline.assessment.view import View
 
 
 class Outlook(NamedTuple):
-    """A survey as its leader asks about it. Times are survey hours."""
+    """The counts that a project's leader asks about. Times are survey hours."""
 
     boreholes: int  # the motes with any reading in the archive
     newest_at: float | None  # of those readings

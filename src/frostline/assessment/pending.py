@@ -27,7 +27,10 @@ def why_pending(
     stated: Mapping[int, StatedReason],
     made_good: Container[str] = (),
 ) -> list[Waiting]:
-    """A line for each cause that holds anything up, the largest first. Those `made_good` wait no more."""
+    """A line for each cause that holds readings up, the largest first.
+
+    Readings in `made_good` are left out.
+    """
     record = history.record
     judge = _Judge(history, necks)
     rows = defaultdict(list)

@@ -39,7 +39,7 @@ LISTED_MAX = 4  # of a mote's latest readings
 
 
 class ShownReading(NamedTuple):
-    """One that is not home is as the testbed's sensor offered it."""
+    """A reading as the views show it. If it is not home, it is shown as the testbed's sensor offered it."""
 
     mote: int
     at: float
@@ -62,12 +62,16 @@ class ShownReading(NamedTuple):
         return self.between_s is not None
 
     def on_axis(self, is_dated: bool) -> float:
-        """As the times of a `Series`."""
+        """The reading's time on a chart's axis: milliseconds since 1970 if `is_dated`, or else the survey
+        hour.
+        """
         return 1_000 * self.time.timestamp() if is_dated and self.time else self.at
 
     @property
     def is_undated(self) -> bool:
-        """Neither the sensor nor the mote's clock gave a time that can be right, so it is in no series."""
+        """Whether neither the sensor nor the mote gave a possible time, so that the reading is in
+        no series.
+        """
         if any(one.flag == "impossible_time" for one in self.flags):
             return True
         return not (self.profile and self.profile.time) and (self.is_in_doubt or is_clamped(self.at * HOUR_S))
@@ -85,7 +89,7 @@ class ShownReading(NamedTuple):
 
 
 class MoteReadings(NamedTuple):
-    """All of one mote's. Years of plain profiles are only charted, and need no object each."""
+    """All the readings of one mote. Years of plain profiles are only charted, and need no object each."""
 
     singled_out: Sequence[ShownReading] = ()  # the latest, and all of which there is anything to say
     plain: Profiles | None = None  # the others, which are home
@@ -135,7 +139,10 @@ def shown_readings(
     fetched_s: Mapping[str, float],
     flags: Iterable[Flag] = (),
 ) -> list[ShownReading]:
-    """Each once, in order. The archive's payload outweighs the ledger's, whose state is the newer."""
+    """The archived and the offered readings, each once, in order.
+
+    Where both have a reading, it gets the archive's payload and the ledger's state, which is the newer.
+    """
     shown = {
         one.reading: _show(
             one.mote, one.at_s, one.state, Fate.HOME, one.payload, metadata, fetched_s[one.reading]
@@ -154,7 +161,10 @@ def shown_readings(
 
 
 def flags_of(archived: Iterable[Recovered], metadata: SurveyMetadata) -> list[Flag]:
-    """Of one mote, as in an export. In a survey without dates, only a sensor can give a time."""
+    """The flags on one mote's readings, as in an export.
+
+    In a survey without dates, only a sensor gives a time.
+    """
     if metadata.probe is None:
         return []
     if metadata.start is None:
@@ -164,15 +174,16 @@ def flags_of(archived: Iterable[Recovered], metadata: SurveyMetadata) -> list[Fl
 
 
 def _merged(readings: Iterable[ShownReading]) -> tuple[float | None, ...]:
-    """Of one time, as in an export."""
+    """The temperatures of readings that have the same time, merged by depth as in an export."""
     in_turn = sorted(readings, key=lambda one: (one.is_in_doubt, one.at))
     return merge_by_depth(one.profile.temperatures_c for one in in_turn if one.profile)
 
 
 def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
-    """Of one mote: the profile that was measured last, or the last reading if it has none.
+    """One mote's profile that was measured last, or its last reading if it has no profile.
 
-    One with a wrong year would be the latest for good, so those that are postdated count only if all are.
+    A profile with a wrong year would be the latest for good, so postdated profiles count only if all are
+    postdated.
     """
     if not (measured := [one for one in readings if one.profile and not one.is_undated]):
         return readings[-1]
@@ -187,9 +198,9 @@ def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
 def may_be_latest(
     readings: Sequence[Recovered], metadata: SurveyMetadata, fetched_s: Mapping[str, float]
 ) -> list[Recovered]:
-    """The few of one mote's, in the order of their stamps, from which `latest_of` gives the same as from all.
+    """The few of one mote's readings from which `latest_of` gives the same as from all, in order of stamp.
 
-    An archive may hold years of them, which are too many to unpack at each look.
+    An archive may hold years of readings, which are too many to unpack at each look.
     """
     timed = sorted(
         (one for one in readings if own_time_s(one.payload)), key=lambda one: -own_time_s(one.payload)
@@ -209,14 +220,14 @@ def may_be_latest(
 
 
 def _in_order(readings: list[ShownReading]) -> list[ShownReading]:
-    """By the time of the measurement, or by the motes' stamps if some have no date."""
+    """The readings in order of their times of measurement, or of the motes' stamps if some have no date."""
     if all(one.time for one in readings):
         return sorted(readings, key=lambda one: (one.time, one.at))
     return sorted(readings, key=lambda one: (one.at, one.time.timestamp() if one.time else 0))
 
 
 def is_ahead(at_s: float, fetched_s: float) -> bool:
-    """Whether a mote's clock was, by a stamp that is later than the flight that fetched it."""
+    """Whether a mote's clock was ahead, since its stamp is well after the flight that fetched the reading."""
     return at_s > fetched_s + _DRIFT_MAX_S
 
 
@@ -253,7 +264,7 @@ def _show(
 
 
 class Series(NamedTuple):
-    """Profiles in order of time. One that is None breaks the series, so that no chart bridges a gap."""
+    """Profiles in order of time. A profile of None breaks the series, so that no chart bridges a gap."""
 
     is_dated: bool  # times are then milliseconds since 1970, and otherwise survey hours
     times: list[float]
@@ -270,7 +281,10 @@ class Series(NamedTuple):
 
 
 def series_of(readings: MoteReadings, where: Whereabouts = "home") -> Series:
-    """Those that are elsewhere leave holes. Profiles of one time merge by depth."""
+    """The series of the mote's profiles that are `where`.
+
+    Others leave holes, and equal times merge by depth.
+    """
     measured = [one for one in readings.singled_out if one.profile and not one.is_undated]
     is_dated = all(one.time for one in measured)
     chosen = defaultdict(list)
@@ -305,7 +319,9 @@ def _breaks_at(lost: Sequence[Span], by_time: Mapping[float, object]) -> list[fl
 
 
 def _breaks_in(times: Sequence[float]) -> Iterator[float]:
-    """At both ends of each gap, to keep the cells' widths."""
+    """Yield times at which to break the series, at both ends of each gap, so that the cells keep their
+    widths.
+    """
     if not len(steps := np.diff(times)):
         return
     runs = sliding_window_view(steps, min(_INTERVAL_STEPS, len(steps)))

@@ -38,7 +38,7 @@ class StatedReason(NamedTuple):
 
 
 def last_reasons(events: Iterable[tuple[float, int, MoteEvent]]) -> dict[int, StatedReason]:
-    """By mote, for those that reported any trouble. Each mote's events must come in order of time."""
+    """The last trouble of each mote that reported any. Each mote's events must come in order of time."""
     events = list(events)
     obstacles = {event.round: event.obstacle for _, _, event in events if isinstance(event, RoundDecided)}
     return {mote: StatedReason(at, text) for at, mote, event in events if (text := _text(event, obstacles))}

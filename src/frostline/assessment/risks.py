@@ -256,7 +256,10 @@ def _of_the_site(view: View) -> Iterator[Risk]:
 
 
 def _name_lacking(gaps: Mapping[str, Sequence[Gap]]) -> str:
-    """By station. One whose gaps have no count may have lost nothing, so it is named apart."""
+    """A headline that names the stations which lack records. `gaps` is by station.
+
+    A station whose gaps have no count may have lost nothing, so it is named apart.
+    """
     sure = [name for name, its_own in gaps.items() if any(gap.records for gap in its_own)]
     unsure = [name for name in gaps if name not in sure]
     if not sure:
@@ -268,7 +271,10 @@ def _name_lacking(gaps: Mapping[str, Sequence[Gap]]) -> str:
 
 
 def _advice_on(gaps: Mapping[str, Sequence[Gap]]) -> Iterator[str]:
-    """A gap of no length stands for the time before a first record, and no submission closes it."""
+    """Yield advice on how to close these gaps.
+
+    A gap of no length stands for the time before a first record, and no submission closes it.
+    """
     if dated := [gap for its_own in gaps.values() for gap in its_own if gap.from_s < gap.until_s]:
         latest = minute_of(datetime.fromtimestamp(max(gap.from_s for gap in dated), UTC))
         which = f"The latest of {len(dated):,} gaps" if len(dated) > 1 else "The gap"

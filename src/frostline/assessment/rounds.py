@@ -1,4 +1,4 @@
-"""A run's rounds, from the events of their roots and sources (`mote/events.py`)."""
+"""A run's rounds, from the events of their leaders (*roots*) and sources (`mote/events.py`)."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -46,7 +46,7 @@ class Round:
 
 
 def rounds_of(events: Iterable[tuple[float, int, MoteEvent]], history: "History") -> list[Round]:
-    """In the order of their starts."""
+    """The run's rounds, in the order of their starts."""
     events = list(events)  # of a cluster's run they are in order for each mote only
     rounds = {event.round: Round(mote, at) for at, mote, event in events if isinstance(event, RoundStarted)}
     for at, mote, event in events:

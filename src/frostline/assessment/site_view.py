@@ -16,7 +16,10 @@ from frostline.sites.stations import Site, Station
 
 
 class SiteView:
-    """Of one version of a site file and of an archive. `archive` is None before the first flight."""
+    """The stations of one version of a site file, with their data.
+
+    `archive` is None before the first flight.
+    """
 
     def __init__(self, site: Site, archive: Path | None, metadata: SurveyMetadata) -> None:
         self.site, self._archive, self._metadata = site, archive, metadata
@@ -33,7 +36,9 @@ class SiteView:
         return next((one.place for one, _ in self.site.by_mote.get(mote, []) if one.place), None)
 
     def without_discarded(self, reading: ShownReading, metadata: SurveyMetadata) -> ShownReading:
-        """Of a profile at the survey's own depths."""
+        """A profile at the survey's own depths, without the values that the site file's
+        corrections discard.
+        """
         taken = metadata.time_of(reading.at * HOUR_S)
         if not (reading.profile and reading.time and metadata.probe):
             return reading
@@ -56,7 +61,7 @@ class SiteView:
         return station, int(time_s), body is not None
 
     def name_payload(self, payload: bytes) -> str:
-        """Empty unless it is of a station."""
+        """Words for the station's record that a payload holds, or an empty string if it is of no station."""
         if not (found := self.record_in(payload)):
             return ""
         station, time_s, is_whole = found

@@ -12,7 +12,7 @@ _SUPPLY_V = 3.0  # at which the radio's powers hold too
 
 
 class StandingCost(NamedTuple):
-    """`name` is a phrase that a page can use."""
+    """The energy that a mote uses in an hour besides its radio's. `name` is a phrase that a page can use."""
 
     name: str
     mj_per_hour: float

@@ -60,7 +60,7 @@ class FateCount(NamedTuple):
 
 
 def state_of(row: "LedgerRow") -> str:
-    """Sealed, expired or pending. For an offer that was not accepted, its outcome."""
+    """A row's state: sealed, expired or pending, or else the outcome of an offer that was not accepted."""
     if row.outcome != "accepted":
         return row.outcome
     return "sealed" if row.sealed_at < inf else "expired" if row.expired_at < inf else "pending"

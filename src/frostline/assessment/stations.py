@@ -26,7 +26,7 @@ class LatestValues(NamedTuple):
 
 
 class StationStatus(NamedTuple):
-    """One station, as of the latest news."""
+    """What has come home of one station (a borehole or another sensor), as of the latest news."""
 
     station: Station
     row: dict[str, Any]  # of an export's stations.csv
@@ -68,7 +68,10 @@ class StationStatus(NamedTuple):
 
     @property
     def records_lacking(self) -> int:
-        """At least so many. A gap whose count is not known adds nothing."""
+        """A lower bound on the records that the station lacks.
+
+        A gap whose count is not known adds nothing.
+        """
         return sum(gap.records for gap in self.counted_gaps)
 
     @property
@@ -76,7 +79,9 @@ class StationStatus(NamedTuple):
         return may_lack_more(self.counted_gaps)
 
     def with_lost(self, lost: Iterable[tuple[int, int]]) -> "StationStatus":
-        """With gaps for the records that only the testbed knows to be lost, each as its mote and time."""
+        """This status, with gaps for records that only the testbed knows to be lost, each given as mote and
+        time.
+        """
         hidden = sorted(
             (mote, time_s)
             for mote, time_s in lost
@@ -103,8 +108,8 @@ class StationStatus(NamedTuple):
 def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> bool:
     """Whether a logger lacks more than one record up to the last flight. Gaps that touch count as one.
 
-    One record may merely be on its way from the logger. Those since its mote's last visit may be waiting for
-    their seals.
+    One record may merely be on its way from the logger. Records since its mote's last visit may be waiting
+    for their seals.
     """
     lacking: dict[tuple[int, str, int], int] = {}  # by logger, up to each time
     for from_s, until_s, count, _, mote, logger in gaps:
@@ -118,7 +123,10 @@ def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> boo
 
 
 def _latest_values(history: History) -> list[LatestValues]:
-    """Newest first. A deployment that ended before the borehole's latest record has none."""
+    """Each logger's latest values, newest first.
+
+    A deployment that ended before the latest record has none.
+    """
     station, series, raw = history.station, history.series, history.raw
     is_good, lasts = (history.raw_flags == Flag.good).any(axis=1), []
     for place, one in enumerate(station.deployments):

@@ -95,7 +95,10 @@ class NewestValues(NamedTuple):
 
 
 class View:
-    """A run has a `mesh`, and a survey that has been flown has an `archive`. `hour` is the present."""
+    """Everything that is known of a survey at the present `hour`.
+
+    Only a testbed's run has a `mesh`, and only a survey that has been flown has an `archive`.
+    """
 
     def __init__(
         self,
@@ -147,7 +150,10 @@ class View:
 
     @property
     def is_current(self) -> bool:
-        """Whether that news speaks for the present. An archive alone does not know what time it is."""
+        """Whether the latest news still speaks for the present.
+
+        An archive alone does not know what time it is.
+        """
         return self.are_visits_current or bool(self.office and self.office.heard)
 
     @property
@@ -200,9 +206,10 @@ class View:
         return self.geography.place_text(*place_m) if place_m else "place unknown"
 
     def find_mote(self, text: str) -> int | None:
-        """By id, or else by name. With no text, the first that has a temperature, or else any reading.
+        """The mote with this id, or else with this name, or None.
 
-        An id always means its own mote, even where a team's numbers have made it another's name.
+        With no text, it is the first mote that has a temperature, or else any reading. An id always means its
+        own mote, even where a team's numbers have made it another's name.
         """
         if text:
             by_id = (mote for mote in range(len(self.motes)) if str(mote) == text)
@@ -221,7 +228,7 @@ class View:
 
     @cached_property
     def last_readings(self) -> dict[int, ShownReading]:
-        """By mote, of those that are home: the profile that was measured last, or else the last reading."""
+        """For each mote, its archived profile that was measured last, or else its last archived reading."""
         archived = self.archive.last_readings if self.archive else []
         fetched_s = self.archive.fetched_s if self.archive else {}
         by_mote = defaultdict(list)
@@ -233,7 +240,10 @@ class View:
         return {mote: self.site.without_discarded(one, self.metadata) for mote, one in latest.items()}
 
     def age_s(self, reading: ShownReading) -> float | None:
-        """Since it was measured. Without a date to go by, it is counted from its mote's stamp."""
+        """The seconds since the reading was measured, or None.
+
+        Without a date, they count from its mote's stamp.
+        """
         if reading.is_undated:
             return None
         now = self.calendar.time_of(self.hour)
@@ -245,7 +255,10 @@ class View:
 
     @cached_property
     def next_flight(self) -> NextFlight | None:
-        """None if a run has ended, or for an archive alone, which knows neither the window nor the time."""
+        """When the next flight is due.
+
+        None if a run has ended, or for an archive alone, which knows neither the window nor the time.
+        """
         if self.survey is None or (self.mesh and self.mesh.phase in ("finished", "unfinished")):
             return None
         return self.deadline(self.survey, self.archive.chain if self.archive else CoverChain([]))
@@ -259,7 +272,9 @@ class View:
 
     @cached_property
     def temperatures(self) -> list[Temperatures]:
-        """A site file's boreholes have their corrected series. Any other mote has its latest profile."""
+        """The latest temperatures: from a site file's corrected series, or else from each mote's latest
+        profile.
+        """
         now, found = self.calendar.time_of(self.hour), dict[tuple[int, str], Temperatures]()
         for name, status in self.stations.items():
             latest = status.latest if status.station.kind == "borehole" else ()
@@ -306,7 +321,7 @@ class View:
 
     @cached_property
     def to_replace(self) -> list[MoteFigures]:
-        """The most urgent first."""
+        """The motes that should be replaced, the most urgent first."""
         by_life = sorted(self.motes, key=lambda one: inf if one.battery_hours is None else one.battery_hours)
         return [figures for defect in Defect for figures in by_life if figures.defect is defect]
 
@@ -331,7 +346,10 @@ class View:
 
     @property
     def has_sealing_stopped(self) -> bool | None:
-        """None if that is not known. A stoppage stands until news ends it, but good news grows old."""
+        """Whether sealing has stopped, or None if unknown.
+
+        A stoppage stands until news ends it, but good news ages.
+        """
         if not self.mesh and self.is_sealing_by_the_office:
             return False
         if self.stoppage or (self.archive and not self.mesh and self.archive.stalled):
@@ -340,7 +358,10 @@ class View:
 
     @property
     def hours_to_fly(self) -> float | None:
-        """None are left while nothing seals, since a new reading is then safe only once it is fetched."""
+        """The hours left until a flight is due.
+
+        None are left while nothing seals, since a new reading is then safe only once it is fetched.
+        """
         if self.next_flight is None:
             return None
         return min(self.next_flight.hours_left, 0) if self.stoppage else self.next_flight.hours_left
@@ -369,12 +390,15 @@ class View:
 
     @cached_property
     def complete_hours(self) -> Counter[float | None]:
-        """By the hour as of which they are."""
+        """The number of complete hours, by the hour of the flight as of which they are complete."""
         return Counter(hour.complete_until for hour in self.hours if hour.verdict == "complete")
 
     @cached_property
     def steps(self) -> list[Hour]:
-        """Of a chart. Older hours add up in one if their verdicts and doubts are alike."""
+        """The hours as the steps of a chart.
+
+        Older hours are added together if their verdicts and doubts are alike.
+        """
         older, latest = self.hours[:-_STEPS], self.hours[-_STEPS:]
         size, steps = max(ceil(len(older) / _STEPS), 1), []
         for _, run in groupby(older, _JUDGEMENT):
@@ -395,7 +419,9 @@ class View:
 
     @cached_property
     def gaps(self) -> list[tuple[int, int]]:
-        """The archive's. Without one, those that a run's own flights leave."""
+        """The spans of hours that are not complete: the archive's, or else those that a run's own flights
+        leave.
+        """
         if self.archive:
             return self.archive.gaps
         return self.mesh.gaps() if self.mesh else []

@@ -45,7 +45,10 @@ _Stamp = tuple[tuple[int, int] | None, ...]
 
 
 class Sources(NamedTuple):
-    """What is watched. A run always has a survey. Only an archive that goes by that need not exist yet."""
+    """The paths that are watched. A run always has a survey.
+
+    The archive must exist, unless it is to be found through the survey's file.
+    """
 
     archive: Path  # as `archive_at` takes it, for the first flight has yet to say where
     survey: Path | None = None
@@ -54,7 +57,9 @@ class Sources(NamedTuple):
 
 
 def sources_at(source: Path, archive: Path | None) -> Sources:
-    """A folder may be a run's, a real survey's or the drone's."""
+    """The paths to watch for `source`, which is a survey's file, an archive, or the folder of either or a
+    run.
+    """
     survey = source / "survey.toml" if source.is_dir() else source
     if survey.suffix == ".toml" and survey.is_file():
         run = survey.parent if survey.with_name(EVENTS).exists() else None
@@ -68,7 +73,7 @@ def sources_at(source: Path, archive: Path | None) -> Sources:
 
 
 class Watcher:
-    """It reads only when asked, and only what has changed. Threads may share it."""
+    """Makes `View`s, reading only when asked and only what has changed. Threads may share a watcher."""
 
     def __init__(self, sources: Sources, metadata: SurveyMetadata, thresholds: Thresholds = USUAL) -> None:
         self._sources = sources
@@ -89,7 +94,10 @@ class Watcher:
         self._site: SiteView | str | None = None  # or why its file cannot be read
 
     def view(self) -> View:
-        """The same object for as long as nothing changes. After a failure the next call tries again."""
+        """The current view, which is the same object until something changes.
+
+        After a failure, call it again.
+        """
         with self._lock:
             self._update_survey()
             self._update_office()
@@ -147,9 +155,9 @@ class Watcher:
         )
 
     def _update_survey(self) -> None:
-        """A new survey file in a run's folder means that another run has taken its place.
+        """Read the survey's file again if it has changed, or the run was restored from a backup.
 
-        One that is restored from a backup is read anew too.
+        A new survey file in a run's folder means that another run has taken its place.
         """
         path = self._sources.survey
         is_restored = self._follower and self._follower.log.is_outdated()
@@ -216,7 +224,11 @@ class Watcher:
         self._stamps["archive"] = stamp
 
     def _update_site(self) -> None:
-        """A slip in an edit of the site file must not take the rest of the page, or the metrics, with it."""
+        """Read the site file again if it or the archive has changed.
+
+        An error is kept as text, since a slip in an edit must not take the rest of the page, or the metrics,
+        with it.
+        """
         archive = archive_at(self._sources.archive)
         path = self._sources.site or find_site(self._sources.survey or self._sources.archive, archive)
         stamp = path and _stamp(path), self._stamps["archive"]
@@ -288,7 +300,10 @@ class Watcher:
 
 
 def _stamp(*paths: Path) -> _Stamp:
-    """It changes when a file does. An empty file counts as none, since a reader of SQLite makes one."""
+    """A value that changes when any of these files does.
+
+    An empty file counts as none, since SQLite makes one.
+    """
     stamps: list[tuple[int, int] | None] = []
     for path in paths:
         try:

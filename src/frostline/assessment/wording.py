@@ -14,6 +14,9 @@ def some_of(names: Sequence[str]) -> str:
 
 
 def find_name(typed: str, names: Iterable[str | None]) -> int | None:
-    """The place of the name that was typed. Case matters only between names that are otherwise equal."""
+    """The index of the name that was typed, or None.
+
+    Case matters only between names that are otherwise equal.
+    """
     alike = {name: place for place, name in enumerate(names) if name and name.casefold() == typed.casefold()}
     return alike.get(typed, next(iter(alike.values()), None))

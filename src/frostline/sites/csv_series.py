@@ -20,7 +20,7 @@ _FLAG_WORDS = np.array(["" if flag <= Flag.missing else flag.name for flag in Fl
 
 
 def write_series(history: History, about: About, path: Path) -> None:
-    """A borehole's is the wide table that `tsp.read_tsp` reads."""
+    """Write a station's corrected series as CSV. A borehole's is the wide table that `tsp.read_tsp` reads."""
     station, series = history.station, history.series
     heading = "time"
     if station.kind == "borehole":
@@ -52,7 +52,10 @@ def write_series(history: History, about: About, path: Path) -> None:
 
 
 def _as_fact(text: str) -> str:
-    """`tsp` fails on a second "=", and on a name such as 1E5. A separator begins a spreadsheet's cell."""
+    """The text, made safe for a `# key=value` line.
+
+    `tsp` fails on a second "=", and on a name such as 1E5. A separator begins a spreadsheet's cell.
+    """
     text = " ".join(re.sub(r'[=,;"]', " ", text).split())
     return (
         f"{text}_" if re.fullmatch(r"[-+]?([\d_]+e[-+]?\d+|nan|inf(inity)?)", text, re.IGNORECASE) else text
@@ -60,7 +63,10 @@ def _as_fact(text: str) -> str:
 
 
 def write_raw(history: History, _: About, path: Path) -> None:
-    """Each record once, so rival values have a row each."""
+    """Write a station's raw records and flags as CSV.
+
+    Each record has a row, so conflicting values all appear.
+    """
     raw, names = history.raw, list(map(name_channel, history.station.fields))
     order = np.argsort(raw.times_s, kind="stable")
 
@@ -92,7 +98,9 @@ def write_gtnp(history: History, _: About, path: Path) -> None:
 
 
 def write_gtnp_metadata(history: History, about: About, path: Path) -> None:
-    """The table has no room for its zone or place, so GTN-P keeps those in a second file."""
+    """Write GTN-P's second file, with the borehole's zone, place and authors, for which its table has no
+    room.
+    """
     station = history.station
     longitude, latitude = station.place or (None, None)
     facts = {

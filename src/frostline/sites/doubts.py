@@ -1,4 +1,4 @@
-"""What the loggers and revisions that records name show to be amiss in the site file, in words."""
+"""Warnings of mistakes in the site file, as shown by the loggers and revisions that the records name."""
 
 from collections.abc import Iterator
 from itertools import pairwise
@@ -13,7 +13,7 @@ from frostline.sites.stations import UNNAMED, Correction, Station
 
 
 def doubts_of_origins(station: Station, raw: Raw, flags: NDArray[np.int8], series: Series) -> Iterator[str]:
-    """A line for each doubt, with the edit that settles it."""
+    """A line for each doubt about a station's records, with the edit of the site file that settles it."""
     withdraw = f"add a correction with `discard` and `up_to_revision = {station.revision}`"
     doubts = list(_of_loggers(station, raw, flags, withdraw))
     if newer := int((raw.revisions > station.revision).sum()):
@@ -52,7 +52,10 @@ def _of_loggers(station: Station, raw: Raw, flags: NDArray[np.int8], withdraw: s
 
 
 def _of_taken_until(one: Correction, raw: Raw, withdraw: str) -> Iterator[str]:
-    """The stamps decide nothing here. They only show that the user may have meant other records."""
+    """Yield warnings that a correction with `taken_until` may reach other records than the user meant.
+
+    The motes' stamps decide nothing here, and only prompt the warning.
+    """
     is_named, is_reached = (raw.revisions != UNNAMED) & one.covers(raw.times_s), reach_of(one, raw).is_open
     may_be_sound = raw.taken_s >= one.taken_until_s if one.discard else True
     if count := int((is_named & is_reached & may_be_sound).sum()):

@@ -65,7 +65,10 @@ NO_VISITS = Visits({}, {}, {}, {})
 
 
 def _earlier_flights(archive: Archive) -> set[int]:
-    """None count as earlier where damage has taken part of the table that tells them apart."""
+    """The flights of release 0.5.0 or earlier.
+
+    There are none if damage has hit the table that tells them apart.
+    """
     archive.tables.require("flown_by")
     query = """
         SELECT flight FROM flights WHERE flight NOT IN (SELECT flight FROM flown_by)
@@ -74,7 +77,7 @@ def _earlier_flights(archive: Archive) -> set[int]:
 
 
 def taken_by_s(readings: Readings, visits: Visits) -> NDArray[np.float64]:
-    """Each one's stamp, or else the nearest time that the visits leave possible."""
+    """When each reading was taken: its stamp, or else the nearest time that the visits leave possible."""
     by_s = np.array(readings.at_s, float)
     if not (visits.landings_s and len(by_s)):
         return by_s
@@ -102,14 +105,17 @@ def turns_by_stamps(
 
 
 class Sides(NamedTuple):
-    """Of a correction's `taken_until`, by record."""
+    """For each record, on which side of a correction's `taken_until` it was taken."""
 
     is_before: NDArray[np.bool_]
     is_open: NDArray[np.bool_]  # it may be of either
 
 
 def sides_in(raw: Raw, one: Correction) -> Sides:
-    """Records outside the correction's times, or of a later revision, are on neither side."""
+    """Which records were taken before the correction's `taken_until`, and which may have been.
+
+    Records outside the correction's times, or of a later revision, are neither.
+    """
     sides = Sides(*np.zeros((2, len(raw.times_s)), bool))
     for mote in np.unique(raw.motes):
         rows = (raw.motes == mote) & (raw.revisions == UNNAMED)
@@ -126,7 +132,7 @@ def _sides_of(
     until_s: float,
     written_s: float | None,
 ) -> Sides:
-    """For the records of one mote."""
+    """The sides of `until_s` on which the records of one mote were taken."""
     latest_s = np.maximum(stamps_s, by_s)
     is_under, is_past = latest_s < until_s, latest_s >= until_s
     was_home = is_past & (by_s < (until_s if written_s is None else min(written_s, until_s)))
@@ -138,9 +144,11 @@ def _sides_of(
 
 
 def may_be_of_two_loggers(station: Station, raw: Raw, has_a_value: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """By record, whether it is in a spell of more records than one logger gives, on a mote that had several.
+    """For each record, whether it is in a stretch with more records than one logger gives, on a mote with
+    several.
 
-    Such a spell passes for one logger's only if it was taken in order, and does not reach the swap.
+    Such a stretch passes for one logger's only if it was taken in order, and does not reach the swap of
+    loggers.
     """
     found = np.zeros(len(raw.times_s), bool)
     for place, one in enumerate(station.deployments):

@@ -24,7 +24,7 @@ _DraftOf = Callable[[Path], Path]  # as `atomic_writes` gives it
 
 
 class SiteExport:
-    """`write` and `remove_stale` are the last steps of an export."""
+    """Writes the folder `site` of an export. `write` and then `remove_stale` are the export's last steps."""
 
     def __init__(
         self,
@@ -36,7 +36,10 @@ class SiteExport:
         times: Selection = EVERYTHING,
         parquet: bool = False,
     ) -> None:
-        """`only` has the names of the stations to write, or the ids of their motes, if not all."""
+        """Prepare the export.
+
+        `only` has the names of the stations to write, or their motes' ids, if not all.
+        """
         self._only, self._times, self._parquet = set(only), times, parquet
         self.lines: list[str] = []  # for the user, once it is written
         self._site, self._folder = site, out / "site"
@@ -136,7 +139,9 @@ class SiteExport:
                 yield from self._for_data_centres.items()
 
     def remove_stale(self) -> None:
-        """Beside newer tables they would pass for current."""
+        """Remove the files of the earlier export that this one did not write, or they would pass
+        for current.
+        """
         names = self._earlier.difference(self._written)
         found = [*self._folder.glob("*"), *self._folder.glob("*/*")] if names else []
         stale = sorted(

@@ -29,7 +29,7 @@ _TYPES = dict.fromkeys(["from", "until", "first", "last"], _TIME) | {
 
 
 class SiteData:
-    """The boreholes and other sensors whose motes were all `loaded`. Each is worked out when it is asked for.
+    """The data of a site's boreholes and other sensors whose motes were all `loaded`, worked out on demand.
 
     `stations`, `gaps`, `deployments`, `fields` and `corrections` are an export's tables. `series`, `raw`,
     `flags` and `means` give one station by time, with a column for each depth or field.
@@ -55,28 +55,32 @@ class SiteData:
         return name in self._site.stations
 
     def series(self, name: str) -> pd.DataFrame:
-        """Corrected. A value that has any flag but `good` is NaN."""
+        """A station's corrected values by time. A value that has any flag but `good` is NaN."""
         history = self._history(name)
         for remark in tables.remarks_on([tables.station_row(history)], may_lack_more(history.gaps)):
             self._warn(f"{remark}; see `site.gaps` and `site.flags`")
         return _frame(history, history.series.values)
 
     def raw(self, name: str) -> pd.DataFrame:
-        """By the series' times. A record that has no place among those, as one in doubt, has a row too."""
+        """A station's uncorrected values by time.
+
+        Records with no place in the series, as if in doubt, are included.
+        """
         history = self._history(name)
         return _with_the_rest(history, history.series.raw, history.raw.values, np.nan)
 
     def flags(self, name: str) -> pd.DataFrame:
-        """Of each value of `raw`."""
+        """The flag of each value that `raw` gives."""
         history, names = self._history(name), [flag.name for flag in Flag]
         codes = _with_the_rest(history, history.series.flags, history.raw_flags, Flag.missing.value)
         flags = {one: pd.Categorical.from_codes(codes[one].to_numpy(np.int8), names) for one in codes}
         return pd.DataFrame(flags, codes.index, codes.columns)
 
     def means(self, name: str, every: str) -> pd.DataFrame:
-        """Of each period in UTC, such as "1D", "MS" or "YS". It is NaN unless every slot has a good value.
+        """A station's mean for each period in UTC, such as "1D", "MS" or "YS".
 
-        All stations share the periods, which count from the first day of any.
+        A mean is NaN unless every slot has a good value. All stations share the periods, which count from the
+        first day of any.
         """
         history = self._history(name)
         try:
@@ -102,7 +106,9 @@ class SiteData:
         return pd.DataFrame(whole, means.index, means.columns)
 
     def to_xarray(self, every: str | None = None) -> "xarray.Dataset":
-        """The `series`, `raw` and `flags` by borehole, time and depth. With `every`, their `means`."""
+        """The boreholes' `series`, `raw` and `flags` as a dataset by time and depth, or with `every` their
+        `means`.
+        """
         try:
             import xarray
         except ImportError as error:

@@ -1,12 +1,13 @@
 """What a station's series lacks, and what the archive knows of the cause.
 
-Two things show a gap: a slot of the declared interval that has no value, and readings that the mote's numbers
-prove to be lost (proven.py). The second holds whatever interval is declared.
+A *slot* is a time at which the declared interval makes a record due. Two things show a gap: a slot that has
+no value, and readings that the mote's numbers prove to be lost (proven.py). The second holds whatever
+interval is declared.
 
 A gap is in the sensor's time, and a mote's account is in the time at which it took readings. A logger's rows
 are offered in order, so what a gap lacks was due between the readings on either side of it. But an older file
-may go in at any time, so any reading that is missing since may be of the gap too. So may any that a mote
-has refused since, or taken in a silence, or since its last visit if a flight has missed it.
+may go in at any time, so any reading that is missing since may be of the gap too. So may any that a mote has
+refused since, or taken in a silence, or since its last visit if a flight has missed it.
 """
 
 from collections.abc import Iterable, Iterator
@@ -78,10 +79,13 @@ FAULTS = "", "flagged", "incomplete"  # the best first
 
 
 class Causes:
-    """What one mote's account says of the time between two readings, up to the last take-off."""
+    """Finds the causes of gaps, from what one mote's account says of the time up to the last take-off."""
 
     def __init__(self, account: Account | None, readings: Readings, flown_s: float, start_s: float) -> None:
-        """`start_s` is the survey's hour 0 in the sensor's time, or NaN if it has no date."""
+        """Index the account.
+
+        `start_s` is the survey's hour 0 in the sensor's time, or NaN if it has no date.
+        """
         self._readings, self._flown_s, self._start_s = readings, flown_s, start_s
         rows = account.rows() if account else [("silent", -inf, inf, None, None)]
         self._rows = [row for row in rows if row[0] != "unchecked"]  # a gap lies between stamps, true or not
@@ -97,7 +101,9 @@ class Causes:
         }
 
     def between(self, before: int | None, after: int | None, from_s: float) -> str:
-        """Of a gap that begins at `from_s`."""
+        """The causes of a gap that begins at `from_s`, between the readings at the indexes `before` and
+        `after`.
+        """
         cause = self._if_in_order(before, after)
         if "missing" not in cause and self._may_follow(self._last_loss_s, from_s):
             return f"{cause} missing"
@@ -108,17 +114,21 @@ class Causes:
         return at_s is not None and not at_s + self._start_s < sensors_s
 
     def before(self, first: int) -> str:
-        """What its mote may have lost before that reading.
+        """The causes by which the mote may have lost rows before the reading at index `first`, if there are
+        any.
 
-        A silence counts only if a later visit found its cause. Every mote has one before its first start,
-        and every dead one since its last visit.
+        A silence counts only if a later visit found its cause. Every mote has a silence before its first
+        start, and every dead mote has one since its last visit.
         """
         is_broken = self._broken_s <= self._readings.at_s[first] + RIGHT_TO_S
         found = self._if_in_order(None, first).split()
         return " ".join([*(one for one in found if one in ("missing", "refused")), *["silent"] * is_broken])
 
     def _if_in_order(self, before: int | None, after: int | None) -> str:
-        """A file's rows may all have one stamp, so their numbers are asked first."""
+        """The causes of a gap between two readings, if the logger's rows were offered in order.
+
+        A file's rows may all have one stamp, so the readings' numbers are looked at first.
+        """
         ids, ats_s = self._readings.reading, self._readings.at_s
         earlier = -inf if before is None else numbers.number_in(salt_of(ids[before]))
         later = inf if after is None else numbers.number_in(salt_of(ids[after]))
@@ -138,7 +148,7 @@ class Causes:
 
 
 def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_s: float) -> Iterator[Gap]:
-    """Of the slots before `due_s`, in no order."""
+    """Yield the gaps among a deployment's slots before `due_s`, in no order."""
     every_s, end_s = deployment.every_s, min(deployment.until_s, due_s)
     arrivals = arrivals[np.argsort(arrivals["fault"], kind="stable")]
     times_s, best = np.unique(arrivals["time_s"], return_index=True)
@@ -149,7 +159,11 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
         return Gap(int(from_s), int(until_s), int(records), cause, deployment.mote, deployment.logger)
 
     def after_record(slot: int, found: Gap) -> Gap:
-        """If the logger was measuring faster than declared, lost rows may follow that record at once."""
+        """The gap `found`, widened back to the record at `slot` if the logger was measuring faster than
+        declared.
+
+        Lost rows may then follow that record at once.
+        """
         is_dense = (np.diff(times_s[max(slot - 1, 0) : slot + 3]) < DENSE * every_s).any()
         if is_dense and not found.cause.startswith("not_offered_then"):
             return UncountedGap(int(times_s[slot]) + 1, *found[1:])
@@ -224,7 +238,10 @@ def with_proven_losses(
 def _with_loss(
     gaps: list[Gap], deployment: Deployment, lost: Lost, due_s: float, is_alone: bool
 ) -> list[Gap]:
-    """The loss gives the count only if every lost reading must be a record of this deployment."""
+    """The gaps, with one proven loss added.
+
+    The loss gives the count of records only if every lost reading must be a record of this deployment.
+    """
     from_s = max(lost.after_s + 1, deployment.from_s)
     until_s = min(lost.before_s, deployment.until_s, max(due_s, from_s + 1) if lost.before_s == inf else inf)
     if not -inf < from_s < until_s:  # `gaps_in` has named what may lack before the first record

@@ -1,4 +1,4 @@
-"""All that has come home of a station, from its motes' readings."""
+"""All that has come home of a *station*, which is a borehole or another sensor, from its motes' readings."""
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -40,7 +40,9 @@ from frostline.sites.stations import UNNAMED, Deployment, Origin, Site, Station
 
 
 class Holdings(NamedTuple):
-    """What is needed of an archive."""
+    """What the stations' histories need of an archive: its readings, its accounts of the motes, and its
+    visits.
+    """
 
     columns_of: Callable[[int], Readings]
     motes: Collection[int]  # that have any
@@ -71,7 +73,7 @@ class Holdings(NamedTuple):
 
 
 class History(NamedTuple):
-    """One station's."""
+    """One station's corrected series, its raw records with their flags, and its gaps."""
 
     station: Station
     series: Series
@@ -80,7 +82,10 @@ class History(NamedTuple):
     gaps: list[Gap]
 
     def between(self, from_s: float, until_s: float) -> "History":
-        """By the sensor's time. A gap that reaches into it stays as long as it is."""
+        """The part of the history between two of the sensor's times.
+
+        A gap that reaches into it is kept whole.
+        """
         times_s, channels, values, raw, flags = self.series
         rows, given = ((from_s <= one) & (one < until_s) for one in (times_s, self.raw.times_s))
         return History(
@@ -92,7 +97,7 @@ class History(NamedTuple):
         )
 
     def flag_counts(self) -> dict[str, int]:
-        """Of raw values that are not in the series."""
+        """How many raw values each flag keeps out of the series."""
         counts = np.bincount(self.raw_flags.ravel(), minlength=len(Flag))
         return {flag.name: int(counts[flag]) for flag in Flag if flag > Flag.missing and counts[flag]}
 
@@ -116,7 +121,7 @@ class Unread(NamedTuple):
 
 
 class _Placed(NamedTuple):
-    """A profile at the survey's own depths."""
+    """A profile at the survey's own depths, with the deployment that it belongs to."""
 
     deployment: Deployment
     time_s: int
@@ -128,7 +133,10 @@ _Found = tuple[NDArray[Any], NDArray[np.float64]]  # of `ARRIVAL`, and the value
 
 
 def history_of(site: Site, station: Station, holdings: Holdings) -> History:
-    """Every step is on columns, since a station may have a million readings."""
+    """Work out a station's history from its motes' readings.
+
+    Every step is on columns, since a station may have a million readings.
+    """
     each = [holdings.columns_of(mote) for mote in station.motes]
     readings = Readings._make(reduce(iadd, parts, []) for parts in zip(*each, strict=True))
     ats_s, by_s = np.array(readings.at_s, float), taken_by_s(readings, holdings.visits)
@@ -179,7 +187,7 @@ def history_of(site: Site, station: Station, holdings: Holdings) -> History:
 
 
 def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
-    """What the site file has yet to settle."""
+    """Yield warnings about a station's records that an edit of the site file could settle."""
     station, raw, start_s = history.station, history.raw, _start_s(holdings.metadata)
     yield from doubts_of_codes(station, raw)
     yield from doubts_of_earlier_rows(station, raw, has_a_value(history.raw_flags), holdings.visits, start_s)
@@ -187,7 +195,7 @@ def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
 
 
 def _with_flagged(gap: Gap, set_aside_s: NDArray[np.int64]) -> Gap:
-    """Records that are withdrawn or in doubt have no slot, but they were offered."""
+    """The gap, with the cause `flagged` if records in it were withdrawn or in doubt, and so were offered."""
     first, end = set_aside_s.searchsorted([gap.from_s, gap.until_s])
     if first == end or "flagged" in gap.cause:
         return gap
@@ -202,7 +210,7 @@ def _records(
     places: NDArray[np.intp],
     metadata: SurveyMetadata,
 ) -> _Found:
-    """From the readings at these places, which have this origin."""
+    """The records and their values in the readings at `places`, which all have this origin."""
     times_s, bodies, firsts, lasts = records.join([readings.payload[place] for place in places.tolist()])
     found = np.zeros(len(times_s), ARRIVAL)
     found["time_s"], found["first"], found["last"], found["deployment"] = (
@@ -263,7 +271,7 @@ def _survey_profiles(
     places: NDArray[np.intp],
     holdings: Holdings,
 ) -> _Found:
-    """Those that were packed with no site file: for the survey's depths, or else for their file's."""
+    """The station's profiles that were packed with no site file, for the survey's depths or their file's."""
     found, rows = [], []
     for place in places.tolist():
         placed = _as_a_survey_profile(site, readings, place, int(layouts[place]), holdings)
@@ -275,9 +283,10 @@ def _survey_profiles(
 
 
 def _is_anothers(site: Site, mote: int, holdings: Holdings) -> bool:
-    """Whether its records or its name in the survey are of a borehole that the site file denies it.
+    """Whether the mote's records or its name belong to a borehole that the site file does not put on it.
 
-    Then the file may have the wrong mote, and cannot say whose its profiles at the survey's depths are.
+    Then the file may have the wrong mote, and cannot say whose the mote's profiles at the survey's depths
+    are.
     """
     owners = [site.station_of(mote, layout) for layout in np.unique(holdings.layouts_of(mote)).tolist()]
     owners.append(site.stations.get(holdings.metadata.geography.name_of(mote) or ""))
@@ -287,10 +296,11 @@ def _is_anothers(site: Site, mote: int, holdings: Holdings) -> bool:
 def _as_a_survey_profile(
     site: Site, readings: Readings, place: int, layout: int, holdings: Holdings
 ) -> _Placed | None:
-    """A row without a site file names no borehole, so it joins one only by that deployment's `unnamed_rows`.
+    """A reading that was packed with no site file, as a profile of the one deployment that it fits, or None.
 
-    A row that a flight of 0.5.0 or earlier brought home needs no such order, since those asked for none.
-    Either way, just one deployment may have its mote, time and depths.
+    Such a row names no borehole, so it joins a deployment only if that has `unnamed_rows`. A row that a
+    flight of 0.5.0 or earlier brought home needs no such key, since those releases asked for none. Either
+    way, just one deployment may have its mote, time and depths.
     """
     reading, metadata = _reading_at(readings, place), holdings.metadata
     probe = site.probes.get(layout, metadata.probe)
@@ -323,7 +333,10 @@ def _profile_in(reading: Recovered, probe: ProbeLayout | None) -> Profile | None
 
 
 def unread_in(site: Site, holdings: Holdings) -> Iterator[Unread]:
-    """A mote that the site file does not name may have a series of its own, at the survey's depths."""
+    """Yield counts of the readings that are in no series.
+
+    A mote that the site file does not name may have a series of its own, at the survey's depths.
+    """
     for mote in holdings.motes:
         layouts, metadata = holdings.layouts_of(mote).tolist(), holdings.metadata
         owners = list(map({one: site.station_of(mote, one) for one in set(layouts)}.get, layouts))

@@ -1,4 +1,4 @@
-"""A logger's file as the records of the deployments that a site file has on one mote."""
+"""Reading a logger's file into records, for the deployments that a site file has on one mote."""
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -77,14 +77,20 @@ class SiteLogger:
             )
 
     def read(self, path: Path, text: list[str] | None = None) -> Logged:
-        """Each row goes by the deployment of its time. One that has no row need not fit the file."""
+        """Read a file, and pack each row for the deployment of its time.
+
+        A deployment with no row need not fit.
+        """
         read: dict[Deployment, Values] = {}
         failures: dict[Deployment, UserError] = {}
         text = text or lines_in(path)
         ways: list[tuple[Told, Values]] = []
 
         def read_as(told: Told) -> Values:
-            """Once for all the deployments that read it alike."""
+            """The file's values as `told` says to read them.
+
+            Deployments that read the file alike share one read.
+            """
             if not (found := next((values for way, values in ways if way == told), None)):
                 ways.append((told, found := read_values(path, told, text)))
             return found._replace(faults=list(found.faults), notes=list(found.notes))
@@ -192,7 +198,10 @@ class SiteLogger:
         return values
 
     def _packed(self, path: Path, one: Deployment, values: Values) -> dict[int, LoggedRow]:
-        """By line. A row that cannot be packed joins the faults."""
+        """The deployment's rows as payloads, by line.
+
+        A row that cannot be packed is added to `values.faults`.
+        """
         layout, rows = self._station.layout(one), {}
         origins = self._station.origins.items()
         former = [its for its, origin in origins if its != layout and one.may_have_given(origin)]
@@ -221,7 +230,9 @@ class SiteLogger:
         return rows
 
     def _payloads_of(self, time: datetime, body: bytes, layout: int, former: list[int]) -> list[bytes]:
-        """Those that the mote has already taken of this row, if any, or else those of today's `layout`."""
+        """A row's payloads: as the mote has already taken them under a `former` layout, or else under
+        `layout`.
+        """
         payloads = records.split(layout, time, body)
         for before in (records.relabelled(payloads, layout, its) for its in former):
             if self._is_again:
@@ -231,7 +242,7 @@ class SiteLogger:
         return payloads
 
     def _without_vast_codes(self, channels: list[Channel], cells: list[float | None]) -> list[float | None]:
-        """An error code that no record can hold is missing, and costs no other value."""
+        """The cells, with None for any error code too large for a record, so that it costs no other value."""
         is_a_borehole = self._station.kind == "borehole"
         limit = records.PROFILE_VALUE_MAX if is_a_borehole else 10**records.DIGITS_MAX
         return [
@@ -246,7 +257,7 @@ class SiteLogger:
     def _bodies_at_once(
         self, one: Deployment, channels: list[Channel], rows: list[list[float | None]]
     ) -> list[bytes]:
-        """None at all, unless they are profiles that can all be packed."""
+        """The rows packed together, or an empty list unless they are profiles that can all be packed."""
         if self._station.kind != "borehole":
             return []
         values_c = np.full((len(rows), len(one.channels)), np.nan)
@@ -257,7 +268,10 @@ class SiteLogger:
 
 
 def _without_noise(value: float | None, median: float) -> float | None:
-    """A program prints 0.1 + 0.2 - 0.3 as 5.6e-17. That is rounded aloud, and costs no row."""
+    """The value, rounded if it is only arithmetic noise, as when a program prints 0.1 + 0.2 - 0.3 as 5.6e-17.
+
+    The rounding is reported, and costs no row.
+    """
     return round(value, records.DIGITS_MAX) if value and abs(value) < _NOISE * median else value
 
 

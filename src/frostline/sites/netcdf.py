@@ -45,7 +45,7 @@ def write_netcdf(history: History, about: About, path: Path) -> None:
 
 
 def _attributes(history: History, about: About) -> dict[str, object]:
-    """What the site file does not declare is left out."""
+    """The file's global attributes. What the site file does not declare is left out."""
     station, series, now = history.station, history.series, iso(datetime.now(UTC))
     first_s, last_s = int(series.times_s[0]), int(series.times_s[-1])
     title = f"Ground temperature in borehole {station.name}"

@@ -1,4 +1,6 @@
-"""The order of a station's readings, which `keep` goes by. No mote's clock has a part in it.
+"""The order of a station's readings, by which a correction's `keep` chooses.
+
+No mote's clock has a part in it.
 
 Readings are ordered by their revision, then by the visit that brought them home, and then by their numbers.
 Consecutive numbers make a *run*. A restart begins a new run, and nothing orders two runs between the same
@@ -19,7 +21,9 @@ _VISITS_MAX = 1 << 20  # to one mote
 
 
 class Order(NamedTuple):
-    """Three numbers for each reading."""
+    """Each reading's place in the order, with the stage and the run that say how far that place
+    is certain.
+    """
 
     turns: NDArray[np.intp]  # its place in the order
     stages: NDArray[np.int64]  # equal for the readings of one revision that came between the same two visits
@@ -29,7 +33,10 @@ class Order(NamedTuple):
 def order_of(
     readings: Readings, revisions: NDArray[np.int64], by_s: NDArray[np.float64], visits: Visits
 ) -> Order:
-    """`by_s` is from `earlier.taken_by_s`, and orders only the readings of revision 0."""
+    """Put a station's readings in order.
+
+    `by_s`, from `earlier.taken_by_s`, orders only those of revision 0.
+    """
     motes, flights = np.array(readings.mote, np.int64), np.array(readings.flight, np.int64)
     numbers = np.fromiter(map(number_in, map(salt_of, readings.reading)), np.int64)
     keys = 2 * NUMBERS * motes + numbers

@@ -13,7 +13,7 @@ _TIMES_AT_ONCE = 8_192
 
 
 class StationsTable(InPieces):
-    """A row for each station, time, and depth or field. As in its series, only a `good` value is given."""
+    """A Parquet table with a row for each station, time, and depth or field. Only `good` values are given."""
 
     def __init__(self, path: Path, kind: str) -> None:
         of_the_kind = {

@@ -24,7 +24,10 @@ _JITTER_SLOTS = 0.1  # of a period's, that jitter in the mean step may seem to t
 def whole_means(
     station: Station, series: Series, gaps: Sequence[Gap], edges_s: Times, plain: Floats
 ) -> Floats:
-    """By period and channel, from the `plain` means of whatever values each has. The others are NaN."""
+    """The means by period and channel, with NaN for each period that lacks a value.
+
+    `plain` has the means of whatever values each period has.
+    """
     means = np.full(plain.shape, np.nan)
     for column, channel in enumerate(series.channels):
         if not (is_good := series.flags[:, column] == Flag.good).any():
@@ -62,7 +65,7 @@ def _serving(station: Station, channel: Channel) -> list[tuple[float, float, Dep
 
 
 def _intervals_s(spans: list[tuple[float, float, int]], edges_s: Times) -> Floats:
-    """The shortest that is in force between each two edges."""
+    """The shortest interval of measurement that is in force between each two edges."""
     every_s = np.full(len(edges_s) - 1, inf)
     for from_s, until_s, its_s in spans:
         np.minimum(every_s, its_s, out=every_s, where=(from_s < edges_s[1:]) & (edges_s[:-1] < until_s))
@@ -70,7 +73,7 @@ def _intervals_s(spans: list[tuple[float, float, int]], edges_s: Times) -> Float
 
 
 def _changes_s(spans: list[tuple[float, float, int]], edges_s: Times) -> Times:
-    """When another interval begins."""
+    """The times at which the interval of measurement changes."""
     ends_s = [-inf, inf, *(end_s for span in spans for end_s in span[:2])]
     bounds_s = np.unique(np.clip(ends_s, edges_s[0], edges_s[-1]).astype(np.int64))
     every_s = _intervals_s(spans, bounds_s)
@@ -81,8 +84,11 @@ def _changes_s(spans: list[tuple[float, float, int]], edges_s: Times) -> Times:
 def _are_whole(
     times_s: Times, edges_s: Times, every_s: Floats, is_a_change: NDArray[np.bool_]
 ) -> NDArray[np.bool_]:
-    """Times jitter, so a record that lacks may be due on either side of an edge. A period therefore also
-    needs as many values as it has slots, and no gap may begin in it."""
+    """For each period between two edges, whether it has a value for every slot.
+
+    Times jitter, so a missing record may be due on either side of an edge. A period therefore also needs as
+    many values as it has slots, and no gap may begin in it.
+    """
     starts_s, ends_s = edges_s[:-1], edges_s[1:]
     periods = np.searchsorted(edges_s, times_s, "right") - 1
     steps = np.diff(times_s) / every_s[periods[1:]]

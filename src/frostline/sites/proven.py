@@ -42,9 +42,9 @@ class Logger(NamedTuple):
         are_records: NDArray[np.bool_] | None = None,
         every_s: float = inf,
     ) -> "Logger":
-        """From profiles at the survey's depths, and records of a site file. `start_s` is the time of hour 0.
+        """Pick out a logger's readings: profiles at the survey's depths, and records of a site file.
 
-        A profile with no time of its own has its mote's.
+        `start_s` is the time of hour 0. A profile with no time of its own has its mote's.
         """
         are_records = np.zeros_like(are_profiles) if are_records is None else are_records
         places = np.flatnonzero(are_profiles | are_records)
@@ -142,11 +142,11 @@ class _Timeline:
         return float(self._times_s[step]), float(self._times_s[step + 1])
 
     def parts_at_the_ends(self, step: int) -> int:
-        """The readings of the step that are parts of the records at its two ends."""
+        """How many of the step's lost readings are parts of the records at its two ends."""
         return int(self._parts[step, 1] + self._parts[step + 1, 0])
 
     def records_within(self, step: int) -> int:
-        """The records of the step's time that another submission has brought."""
+        """How many records of the step's time another submission has brought."""
         after_s, before_s = self.ends_s(step)
         return int(self._records_s.searchsorted(before_s) - self._records_s.searchsorted(after_s, "right"))
 

@@ -1,4 +1,4 @@
-"""A record as payloads, and back (docs/formats.md).
+"""Packing a *record*, which is one row of a logger's values, into payloads, and back (docs/formats.md).
 
 A payload says by itself how its numbers are scaled, and its check has the *layout* in it: the station's name,
 what each value is, the logger's label and the station's revision. So no edit of a site file can make it read
@@ -40,7 +40,7 @@ _RECORDS_AT_ONCE = 4_096
 
 
 class Records(NamedTuple):
-    """What some payloads of one layout make together: each record once, in the order of its first payload."""
+    """The records that some payloads of one layout make, each once, in the order of their first payloads."""
 
     times_s: NDArray[np.int64]  # since 1970, by the sensor's clock
     bodies: list[bytes | None]  # None if it lacks a part
@@ -53,7 +53,11 @@ def layout_of(name: str, channels: Iterable[str]) -> int:
 
 
 def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
-    """All of a `ProbeLayout`'s give one number, since a CRC is linear. Any other gives one at random."""
+    """The layout number of each payload.
+
+    All payloads of one `ProbeLayout` give the same number too, since a CRC is linear. Any other payload gives
+    a random one.
+    """
     raw = _as_rows(payloads)
     return np.asarray(raw[:, _CHECK].view(">u4").ravel() ^ crcs_of(raw[:, _CHECK.stop :]))
 
@@ -93,7 +97,10 @@ def _parts_of(body: bytes) -> list[bytes]:
 
 
 def join(payloads: Sequence[bytes]) -> Records:
-    """A record's key is its time, its last part's number, and then its body or the check of that."""
+    """Join payloads of one layout into records.
+
+    A record is known by its time, its last part's number, and then its body or the checksum of that.
+    """
     raw = _as_rows(payloads)
     times_s = raw[:, _TIME].view(">u4").ravel().astype(np.int64)
     if not raw[:, _LAST].any() and np.diff(np.sort(times_s)).all():  # each is a record, and none came twice
@@ -138,7 +145,10 @@ def pack_profile(temperatures_c: Sequence[float | None]) -> bytes:
 
 
 def pack_profiles(temperatures_c: NDArray[np.float64]) -> list[bytes]:
-    """A row's decimals, and then each as its step from the one above, which is short deep in the ground."""
+    """Pack each row of temperatures: its count of decimals, and then each value as a step from the one above.
+
+    The steps are small deep in the ground, and so take few bytes.
+    """
     is_given = ~np.isnan(temperatures_c)
     for value in temperatures_c[np.abs(temperatures_c) >= PROFILE_VALUE_MAX]:
         _within(value, PROFILE_VALUE_MAX)
@@ -165,7 +175,9 @@ def unpack_profiles(bodies: Sequence[bytes], depths: int) -> NDArray[np.float64]
 
 
 def pack_fields(values: Sequence[float | None]) -> bytes:
-    """Each with its own decimals, since a latitude may stand beside a count."""
+    """Pack a sensor's values, each with its own count of decimals, since a latitude may stand
+    beside a count.
+    """
     return _as_bytes(0 if value is None else 1 + _with_decimals(value) for value in values)
 
 
@@ -187,7 +199,7 @@ def unpack_fields(bodies: Sequence[bytes], fields: int) -> NDArray[np.float64]:
 
 
 def profile_lengths(depths: int, is_plain: bool = False) -> list[int]:
-    """At most, of each reading of a record, without its trailing zeros."""
+    """The greatest length of each payload of a profile's record, without its trailing zeros."""
     return _lengths(1 + (_PLAIN_BYTES_A_DEPTH if is_plain else _BYTES_A_DEPTH) * depths)
 
 
@@ -214,7 +226,7 @@ def _signed(numbers: NDArray[np.int64]) -> NDArray[np.int64]:
 
 
 def _as_bytes(numbers: Iterable[int]) -> bytes:
-    """LEB128: seven bits a byte, the lowest first."""
+    """The numbers in LEB128: seven bits a byte, the lowest first."""
     packed = bytearray()
     for number in numbers:
         while number > 0x7F:
@@ -225,7 +237,7 @@ def _as_bytes(numbers: Iterable[int]) -> bytes:
 
 
 def _numbers_in(bodies: Sequence[bytes], count: int) -> NDArray[np.int64]:
-    """The first so many of each. Those that it lacks were trailing zeros."""
+    """The first `count` numbers of each body. Numbers that a body lacks were trailing zeros."""
     found, zeros = np.empty((len(bodies), count), np.int64), bytes(count)
     for first in range(0, len(bodies), _RECORDS_AT_ONCE):
         some = bodies[first : first + _RECORDS_AT_ONCE]

@@ -88,7 +88,7 @@ class DeploymentTable(Struct, kw_only=True):
 
 
 class StringTable(DeploymentTable, kw_only=True):
-    """A [[borehole.deployment]]."""
+    """A [[borehole.deployment]] table: one thermistor string's time on a mote."""
 
     depths_m: Depths | None = None
     columns: DepthColumns | None = None
@@ -97,7 +97,7 @@ class StringTable(DeploymentTable, kw_only=True):
 
 
 class InstrumentTable(DeploymentTable, kw_only=True):
-    """A [[sensor.deployment]]."""
+    """A [[sensor.deployment]] table: one instrument's time on a mote."""
 
     columns: FieldColumns | None = None
     trust_units: Switch = False

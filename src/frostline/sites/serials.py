@@ -19,7 +19,10 @@ _SERIAL = re.compile(
 
 
 def serials_in(lines: Sequence[str]) -> set[str]:
-    """Most files state one or none. A table that joins several HOBO loggers has the number of each."""
+    """The serial numbers that a file's first lines state.
+
+    That is one or none, unless it joins HOBO loggers.
+    """
     matches = (match for line in lines[:_HEAD_LINES] for match in _SERIAL.finditer(line))
     return {_plain("".join(match.groups(""))) for match in matches} - {""}
 
@@ -44,9 +47,10 @@ def require_as_before(
     first: bytes,
     is_taken: Callable[[bytes], object],
 ) -> None:
-    """Compare with the last file that went in for this deployment, or else note this file in `note`.
+    """Raise `UserError` if the serial numbers differ from those of this deployment's earlier files.
 
-    The note has the file's `first` payload, so that a file which the mote never took does not count.
+    If there was no such file, this one is noted in `note`. The note has the file's `first` payload, so that a
+    file which the mote never took does not count.
     """
     with suppress(OSError, ValueError):
         payload, *before = note.read_text("utf-8").split()

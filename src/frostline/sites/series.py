@@ -33,7 +33,7 @@ class Flag(IntEnum):
 
 
 class Series(NamedTuple):
-    """A row for each time, in order, and a column for each channel."""
+    """A station's values, with a row for each time, in order, and a column for each depth or field."""
 
     times_s: NDArray[np.int64]
     channels: list[Channel]
@@ -43,7 +43,7 @@ class Series(NamedTuple):
 
 
 class _Judged(NamedTuple):
-    """Each is shaped as `Raw.values`."""
+    """The raw values after their corrections, with their flags. Each array is shaped as `Raw.values`."""
 
     values: NDArray[np.float64]
     flags: NDArray[np.int8]
@@ -52,7 +52,7 @@ class _Judged(NamedTuple):
 
 
 def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
-    """And the flag of each raw value."""
+    """A station's corrected series, and the flag of each raw value."""
     moved_to = {change.moved_to for one in station.corrections for change in one.changes.values()}
     channels = sorted({*station.fields, *moved_to}) if station.kind == "borehole" else list(station.fields)
     judged = _judged(station, raw, channels)
@@ -89,7 +89,10 @@ def series_of(station: Station, raw: Raw) -> tuple[Series, NDArray[np.int8]]:
 
 
 def has_a_slot(raw: Raw, flags: NDArray[np.int8]) -> NDArray[np.bool_]:
-    """By record. The time of one that is in doubt or withdrawn may be wrong, so it makes no empty row."""
+    """For each record, whether its time gets a row in the series.
+
+    The time of a record that is in doubt or withdrawn may be wrong, so such a record makes no empty row.
+    """
     is_suspect = raw.in_doubt | (flags == Flag.withdrawn).any(axis=1)
     return np.asarray((raw.deployments >= 0) & (has_a_value(flags) | ~is_suspect))
 
@@ -168,17 +171,23 @@ def _corrected(values: NDArray[np.float64], gain: float, offset: float) -> NDArr
 
 
 def _in_celsius(codes: Sequence[float], unit: str) -> list[float]:
-    """As a record has them."""
+    """Error codes converted from `unit` to °C, and rounded as a record has them."""
     return [round(one, CONVERTED_DECIMALS) for code in codes if (one := celsius(code, unit)) is not None]
 
 
 def _from_fahrenheit(codes_c: Sequence[float]) -> list[float]:
-    """Those that have as many decimals as only a conversion gives. They are codes whatever `unit` says."""
+    """The codes that have as many decimals as only a conversion from °F gives.
+
+    They count whatever `unit` says.
+    """
     return [one for one in codes_c if round(one, CONVERTED_DECIMALS - 1) != one]
 
 
 def doubts_of_codes(station: Station, raw: Raw) -> list[str]:
-    """A record does not say in which unit it was written, and a code may be declared after it was taken."""
+    """Warnings for deployments that seem to log in °F, whose true values may then pass for error codes.
+
+    A record does not say in which unit it was written, and a code may be declared after the record was taken.
+    """
     codes = [code for field in station.fields.values() for code in field.error_codes]
     codes = [code for code in codes if not _from_fahrenheit([code])]  # or it was given as it is stored
     if station.kind != "borehole" or not codes:
@@ -186,7 +195,9 @@ def doubts_of_codes(station: Station, raw: Raw) -> list[str]:
     places = raw.deployments[np.isin(raw.values, [*codes, *_in_celsius(codes, "F")]).any(axis=1)]
 
     def were_converted(values_c: NDArray[np.float64]) -> bool:
-        """Some are no whole thousandths of °C, and all are of °F."""
+        """Whether the values came from °F: some are no whole thousandths of °C, and all are whole thousandths
+        of °F.
+        """
         values_c = values_c[np.abs(values_c) <= MEASURED_C_MAX]
         off_c, off_f = (np.abs(one - np.rint(one)) for one in (1_000 * values_c, 1_800 * values_c))
         return bool((off_c > 0.05).any() and (off_f < 0.1).all())
@@ -206,7 +217,10 @@ def _chosen(
     keeps: NDArray[np.int8],
     rounding: float,
 ) -> NDArray[np.intp]:
-    """The raw value that stands for each cell that has any. It flags good ones that differ as conflicts."""
+    """The index of the raw value that stands for each cell with any.
+
+    Good values that differ become conflicts.
+    """
     found, given, width = np.flatnonzero(cells >= 0), raw.values.ravel(), raw.values.shape[1]
     has_rivals = np.bincount(cells[found])[cells[found]] > 1
     rivals = found[has_rivals]

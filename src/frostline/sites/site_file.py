@@ -42,7 +42,9 @@ def find_site(source: Path, archive: Path) -> Path | None:
 
 
 def folders_of(source: Path, archive: Path) -> list[Path]:
-    """Where a site file may be: beside what a command named, the archive, or the drone's folder."""
+    """The folders that may have a site file: beside what a command named, the archive, or the
+    drone's folder.
+    """
     from frostline.drone.whereabouts import DRONE_FOLDER  # which a sensor's command need not load
 
     folders = [source if source.is_dir() else source.parent, archive.parent]
@@ -51,7 +53,10 @@ def folders_of(source: Path, archive: Path) -> list[Path]:
 
 
 def _is_a_scenario(path: Path) -> bool:
-    """One may have a site file's name. A file with a slip is left for its reader to name that."""
+    """Whether the file is a scenario that has a site file's name.
+
+    A file with a slip is left for its reader.
+    """
     try:
         return "basin" in read_toml(path)
     except UserError:
@@ -67,7 +72,7 @@ def read_site(path: str | Path) -> Site:
 
 
 def site_in(text: str, path: str | Path) -> Site:
-    """`path` says in an error where the text is from."""
+    """Parse and check the text of a site file. `path` says in an error where the text is from."""
     table = convert(toml_in(text, path), schema.SiteTable, f"{path}: ")
     tables: list[schema.BoreholeTable | schema.SensorTable] = [*table.borehole, *table.sensor]
     stations, changes = [], 0
@@ -142,7 +147,10 @@ def _with_every_label(deployments: Sequence[Deployment], where: str) -> tuple[De
 
 
 def _plain(name: str) -> str:
-    """Payloads are bound to names, so an editor's way to write an accent must not matter."""
+    """The name with its spaces and accents normalised.
+
+    Payloads are bound to names, so editors must not matter.
+    """
     return unicodedata.normalize("NFC", " ".join(name.split()))
 
 
@@ -205,7 +213,7 @@ def _deployment(
 def _string(
     table: schema.StringTable, where: str
 ) -> tuple[list[Channel], list[Channel | None] | dict[str, Channel] | None]:
-    """Its depths, and which column has each."""
+    """A thermistor string's depths, and which column of its file has each."""
     if (table.depths_m is None) == (table.columns is None):
         raise UserError(f"{where}give either `depths_m`, if the file's headings name them, or `columns`")
     if isinstance(table.columns, dict):
@@ -270,7 +278,10 @@ def _correction(
 
 
 def _up_to_revision(table: schema.CorrectionTable, earlier: Sequence[Correction], where: str) -> int | None:
-    """A correction of 0.5.0 with `taken_until` ends a revision too: the first that no earlier one ends."""
+    """The last revision that a correction reaches, or None if it reaches all.
+
+    A correction of 0.5.0 with `taken_until` ends a revision too: the first that no earlier correction ends.
+    """
     ended = [one.up_to_revision for one in earlier if one.up_to_revision]
     current = 1 + max(ended, default=0)
     if table.taken_until is not None and table.up_to_revision is not None:
@@ -292,7 +303,10 @@ def _span(start: object, until: object, where: str) -> tuple[float, float]:
 
 
 def _time_s(given: object, named: str) -> float:
-    """A time of day with no zone may be the logger's or UTC."""
+    """A date, or a time with its offset, as seconds since 1970.
+
+    A time of day with no zone is refused, since it may be the logger's or UTC.
+    """
     when = datetime.combine(given, time(), UTC) if type(given) is date else given
     if not (isinstance(when, datetime) and when.tzinfo and when.year in _YEARS):
         raise UserError(
