@@ -17,6 +17,7 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.device.coprocessor.messages import Burst
 from frostline.device.coprocessor.session import Session
+from frostline.formats.csl import CHANNELS_USED, SWEEPS
 from tests.support.bench import PATIENCE_S, wait_until
 from tests.support.commands import told_in_json
 from tests.support.device.asleep import exported, seal
@@ -69,6 +70,10 @@ def test_six_daemons_go_from_a_new_survey_to_its_export_and_sleep_over_99_percen
     assert {row["verdict"] for row in rows_of(tmp_path / "exports/hours.csv")} == {"complete"}
     assert [radio["mote"] for radio in meter] == list(range(6))
     assert all(radio["frames"] and radio["rx_s"] and radio["visits_s"] for radio in meter)
+    # Each has sounded, and has sent more than those probes on other channels than the drone's.
+    for radio in meter:
+        others = radio["frames_by_channel"][1:CHANNELS_USED]
+        assert min(others) >= SWEEPS // 2 and sum(others) > SWEEPS * len(others)
     print("emulated:", *(f"{radio['asleep']:.2%}" for radio in meter))
     assert min(radio["asleep"] for radio in meter) > 0.99
 

@@ -671,6 +671,7 @@ class TimedAir(BoardAir):
         timed.radio.sent_until_s[emission.channel] = emission.end_s
         if emission.frame is not None:
             timed.frames_sent += 1
+            timed.frames_by_channel[emission.channel] += 1
             self._meter.sent(timed.mote, purpose, emission.frame, now_s)
         for other in timed.hearers:
             if sampling := other.sampling:

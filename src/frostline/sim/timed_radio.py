@@ -3,7 +3,7 @@
 import math
 from typing import Final
 
-from frostline.formats.cc2420 import air_s
+from frostline.formats.cc2420 import CHANNELS, air_s
 from frostline.formats.survey import FRAME_BYTES
 from frostline.mote.link.orders import Sampling
 from frostline.mote.link.timed_orders import (
@@ -94,6 +94,7 @@ class TimedRadio:
         self.channel = 0
         self.metered_s = 0.0
         self.emission: Emission | None = None
+        self.frames_by_channel = [0] * CHANNELS  # that it has ever sent
         # For the outcome
         self.has_acted = False
         self.heard: list[Heard] = []

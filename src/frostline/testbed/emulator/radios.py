@@ -24,6 +24,7 @@ class Usage:
     rx_s: float = 0.0
     energy_mj: float = 0.0
     frames: int = 0
+    frames_by_channel: tuple[int, ...] = ()
     visits_s: float = 0.0  # on, for the drone
 
     @property
@@ -88,6 +89,7 @@ class Radios:
             usage.rx_s += on_time.rx_s
             usage.energy_mj += row.energy_mj
             usage.frames += row.tx_frames
+            usage.frames_by_channel = tuple(self.air.timed[row.mote].frames_by_channel)
         for mote in list(self._hosted_since_s):
             self.end_session(mote)
             self._hosted_since_s[mote] = self.queue.now_s
