@@ -47,7 +47,9 @@ class Flag(NamedTuple):
 
 
 def by_depth(flags: Iterable[Flag], depths_m: Iterable[float], has_values: Iterable[bool]) -> list[str]:
-    """The one flag of each cell of a profile. An error code is none where another reading had a value."""
+    """The worst flag of each cell of a profile, or "". An error code is no flag if another reading had a
+    value.
+    """
     found = {(flag.flag, flag.depth_m) for flag in flags}
     worst_first = (
         [("impossible_time", None), ("impossible_time", depth_m), ("conflict", depth_m)]
@@ -58,7 +60,7 @@ def by_depth(flags: Iterable[Flag], depths_m: Iterable[float], has_values: Itera
 
 
 class Measurement(NamedTuple):
-    """All that a mote has for one time, and the first reading that brought any."""
+    """All that a mote has for one time, and the first reading that brought any of it."""
 
     time: datetime
     temperatures_c: tuple[float | None, ...]
@@ -82,7 +84,10 @@ class Borehole(NamedTuple):
 
 
 def site_ids(names: Sequence[str]) -> list[str]:
-    """`tsp` cannot read a name with "=" or a line break. Where hyphens would make two alike, "+" is "%2B"."""
+    """The names as `tsp` can read them, with hyphens for characters such as "=" or a line break.
+
+    Where hyphens would make two names alike, those characters are escaped instead, so that "+" is "%2B".
+    """
     plain = [re.sub(r"\W+", "-", name) for name in names]
     counts = Counter(plain)
     return [
@@ -98,7 +103,7 @@ def _escaped(letter: str) -> str:
 def measurements_of(
     readings: Iterable[Recovered], metadata: SurveyMetadata, probe: ProbeLayout, left_out: LeftOut
 ) -> list[Measurement]:
-    """Of one mote: one for each time, in order."""
+    """One mote's profiles, merged into one measurement for each time, in order."""
     by_time: dict[datetime, list[tuple[Recovered, Profile]]] = {}
     for reading in sorted(readings, key=lambda one: one.is_in_doubt):  # so that those yield in a conflict
         try:
@@ -123,14 +128,17 @@ def measurements_of(
 
 
 def merge_by_depth(profiles: Iterable[Sequence[float | None]]) -> tuple[float | None, ...]:
-    """The first value of each depth."""
+    """Merge profiles into one, with the first value that any has for each depth."""
     return tuple(next((one for one in its if one is not None), None) for its in zip(*profiles, strict=True))
 
 
 def _merged(
     time: datetime, given: list[tuple[Recovered, Profile]], metadata: SurveyMetadata, probe: ProbeLayout
 ) -> Measurement:
-    """A sensor that got no reply offers its profile again, and that is no conflict."""
+    """Merge the profiles of one time into a measurement, with its flags.
+
+    A sensor that got no reply offers its profile again, and that is no conflict.
+    """
     (first, profile), mote = given[0], given[0][0].mote
     temperatures_c, flags, givers = profile.measured_c, [], {first: profile}
     if len(given) > 1 or temperatures_c != profile.temperatures_c:
@@ -166,7 +174,10 @@ def _merged(
 
 
 def is_possible_for(own_time: datetime, reading: Recovered, metadata: SurveyMetadata) -> bool:
-    """Where its mote's clock cannot say when it was taken, that was no later than now."""
+    """Whether a sensor's own time fits the time at which its mote took the reading.
+
+    Where the mote's clock cannot say when that was, it was no later than now.
+    """
     is_stamp_sound = not reading.is_in_doubt and not is_clamped(reading.at_s)
     taken = metadata.time_of(reading.at_s)
     if not taken or not is_stamp_sound:
@@ -175,7 +186,7 @@ def is_possible_for(own_time: datetime, reading: Recovered, metadata: SurveyMeta
 
 
 def name_flags(flags: Iterable[Flag]) -> Iterator[str]:
-    """A line for each kind, which names the first few by mote and time."""
+    """A warning line for each kind of flag, which names the first few by mote and time."""
     places: dict[str, dict[tuple[int, datetime], None]] = {kind: {} for kind in _FLAG_WORDS}
     for flag in flags:
         places[flag.flag][flag.mote, flag.time] = None

@@ -1,7 +1,7 @@
 """The CSV files that grow with every flight: readings.csv, health.csv, and each mote's series.
 
-Each may begin with a copy of its earlier self's `Head`, so that an export after a flight works out only
-the last days' rows.
+Each may begin with a copy of the earlier export's older rows (its `Head`), so that an export after a flight
+works out only the last days' rows.
 """
 
 import os
@@ -40,7 +40,11 @@ _LINES_AT_ONCE = 32_768
 
 
 class ReadingsTable:
-    """The archive gives one mote at a time, and the file goes by time. So lines wait on disk, by stretch."""
+    """Writes readings.csv.
+
+    The archive gives one mote at a time, but the file is in order of time. So lines wait on disk, by stretch
+    of time.
+    """
 
     def __init__(
         self, archive: Archive, metadata: SurveyMetadata, path: Path, kept: Kept | None, head_s: float
@@ -129,7 +133,9 @@ def _reading_lines(
 
 
 def _bound_cells(readings: Readings, metadata: SurveyMetadata) -> list[Cells]:
-    """The earliest and the latest true time, rounded outwards: in survey hours, and then in UTC."""
+    """The cells for each reading's earliest and latest true time, rounded outwards: in survey hours, then in
+    UTC.
+    """
     earliest_s, latest_s = readings.bounds_s()
     in_hours, in_utc = [], []
     for ends_s in np.floor(earliest_s), np.ceil(latest_s):
@@ -150,7 +156,10 @@ def write_tsp(
     kept: Kept | None,
     head_rows: int,
 ) -> int:
-    """The wide table that `tsp.read_tsp` reads. Return its size up to so many of these profiles."""
+    """Write the wide table that `tsp.read_tsp` reads.
+
+    Return the file's size after the first `head_rows` profiles.
+    """
     facts = {"indexing_variable": "depth", "site_id": name}
     if place:
         facts |= {"longitude": f"{place[0]:.7f}", "latitude": f"{place[1]:.7f}"}
@@ -171,7 +180,7 @@ def write_tsp(
 
 
 def _bound_in_iso(unix_s: float) -> str:
-    """ISO 8601 writes the open end of an interval as two dots."""
+    """One end of an interval in ISO 8601, which writes an open end as two dots."""
     return ".." if isnan(unix_s) else f"{iso(datetime.fromtimestamp(unix_s, UTC))}"
 
 
@@ -183,7 +192,10 @@ def write_health(
     kept: Kept | None,
     head_s: float,
 ) -> Head:
-    """It goes by mote, so each mote's rows have a head of their own."""
+    """Write health.csv, and return its `Head`.
+
+    The file is in order of mote, so each mote has its own head.
+    """
     head = Head(head_s, flights=archive.settled_flights(), spans={})
     if kept and not all(one.finished for one in archive.flights()[kept.head.flights :]):
         kept = None  # a flight that was killed may have given its reports any time
@@ -207,7 +219,7 @@ def write_health(
 def _health_lines(
     columns: list[list[Any]], metadata: SurveyMetadata, chosen: Selection, flash_bytes: int
 ) -> tuple[list[int], Piece]:
-    """With the flight of each."""
+    """The flight of each of one mote's chosen health reports, and their lines of CSV."""
     motes, flights, heard_s, mv, percent, *vitals = columns
     cycles = [erase_cycles_of(written, flash_bytes) for written in vitals[0]]
     figures = map(cells.numbers, [mv, percent, cycles, *vitals])
@@ -220,7 +232,10 @@ def _health_lines(
 
 
 def _begun(path: Path, header: str, kept: Kept | None) -> BinaryIO:
-    """The earlier file itself is not appended to, since a failure would then spoil the earlier export."""
+    """Open a file to append to, which begins with a copy of the `kept` head, or else with `header`.
+
+    The earlier file itself is not appended to, since a failure would then spoil the earlier export.
+    """
     if kept:
         os.truncate(shutil.copyfile(kept.path, path), kept.head.size)
     else:
@@ -229,6 +244,6 @@ def _begun(path: Path, header: str, kept: Kept | None) -> BinaryIO:
 
 
 def _time_cells(ats_s: NDArray[np.float64], metadata: SurveyMetadata) -> tuple[Cells, Cells]:
-    """As survey hours, and in UTC."""
+    """The cells for these times, as survey hours and in UTC."""
     times = cells.in_iso(np.round(ats_s, 6) + metadata.start.timestamp()) if metadata.start else []
     return cells.with_five_decimals(ats_s / HOUR_S), times

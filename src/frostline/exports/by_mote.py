@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 
 
 class ByMote:
-    """After `write`, it has the `counts` for the export's summary, and the `flags`."""
+    """Writes an export's large files. After `write`, it has the `counts` for the summary, and the `flags`."""
 
     def __init__(
         self, archive: Archive, metadata: SurveyMetadata, chosen: Selection, files: Drafts, netcdf: bool
@@ -36,7 +36,10 @@ class ByMote:
         self._last_read = -1, inf, -inf, Readings()
 
     def write(self, motes: Sequence[MoteRow], source: str, parquet: bool, say: Callable[[str], None]) -> None:
-        """`source` is a digest of all the chosen motes' readings."""
+        """Draft readings.csv, health.csv and the boreholes' files.
+
+        `source` is a digest of the chosen readings.
+        """
         archive, files, probe = self._archive, self._files, self._metadata.probe
         survey, geography = archive.survey_name(), self._metadata.geography
         names = site_ids([f"{survey}-{geography.title(row.mote)}" for row in motes])

@@ -25,7 +25,7 @@ _FIVE_DIGITS = 100_000
 
 
 def lines_of(*columns: Cells) -> Piece:
-    """Each line begins as a copy of what all have in common."""
+    """Join columns of cells into lines of CSV. Each line begins as a copy of what all have in common."""
     common, places = bytearray(), []
     for column in columns:
         for piece in *column, b",":
@@ -56,7 +56,10 @@ def text_of(lines: Piece) -> bytes:
 
 
 def words(texts: Sequence[str]) -> Cells:
-    """Mostly they are all as long as the first, and then lie in place once they are joined."""
+    """Cells for these texts.
+
+    There is a quick path for the usual case, in which all are as long as the first.
+    """
     joined = "\0".join([*texts, ""]).encode()
     width = joined.find(0) + 1
     if (
@@ -76,7 +79,7 @@ def in_hex(payloads: Sequence[bytes]) -> Cells:
 
 
 def numbers(column: Sequence[Any]) -> Cells:
-    """As the module `csv` writes them. None is empty."""
+    """Cells for these numbers, as the module `csv` writes them. None gives an empty cell."""
     if column and column[0] == column[-1] and column.count(column[0]) == len(column):
         return [encode(column[0]).replace(b"null", b"")]
     with suppress(TypeError, OverflowError):  # unless all are counts
@@ -101,7 +104,7 @@ def with_five_decimals(values: NDArray[np.float64]) -> Cells:
 
 
 def temperatures(values_c: NDArray[np.float64]) -> list[Cells]:
-    """By depth, of values that a payload held, as `str` gives them. NaN is empty."""
+    """The cells of each depth, for temperatures that a payload held, as `str` writes them. NaN is empty."""
     is_missing = np.isnan(values_c.T)
     steps = np.rint(np.where(is_missing, 0, np.abs(values_c.T)) * STEPS_PER_DEGREE).astype(np.int32)
     degrees = steps // STEPS_PER_DEGREE
@@ -112,7 +115,7 @@ def temperatures(values_c: NDArray[np.float64]) -> list[Cells]:
 
 
 def floats(values: NDArray[np.float64]) -> Cells:
-    """As `numbers`, and quickly if a payload could have held them all."""
+    """Cells for these floats, as `numbers` gives them, but quickly if a payload could have held them all."""
     given = values[~np.isnan(values)]
     if (np.abs(given) <= DEGREES_MAX).all():
         held = np.rint(given * STEPS_PER_DEGREE) / STEPS_PER_DEGREE + 0.0  # which has no negative zero
@@ -122,7 +125,7 @@ def floats(values: NDArray[np.float64]) -> Cells:
 
 
 def in_iso(times_s: NDArray[Any]) -> Cells:
-    """As `iso` gives one."""
+    """Cells for these times since 1970, in the form that `iso` gives."""
     days, seconds = np.divmod(np.floor(times_s).astype(np.int64), _DAY_S)
     first, last = (int(days.min()), int(days.max())) if len(days) else (0, 0)
     dates = _dates(first, last)

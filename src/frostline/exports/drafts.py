@@ -54,7 +54,10 @@ _NOT_ALWAYS = "health", "links", "missing", "flags"  # tables that an export lea
 
 
 class Drafts:
-    """`head_s` is the time up to which this export's files note their heads, for the next."""
+    """The files of an export that is being made, each drafted aside or kept from the earlier export.
+
+    `head_s` is the time up to which each file's rows count as its *head*, which the next export may copy.
+    """
 
     def __init__(
         self,
@@ -97,7 +100,10 @@ class Drafts:
         return self.places[path]
 
     def keep(self, name: str, source: object) -> Made | None:
-        """The earlier file, if it was made from the same."""
+        """Keep the earlier export's file if it was made from the same `source`, and return its note.
+
+        Otherwise None.
+        """
         made = self.earlier.files.get(name)
         if not made or made.digest != digest_of(self._options, source):
             return None
@@ -149,7 +155,12 @@ class Drafts:
                 require_no_loss(archive, path)
 
     def require_no_lost_values(self) -> None:
-        """Once all is drafted. The series of a selection may have readings that its readings.csv lacks."""
+        """Raise `UserError` if this export would drop values of an earlier one's series.
+
+        Call it once all is drafted.
+
+        The series of a selection may have readings that its readings.csv lacks.
+        """
         if self._has_only_grown or (self.earlier.is_of_everything and "readings.csv" in self.earlier.files):
             return
         for pattern, opening in _SERIES.items():
@@ -162,7 +173,9 @@ class Drafts:
                     )
 
     def _lost_with(self, path: Path) -> set[tuple[str, float]]:
-        """Its values that are neither in its successor nor among the archive's profiles."""
+        """The values of an earlier file that are neither in its successor nor among the archive's
+        profiles.
+        """
         lost, metadata = values_in(path) - values_in(self.places.get(path)), self._metadata
         own, probe = path.stem.removeprefix("mote-"), metadata.probe
         if not probe or path.parent == self.folder / "site" / "raw":  # only the site file can read those
@@ -201,7 +214,10 @@ def _is_an_exports(path: Path) -> bool:
 
 
 def remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
-    """Beside a newer hours.csv they would pass for complete. They go before that takes its place."""
+    """Remove the earlier export's files that this one did not write, and return their names.
+
+    Beside a newer hours.csv they would pass for complete, so they go before that takes its place.
+    """
     boreholes = (
         path for path in folder.glob("boreholes/*") if re.fullmatch(r"mote-\d+\.(csv|nc)", path.name)
     )

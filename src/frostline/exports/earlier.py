@@ -40,14 +40,14 @@ class Head(NamedTuple):
 
 
 class Kept(NamedTuple):
-    """An earlier file, whose head still holds."""
+    """An earlier export's file whose first rows, its head, are still right."""
 
     path: Path
     head: Head
 
 
 class Made(NamedTuple):
-    """One file, as it was written."""
+    """The note on one file of an export: what it was made from, and how it was left."""
 
     digest: str  # of what it was made from
     stamp: tuple[int, int]  # its size, and when it was last changed
@@ -67,7 +67,10 @@ class Note(NamedTuple):
 
     @classmethod
     def of(cls, folder: Path) -> "Note":
-        """Without the files that have since been touched. A torn export's may be older than its files."""
+        """Read the folder's note, without the files that have been touched since.
+
+        An export that was cut short has none, since its note may be older than its files.
+        """
         if (folder / TORN).exists():
             return cls()
         with suppress(OSError, msgspec.DecodeError):
@@ -89,7 +92,10 @@ def digest_of(*sources: object) -> str:
 
 
 def require_no_loss(archive: Archive, path: Path) -> None:
-    """An earlier readings.csv or health.csv may be the only copy of what the archive has lost."""
+    """Raise `UserError` if an earlier readings.csv or health.csv has rows that the archive lacks.
+
+    That file may be their only copy.
+    """
     is_of_health = path.stem == "health"
     try:
         with path.open(newline="", encoding="utf-8", errors="replace") as file:
@@ -139,9 +145,10 @@ def _readings_lost(archive: Archive, rows: Iterator[list[str]]) -> int:
 
 
 def _reports_lost(archive: Archive, rows: Iterator[list[str]]) -> int:
-    """After a restore a later flight has the same number, and after a merge the same has a higher one.
+    """How many health reports in an earlier health.csv the archive lacks.
 
-    A flight may also replace a report of its own. An undated flight's has no time.
+    After a restore a later flight has the same number, and after a merge the same flight has a higher one. A
+    flight may also replace a report of its own. An undated flight's report has no time.
     """
     lost, take_offs_s = 0, {one.flight: one.at_s for one in archive.flights()}
     for mote, told in groupby(rows, itemgetter(0)):

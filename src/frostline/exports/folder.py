@@ -58,7 +58,9 @@ def write_exports(
     parquet: bool = False,
     remove_also: Callable[[], None] = lambda: None,
 ) -> Exported:
-    """`also` adds files of the same instant. It is given the function that says where to draft each.
+    """Write an export to `folder`, and return its counts.
+
+    `also` adds files of the same instant. It is given the function that says where to draft each.
 
     Nothing is removed or replaced until all is drafted, and the earlier export is known to hold no only copy.
     """

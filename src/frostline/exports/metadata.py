@@ -11,7 +11,10 @@ from frostline.geo.geography import Geography, Point
 
 
 class SurveyMetadata(NamedTuple):
-    """Each part is None if it was not declared."""
+    """What is declared of a survey: its hour 0, its places and its probe.
+
+    Each is None if it was not declared.
+    """
 
     start: datetime | None = None
     origin: Origin | None = None
@@ -28,10 +31,10 @@ class SurveyMetadata(NamedTuple):
         return Calendar(self.start)
 
     def or_else(self, start: datetime | None, depths_m: Sequence[float]) -> "SurveyMetadata":
-        """With the survey's own declarations where it has none.
+        """This metadata, with the survey's own start and depths where it has none.
 
-        A command's outweigh those, since a survey's file cannot be edited. Wrong depths do no harm: each
-        payload's check covers them.
+        A command's options outweigh the survey's, since a survey's file cannot be edited. Wrong depths do no
+        harm: each payload's check covers them.
         """
         return self._replace(start=self.start or start, probe=self.probe or probe_at(depths_m))
 

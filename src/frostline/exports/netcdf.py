@@ -65,7 +65,7 @@ _ATTRIBUTES: dict[str, dict[str, object]] = {
 
 
 class Variable(NamedTuple):
-    """One of a dataset."""
+    """One variable of a NetCDF dataset."""
 
     dimensions: tuple[str, ...]
     values: NDArray[Any]

@@ -45,7 +45,10 @@ _ROWS_AT_ONCE = 1 << 19
 
 
 def convert(table: Path, path: Path) -> None:
-    """One of the CSV files, so that the two cannot differ. Only a payload is bytes, and not hex."""
+    """Convert one of the export's CSV files to Parquet, so that the two cannot differ.
+
+    Payloads become bytes.
+    """
     with table.open() as file:
         types = {name: _TYPES.get(name, pa.int64()) for name in file.readline().strip().split(",")}
     schema = pa.schema(types | {name: pa.binary() for name in types.keys() & {"payload"}}, _HISTORY)
@@ -63,7 +66,7 @@ def convert(table: Path, path: Path) -> None:
 
 
 class InPieces:
-    """A table that is whole once it is closed."""
+    """A Parquet table that is written a piece at a time, and is whole once it is closed."""
 
     def __init__(self, path: Path, schema: Any) -> None:
         self._writer = parquet.ParquetWriter(path.absolute(), schema, compression="zstd")  # or a:b is a URI
@@ -86,7 +89,7 @@ class InPieces:
 
 
 class Temperatures(InPieces):
-    """A row for each mote, time and depth."""
+    """The Parquet table of temperatures, with a row for each mote, time and depth."""
 
     def __init__(self, path: Path, depths_m: Sequence[float]) -> None:
         super().__init__(path, _TEMPERATURES)

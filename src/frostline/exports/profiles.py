@@ -24,7 +24,7 @@ PLAINLY_POSSIBLE_S = 86_400  # between a sensor's time and its mote's. Most reco
 
 
 class Profiles(NamedTuple):
-    """A row for each time, in order."""
+    """One mote's temperature profiles as arrays, with a row for each time, in order."""
 
     times_s: NDArray[np.float64]  # since 1970
     values_c: NDArray[np.float64]  # by depth, and NaN for none
@@ -53,13 +53,15 @@ class Profiles(NamedTuple):
         return bounds_s
 
     def unix_bounds_s(self, metadata: SurveyMetadata) -> NDArray[np.float64]:
-        """The same in whole seconds since 1970, rounded outwards, with NaN for any that is not known."""
+        """`bounds_s` in whole seconds since 1970, rounded outwards, with NaN for any bound that
+        is not known.
+        """
         bounds_s = self.bounds_s + (metadata.start.timestamp() if metadata.start else np.nan)
         bounds_s[np.isinf(bounds_s)] = np.nan
         return np.column_stack([np.floor(bounds_s[:, 0]), np.ceil(bounds_s[:, 1])])
 
     def flag_codes(self, depths_m: Sequence[float], names: Sequence[str]) -> NDArray[np.int8]:
-        """By row and depth: the place of its flag in `names`, whose first stands for none."""
+        """The index in `names` of each row's and depth's flag. Index 0 stands for no flag."""
         codes = np.zeros(self.values_c.shape, np.int8)
         for row, one in self.unusual.items():
             has_values = ~np.isnan(self.values_c[row])
@@ -115,7 +117,7 @@ def profiles_of(
 
 
 def plain_profiles(readings: Readings, metadata: SurveyMetadata, probe: ProbeLayout) -> Profiles:
-    """Of the readings that are profiles, are alone at their times, and have nothing to flag or to doubt."""
+    """The profiles of those readings that are alone at their times, and have nothing to flag or to doubt."""
     if not metadata.start or set(map(len, readings.payload)) != {PAYLOAD_BYTES}:
         return Profiles(np.empty(0), np.empty((0, len(probe.depths_m))), np.empty(0, np.intp), {})
     raw = np.frombuffer(b"".join(readings.payload), np.uint8).reshape(-1, PAYLOAD_BYTES)
@@ -146,7 +148,10 @@ def plain_profiles(readings: Readings, metadata: SurveyMetadata, probe: ProbeLay
 
 
 def crcs_of(bodies: NDArray[np.uint8], seed: int = 0) -> NDArray[np.uint32]:
-    """A CRC is that of as many zeros, changed by each other byte according to its value and its place."""
+    """The CRC-32 of each row of `bodies`, all at once.
+
+    A CRC is that of as many zeros, changed by each other byte according to its value and its place.
+    """
     crcs = np.full(len(bodies), crc32(bytes(bodies.shape[1]), seed), np.uint32)
     for place in np.flatnonzero(bodies.max(axis=0, initial=0)).tolist():
         crcs ^= _crc_changes(bodies.shape[1] - place).take(bodies[:, place])

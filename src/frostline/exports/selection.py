@@ -8,7 +8,7 @@ from frostline.formats.survey import HOUR_S
 
 
 class Selection(NamedTuple):
-    """Times are survey seconds. The first is in it, and the second is not."""
+    """The motes and times to export: from `from_s` to just before `until_s`, in survey seconds."""
 
     from_s: float = -inf
     until_s: float = inf

@@ -38,7 +38,11 @@ def write_hours(
 
 
 def write_missing(accounts: Mapping[int, Account], metadata: SurveyMetadata, path: Path) -> None:
-    """Of all times, since a logger may hand its rows over long after it measured them."""
+    """Write missing.csv, with each source's holes, refusals and silences.
+
+    It has all times whatever the selection, since a logger may hand its rows over long after it measured
+    them.
+    """
     rows = []
     for mote, account in accounts.items():
         for kind, from_s, until_s, *readings in account.rows():

@@ -1,9 +1,11 @@
-"""A layout: where each mote stands, from a CSV of metres or of degrees, or from a GIS's layer of points.
+"""Reading a *layout*, which says where each mote stands, from a CSV of metres or degrees, or a GIS's points.
 
-Which row is which mote is told by the first of these that it has:
+Which row is which mote is told by the first of these that the row has:
+
 1. The mote's id, stated as such. Every file that Frostline writes has it (`_stated_mote`).
 2. A column `id` that counts from 0. Any other is a team's own, and so a name.
-3. In a survey that exists, its name. In a new one, the order of the rows, unless the file hints at another.
+3. In a survey that exists, the mote's name. In a new one, the order of the rows, unless the file hints at
+   another.
 
 The id that a GIS gives a feature is no more than the `id` of a point that has nothing else.
 """
@@ -42,7 +44,7 @@ _HEADERS = "id,x,y in metres, or name,longitude,latitude; either may have batter
 
 
 class Layout(NamedTuple):
-    """Each list is indexed by mote."""
+    """Where the motes stand, and the energy in their batteries. Each list is indexed by mote."""
 
     positions_m: list[Point]
     batteries_j: list[float]
@@ -50,7 +52,7 @@ class Layout(NamedTuple):
 
 
 def load_layout(path: Path, named_by: str = "") -> Layout:
-    """Of a new survey.
+    """Read the layout of a new survey.
 
     A team's own ids, such as HEF-1 or 101, are names, and the motes are then numbered in the file's order.
     """
@@ -68,12 +70,15 @@ def load_layout(path: Path, named_by: str = "") -> Layout:
 
 
 def layout_of_run(run: Path) -> Layout:
-    """Its motes have their ids, so a file that has lost a row is refused, and not numbered afresh."""
+    """Read a run's layout.
+
+    Its motes have their ids, so a file that has lost a row is refused, not renumbered.
+    """
     return _numbered_layout(_rows_of(run / MOTES_FILE, ""), run / MOTES_FILE)
 
 
 def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Places:
-    """Of a survey that has these `motes` already, so the order of the rows means nothing.
+    """Read places for a survey that already has `motes` motes, so that the order of the rows means nothing.
 
     Each row is for the mote with its id or, in a team's own file, for the one that is `known` by its name.
     """
@@ -95,7 +100,7 @@ def load_places(path: Path, known: Places, motes: int, named_by: str = "") -> Pl
 
 
 def layout_at(places: Sequence[Point], path: Path) -> Layout:
-    """From each mote's longitude and latitude, which that file gave."""
+    """A layout made from each mote's longitude and latitude, which came from the file at `path`."""
     rows = [
         Row({"longitude": f"{east:.8f}", "latitude": f"{north:.8f}"}, f"{path}: ") for east, north in places
     ]
@@ -103,7 +108,10 @@ def layout_at(places: Sequence[Point], path: Path) -> Layout:
 
 
 def write_layout(path: Path, layout: Layout) -> None:
-    """`load_layout` gives back the same metres and names, and the same degrees to a centimetre or two."""
+    """Write a layout as CSV.
+
+    `load_layout` gives back its metres and names, and its degrees to a centimetre or two.
+    """
     positions_m, batteries_j, geography = layout
     rows = (
         (mote, *place_m, batteries_j[mote], *map(as_text, geography.cells(mote, place_m)))
@@ -142,7 +150,11 @@ def _is_header_of_a_route(columns: Sequence[str]) -> bool:
 
 
 def _is_header(columns: Sequence[str]) -> bool:
-    """A table from a GIS or a GPS has many columns besides. In one of metres, none may be a misspelling."""
+    """Whether these columns are a layout's header, in degrees or in metres.
+
+    A table from a GIS or a GPS has many other columns too. In a table of metres, none of those may be a
+    misspelling.
+    """
     is_each_once = len(set(columns)) == len(columns)  # ogr2ogr writes degrees as X,Y beside the fields x,y
     is_misspelt = any(
         get_close_matches(one, _MISSPELT_FROM, cutoff=0.7) for one in set(columns) - {"name", "battery_j"}
@@ -152,7 +164,7 @@ def _is_header(columns: Sequence[str]) -> bool:
 
 
 def _rows_of_points(path: Path, named_by: str, is_counted: bool) -> list[Row]:
-    """As if they were the lines of a CSV of degrees."""
+    """Read a GIS's layer of points as if they were the lines of a CSV of degrees."""
     import shapely
 
     from frostline.geo import gdal
@@ -204,7 +216,7 @@ def _numbered_layout(rows: list[Row], path: Path) -> Layout:
 
 
 def _layout_of(rows: list[Row], names: list[str], path: Path) -> Layout:
-    """Both lists are by mote."""
+    """The layout that these rows give. `rows` and `names` are both in the order of the motes."""
     checked = checked_names(names, path)
     positions_m, origin = places_in(rows, path)
     batteries_j = [
@@ -229,7 +241,10 @@ def _refuse_degrees_as_metres(rows: list[Row], path: Path) -> None:
 
 
 def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int, path: Path) -> bool:
-    """A team's own numbers usually start at 1 or higher, and a file of metres has never had such."""
+    """Whether the column `id` has the motes' ids, rather than a team's own numbers.
+
+    A team's own numbers usually start at 1 or higher, and a file of metres has never had such numbers.
+    """
     ids = [row.text("id") for row in rows]
     if not all(one.isdecimal() for one in ids):
         return False
@@ -251,7 +266,7 @@ def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int, path: 
 
 
 def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
-    """In the order of the ids."""
+    """The rows by the mote in their column `id`, in the order of the ids."""
     by_mote: dict[int, Row] = {}
     for row in rows:
         if "id" not in row.cells:
@@ -262,7 +277,10 @@ def _by_id(rows: list[Row], motes: int) -> dict[int, Row]:
 
 
 def _motes_by_name(known: Places) -> dict[str, int]:
-    """A nameless mote's id stands in for its name, as in a GPX file, unless another has that name."""
+    """The id of each known mote by its name.
+
+    A nameless mote's id stands in for its name, as in a GPX file, unless another mote has that name.
+    """
     placed = (mote for mote, place_m in enumerate(known.positions_m) if place_m)
     unnamed = {str(mote): mote for mote in placed if not known.geography.name_of(mote)}
     return unnamed | {name: mote for mote, name in enumerate(known.geography.names) if name}
@@ -284,7 +302,10 @@ def _by_statement_or_name(rows: list[Row], named: Mapping[str, int], motes: int)
 
 
 def _stated_mote(row: Row) -> int | None:
-    """As an export's layer, a plan's GeoPackage and waypoints, and a `motes.csv` in degrees state it."""
+    """The mote's id if the row states it as Frostline's own files do, or else None.
+
+    Those are an export's layer, a plan's GeoPackage and waypoints, and a `motes.csv` in degrees.
+    """
     if waypoint := _PLANNED_WAYPOINT.fullmatch(row.text("desc")):
         return int(waypoint[1])
     return _whole_number(row, "id" if _is_as_written(row) and degree_keys(row.cells) else "mote")
@@ -305,7 +326,10 @@ def _own_name(row: Row) -> str:
 
 
 def _names_in(rows: list[Row]) -> list[str]:
-    """Both are by mote. Beside a stated id, numbers in `id` are names too, unless they count from 0."""
+    """The name of each mote, from rows in the order of the motes.
+
+    Beside a stated id, numbers in `id` are names too, unless they count from 0.
+    """
     numbers = [_whole_number(row, "id") for row in rows]
     are_the_motes = all(number in (None, mote) for mote, number in enumerate(numbers))
     if are_the_motes or set(numbers) == set(range(len(rows))):
@@ -314,7 +338,10 @@ def _names_in(rows: list[Row]) -> list[str]:
 
 
 def _in_stated_order(rows: list[Row], path: Path) -> list[Row]:
-    """A row that states no id, such as one that was added to a plan, needs the others to be in order."""
+    """The rows in the order of the ids that they state.
+
+    A row that states no id, such as one that was added to a plan, needs the others to be in order already.
+    """
     stated = list(map(_stated_mote, rows))
     if all(mote in (None, count) for count, mote in enumerate(stated)):
         return rows
@@ -333,7 +360,10 @@ def _in_stated_order(rows: list[Row], path: Path) -> list[Row]:
 
 
 def _refuse_a_second_order(rows: list[Row], path: Path) -> None:
-    """Numbers that are just the motes' ids may be meant as those, or be left over from another order."""
+    """Raise `UserError` if a column counts from 0 in another order than the rows.
+
+    Such numbers may be meant as the motes' ids, or be left over from another order.
+    """
     in_order = list(range(len(rows)))
     for key in "id", "name", _FEATURE_ID:
         numbers = [_whole_number(row, key) for row in rows]
@@ -345,12 +375,15 @@ def _refuse_a_second_order(rows: list[Row], path: Path) -> None:
 
 
 def degrees_of_table(path: Path) -> list[Point]:
-    """Nothing, if it is a layout in metres."""
+    """The longitude and latitude of each row of a layout, or an empty list if it is in metres."""
     return degrees_in(list(read_rows(path, "", _HEADERS, _is_header)))
 
 
 def places_in(rows: Sequence[Row], path: Path) -> tuple[list[Point], Origin | None]:
-    """In metres. Where a table has degrees too, its metres are kept only if they say the same."""
+    """Each row's place in metres, and the origin if the table has degrees.
+
+    Where a table has both, its metres are kept only if they agree with its degrees.
+    """
     places = degrees_in(rows)
     if not places:
         return _metres_in(rows), None

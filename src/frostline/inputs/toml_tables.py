@@ -38,7 +38,10 @@ def toml_in(text: str, path: str | Path) -> dict[str, Any]:
 
 
 def convert(table: object, schema: type[_Table], where: str, wider: _Wider = MappingProxyType({})) -> _Table:
-    """Key by key, because msgspec's own message for a whole table would name no mend."""
+    """Convert a TOML table to the struct `schema`, or raise a `UserError` that says how to mend it.
+
+    It goes key by key, because msgspec's own message for a whole table would name no mend.
+    """
     schema = wider.get(schema, schema)
     fields = _fields_of(schema)
     if not isinstance(table, Mapping):

@@ -17,7 +17,7 @@ _HIDDEN_M = 1.0  # a crest may rise so far between two of them, if its sides are
 
 
 def _places_along(path_m: Sequence[Point]) -> tuple[Floats, list[int]]:
-    """Each step of the way, and which of those are the path's own points."""
+    """Points about a metre apart along the path, and the indexes of those that are the path's own."""
     legs = [np.linspace(*leg, ceil(dist(*leg) / _STEP_M) + 1) for leg in pairwise(path_m) if dist(*leg)]
     corners = np.cumsum([0, *(len(leg) - 1 for leg in legs)]).tolist()
     return np.concatenate([[path_m[0]], *(leg[1:] for leg in legs)]), corners

@@ -23,7 +23,10 @@ _MIXED, _RELATIVE, _CALCULATED_ABOVE_TERRAIN = 0, 1, 3  # QGroundControl's modes
 
 
 class Frame(IntEnum):
-    """MAV_FRAME. PX4 takes only the first three, and a command that has no place only in `MISSION`."""
+    """MAVLink's MAV_FRAME: what an item's altitude is measured from.
+
+    PX4 takes only the first three, and takes a command that has no place only in `MISSION`.
+    """
 
     ABOVE_SEA = 0
     MISSION = 2
@@ -32,7 +35,7 @@ class Frame(IntEnum):
 
 
 class Command(IntEnum):
-    """MAV_CMD, as far as Frostline writes one or has a word to say of it."""
+    """The commands of MAVLink's MAV_CMD that Frostline writes, or names in a message."""
 
     NAV_WAYPOINT = 16
     NAV_LOITER_UNLIM = 17
@@ -61,7 +64,7 @@ class Command(IntEnum):
 
 
 class Item(NamedTuple):
-    """`number` is how a jump names it. A parameter that is left open is nan."""
+    """One item of a mission. `number` is how a jump names it, and a parameter that is left open is nan."""
 
     command: int
     frame: int
@@ -73,7 +76,7 @@ class Item(NamedTuple):
 
 
 class MissionFile(NamedTuple):
-    """The autopilot puts its own home in the place of `home` when it is armed."""
+    """A mission's home and items. The autopilot replaces `home` by its own when it is armed."""
 
     home: Item | None
     items: Sequence[Item]
@@ -112,9 +115,10 @@ def as_plan(home: Item, items: Sequence[Item], speed_m_s: float) -> str:
 
 
 def _simple_item(number: int, item: Item) -> dict[str, Any]:
-    """QGroundControl turns a height above the terrain into an altitude above the sea, which PX4 takes too.
+    """An item in the JSON form of a `.plan` file.
 
-    Until it has, the altitude is left open, so that nothing can fly by a guess.
+    QGroundControl turns a height above the terrain into an altitude above the sea, which PX4 takes too. Until
+    it has, the altitude is left open, so that nothing can fly by a guess.
     """
     is_open = item.frame == Frame.ABOVE_TERRAIN
     mode = _CALCULATED_ABOVE_TERRAIN if is_open else _RELATIVE
@@ -131,7 +135,7 @@ def _simple_item(number: int, item: Item) -> dict[str, Any]:
 
 
 def is_mission(path: Path) -> bool:
-    """Ground stations also save the text as `.txt` or `.mission`, so its first words tell."""
+    """Whether a file is a mission, by its suffix or its first words, since one may be saved as `.txt` too."""
     with suppress(OSError), path.open("rb") as file:
         return path.suffix.lower() in (TEXT, PLAN) or b"QGC WPL" in file.readline(100)
     return False
@@ -159,7 +163,10 @@ def _read_text(text: str, path: Path) -> MissionFile:
 
 
 def _item_in(line: str, count: int, where: str) -> Item:
-    """If spaces or tabs alone part all of its values, any comma in them is a decimal one."""
+    """Parse one line of a mission's text.
+
+    If spaces or tabs alone part all its values, commas are decimal marks.
+    """
     fields = line.replace(",", ".").split()
     if len(fields) != _FIELDS or any(one.endswith(".") or one.startswith(".") for one in fields):
         fields = re.split(r"\s*,\s*|\s+", line)

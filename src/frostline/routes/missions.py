@@ -43,7 +43,10 @@ class Stop(NamedTuple):
 
 @dataclass(frozen=True)
 class Mission:
-    """It takes off at the path's start, and flies straight back from its end before it returns to launch."""
+    """A flight along a path, with its height and speeds.
+
+    The drone takes off at the path's start, and flies straight back from its end before it returns to launch.
+    """
 
     path_m: Sequence[Point]
     height_m: float = HEIGHT_M  # with a terrain: the least above the ground, anywhere on a leg
@@ -60,7 +63,7 @@ class Mission:
 
     @property
     def length_m(self) -> float:
-        """On the map."""
+        """The length of the round trip on the map."""
         return length_of(self.round_trip_m)
 
     @cached_property
@@ -70,7 +73,7 @@ class Mission:
 
     @cached_property
     def waypoints_m(self) -> NDArray[np.float64]:
-        """Rows of x, y and altitude."""
+        """The mission's waypoints, as rows of x, y and altitude."""
         if not self.terrain:
             return np.array([(*place_m, self.height_m) for place_m in self.round_trip_m])
         from frostline.routes.clearance import follow_ground  # a drone's own computer has no use for scipy
@@ -84,7 +87,7 @@ class Mission:
 
     @property
     def speeds_m_s(self) -> NDArray[np.float64]:
-        """Of each leg between two waypoints."""
+        """The speed on each leg between two waypoints."""
         legs_m = np.hypot(*np.diff(self.waypoints_m[:, :2], axis=0).T)
         middles_m = np.cumsum(legs_m) - legs_m / 2
         is_out, is_home = middles_m < length_of(self.path_m[:2]), middles_m > length_of(self.path_m)
@@ -93,7 +96,7 @@ class Mission:
 
     @property
     def holds_s(self) -> NDArray[np.float64]:
-        """At each waypoint."""
+        """How long the drone waits at each waypoint."""
         holds_s = np.full(len(self.waypoints_m), float(self.hold_s))
         for place_m, hover_s in self.stops:
             holds_s[np.hypot(*(self.waypoints_m[:, :2] - place_m).T).round(3).argmin()] += hover_s
@@ -101,7 +104,10 @@ class Mission:
 
     @property
     def arrivals_s(self) -> NDArray[np.float64]:
-        """At each waypoint, from the take-off. A steep leg takes as long as its climb or its descent."""
+        """The seconds from the take-off to each waypoint.
+
+        A steep leg takes as long as its climb or its descent.
+        """
         east_m, north_m, up_m = np.diff(self.waypoints_m, axis=0).T
         level_s = np.hypot(east_m, north_m) / self.speeds_m_s
         legs_s = np.max([level_s, up_m / _CLIMB_M_S, -up_m / _DESCENT_M_S], axis=0) + self.holds_s[:-1]
@@ -109,7 +115,7 @@ class Mission:
 
     @property
     def time_s(self) -> float:
-        """From the ground to the ground, in still air. Turns are taken to cost nothing."""
+        """The time from take-off to landing, in still air. Turns are taken to cost nothing."""
         landing_s = (self.waypoints_m[-1, 2] - self.ground_m) / _DESCENT_M_S
         return float(self.arrivals_s[-1] + self.holds_s[-1] + landing_s)
 
@@ -131,7 +137,7 @@ class Mission:
 
 
 def write_mission(path: Path, mission: Mission, origin: Origin) -> None:
-    """In the format that its suffix names."""
+    """Write the mission to `path`, in the format that its suffix names."""
     with writing(path), atomic_writes() as draft:
         draft(path).write_text(mission_text(path.suffix, mission, origin))
 

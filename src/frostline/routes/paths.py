@@ -31,11 +31,11 @@ def sweep(
     home_m: Point | None = None,
     can_be_flown: Callable[[Sequence[Point]], bool] = lambda _round_trip: True,
 ) -> list[Point]:
-    """A path that brings every mote within reach. Unlike a lawnmower's, it keeps to where they are.
+    """A path that brings every mote within reach. Unlike a lawnmower's, it keeps to where the motes are.
 
-    Its lanes have one of a dozen headings, and it begins at the outermost or at the nearest to home. Of all
-    those it makes the shortest round trip from home, which is by default the first mote. One that
-    `can_be_flown` comes before any other.
+    Its lanes have one of a dozen headings, and it begins at the outermost lane or at the nearest to home. Of
+    all those paths it is the one with the shortest round trip from home, which is by default the first mote.
+    A path that `can_be_flown` comes before any other.
     """
     positions = np.array(positions_m)
     home_m = home_m or positions_m[0]
@@ -64,7 +64,7 @@ def _lanes(positions: NDArray[np.float64], reach_m: float) -> list[NDArray[np.fl
 
 
 def _join(lanes: list[NDArray[np.float64]], start: NDArray[np.float64]) -> NDArray[np.float64]:
-    """The next lane is always the one that has the nearest end."""
+    """Join the lanes into one path from `start`, always going on to the lane that has the nearest end."""
     path = []
     left, at = np.array(lanes), start
     while len(left):
@@ -79,7 +79,7 @@ def length_of(path: Sequence[Point]) -> float:
 
 
 def stretch(path: Sequence[Point], from_m: float, to_m: float) -> list[Point]:
-    """The part of a path that lies between so many metres from its start."""
+    """The part of a path from `from_m` to `to_m` metres along it."""
     along_m = np.cumsum([0, *(dist(*leg) for leg in pairwise(path))])
     ends = (np.interp([from_m, to_m], along_m, axis).round(2).tolist() for axis in np.transpose(path))
     first, last = zip(*ends, strict=True)
@@ -127,7 +127,9 @@ def _in_reach(
 
 
 def far_apart(positions_m: Sequence[Point], others_m: Sequence[Point], places: int) -> list[Point]:
-    """So many of these positions, each the farthest from the others and from those chosen before it."""
+    """Choose `places` of these positions, each the farthest from `others_m` and from those chosen
+    before it.
+    """
     positions = np.array(positions_m)
     gaps = np.full(len(positions), np.inf)
     for other in others_m:
@@ -145,7 +147,9 @@ def where_next(
     untried: Collection[int],
     places: int,
 ) -> list[Point]:
-    """A path over `untried` motes that are far from the tried and from each other, and so hold other rows."""
+    """A path over `untried` motes that are far from the tried and from each other, and so hold different
+    sums.
+    """
     chosen = far_apart([positions_m[mote] for mote in untried], [positions_m[mote] for mote in tried], places)
     path = chosen[:1]
     del chosen[:1]

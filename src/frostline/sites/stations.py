@@ -1,4 +1,9 @@
-"""What a site file declares, once it has been checked. Times are seconds since 1970."""
+"""What a site file declares, once it has been checked. Times are seconds since 1970.
+
+A *station* is a borehole or another sensor, and a *channel* is one of its depths or fields. A record's
+*layout* is a number that binds it to its station's name, its channels, its logger and a revision
+(records.py).
+"""
 
 import math
 import re
@@ -66,12 +71,12 @@ class Deployment:
         return self.from_s < other.until_s and other.from_s < self.until_s
 
     def may_have_given(self, origin: "Origin") -> bool:
-        """Whether a record of this origin is its own, if it has this deployment's mote and time."""
+        """Whether a record of this origin is this deployment's, given that it has the right mote and time."""
         return origin.channels == self.channels and origin.logger in (None, self.logger, *self.formerly)
 
 
 class Origin(NamedTuple):
-    """What a record's check says of it, besides its station's name."""
+    """What a record's layout says of it, besides its station's name."""
 
     channels: tuple[Channel, ...]
     logger: str | None  # the label that its deployment had. None in a record of 0.5.0 or earlier
@@ -87,7 +92,7 @@ class Change(NamedTuple):
 
 
 class Correction(NamedTuple):
-    """It applies as an archive is read, so no raw value ever changes."""
+    """A correction in the site file. It is applied as an archive is read, so no raw value ever changes."""
 
     name: str
     from_s: float
@@ -121,7 +126,9 @@ class Station:
 
     @property
     def file_name(self) -> str:
-        """Nothing in it means anything to a shell, a file system or a spreadsheet."""
+        """The station's name with nothing in it that is special to a shell, a file system or a
+        spreadsheet.
+        """
         return re.sub(r"\W+", "-", self.name).strip("-")
 
     @property
@@ -135,7 +142,7 @@ class Station:
 
     @cached_property
     def origins(self) -> dict[int, Origin]:
-        """All that its records may have, by layout.
+        """Every origin that the station's records may have, by layout.
 
         The next revision is among them, since a board may have a newer site file than the office.
         """
@@ -232,7 +239,10 @@ class Site:
         return {layout: station for station in self.stations.values() for layout in station.origins}
 
     def station_of(self, mote: int, layout: int) -> Station | None:
-        """That mote's own stations are asked first, since two layouts of a large site may be equal."""
+        """The station that has this layout, or None.
+
+        The mote's own come first, since two layouts may be equal.
+        """
         own = (station for station, _ in self.by_mote.get(mote, []) if layout in station.origins)
         return next(own, self.by_layout.get(layout))
 
@@ -246,7 +256,9 @@ class Site:
 
     @cached_property
     def probes(self) -> dict[int, ProbeLayout]:
-        """How each string's file is packed with no site file in a survey with no depths, by `layouts_in`."""
+        """The packings that the strings' files get with no site file in a survey with no depths, by
+        `layouts_in`.
+        """
         boreholes, found = (one for one in self.stations.values() if one.kind == "borehole"), {}
         for depths_m in {one.channels for station in boreholes for one in station.deployments}:
             with suppress(ValueError):  # or it cannot be
@@ -255,13 +267,18 @@ class Site:
         return found
 
     def places_of(self, motes: int) -> list[tuple[float, float]]:
-        """Of the first so many, each at its first station that has one. It is empty unless all have."""
+        """The place of each of the first `motes` motes, from its first station with one.
+
+        Empty unless all have one.
+        """
         placed = ([one.place for one, _ in self.by_mote.get(mote, []) if one.place] for mote in range(motes))
         places = [its_own[0] for its_own in takewhile(bool, placed)]
         return places if len(places) == motes else []
 
     def as_motes(self, names: Iterable[int | str], known: Container[int] | None = None) -> list[int | str]:
-        """With each station's name replaced by the ids of its motes, or of those that are `known`."""
+        """`names`, with each station's name replaced by the ids of its motes, or of those that
+        are `known`.
+        """
         motes: list[int | str] = []
         for name in names:
             station = self.stations.get(name) if isinstance(name, str) else None
@@ -272,7 +289,7 @@ class Site:
         return name_stations(self.stations.values())
 
     def lacking_for_data_centres(self) -> list[str]:
-        """The keys that ACDD asks for, and that only the user can give."""
+        """The keys that the site file lacks and that ACDD asks for, which only the user can give."""
         optional = "summary", "contributors", "program", "references"
         lacking = [key for key, text in self.about._asdict().items() if not text and key not in optional]
         boreholes = [one for one in self.stations.values() if one.kind == "borehole"]
@@ -281,7 +298,9 @@ class Site:
         return [f"`{key}`" for key in lacking]
 
     def corrections_of(self, mote: int, time_s: float, taken_s: float) -> list[Correction]:
-        """Those that apply to a row without a site file, which has this time and which the mote took then."""
+        """The corrections for a row without a site file, measured at `time_s` and taken by the mote at
+        `taken_s`.
+        """
         return [
             one
             for station, deployment in self.by_mote.get(mote, [])

@@ -1,4 +1,4 @@
-"""The tables that an export, `load` and the live page all show, and what each says aloud."""
+"""The tables that an export, `load` and the live page all show, and the warnings that go with them."""
 
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
@@ -91,7 +91,7 @@ def correction_rows(station: Station) -> Iterator[Row]:
 
 
 def name_span(one: Deployment | Correction) -> str:
-    """It begins with a space, unless it is empty."""
+    """Words such as " from TIME until TIME" for a deployment's or correction's times, or an empty string."""
     ends = ("from", time_of(one.from_s)), ("until", time_of(one.until_s))
     return "".join(f" {word} {iso(time)}" for word, time in ends if time)
 

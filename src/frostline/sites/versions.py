@@ -65,7 +65,7 @@ def read_and_copy(file: Path) -> Site:
 
 
 def versions_of(source: Path, path: Path, archive: Archive | None) -> list[Version]:
-    """Those in the archive, and the copies that wait for a flight. The newest is last."""
+    """All versions of the site file, in the archive or waiting as copies for a flight. The newest is last."""
     copies = (one for folder in folders_of(source, path) for one in _copies_in(folder))
     return _in_order([*(versions_in(archive) if archive else ()), *copies])
 
@@ -90,13 +90,13 @@ def keep_versions(source: Path, archive: Archive, tell: Callable[[str], None]) -
 
 
 def _if_new(file: Path, versions: list[Version]) -> list[Version]:
-    """The file as a version, unless it is the newest of these."""
+    """A list with the file as a new version, or an empty list if its text is the newest of `versions`."""
     text, last = text_of(file), versions[-1] if versions else Version(0, "")
     return [] if text == last.text else [Version(max(int(file.stat().st_mtime), last.saved_s + 1), text)]
 
 
 def _copies_in(folder: Path) -> list[Version]:
-    """A copy that has been renamed or spoilt is passed over."""
+    """The versions in the folder's `site-versions`. A copy that has been renamed or spoilt is passed over."""
     copies = []
     for file in folder.glob(f"{COPIES}/*.toml"):
         with suppress(ValueError, UserError):
@@ -106,5 +106,8 @@ def _copies_in(folder: Path) -> list[Version]:
 
 
 def _in_order(versions: Iterable[Version]) -> list[Version]:
-    """Several machines may each have kept the same text. It counts once, by its latest time."""
+    """The versions, oldest first.
+
+    A text that several machines have each kept counts once, by its latest time.
+    """
     return [max(same) for _, same in groupby(sorted(versions), lambda one: one.text)]

@@ -50,7 +50,11 @@ class Channel(NamedTuple):
 
 
 def channel_headed(heading: str, place: int, steps: Collection[float | None]) -> Channel:
-    """`steps` are the units that the file names for a number alone. With none, that is in metres."""
+    """The channel for the column with this heading, with the depth that the heading states, if any.
+
+    `steps` has the sizes in metres of the units that the file names for a bare number. With none, it is in
+    metres.
+    """
     if (depth_m := depth_in(heading, None)) is not None or len(steps) > 1:
         return Channel(heading, place, depth_m)
     return Channel(heading, place, depth_in(heading, next(iter(steps), 1)), is_bare=not steps)
@@ -81,7 +85,11 @@ def offered(table: Table, told: Told) -> list[Channel]:
 
 
 def _numbers_are_depths(table: Table) -> bool:
-    """Numbers may count the sensors, if they are headed as `Channel`, or run 1, 2, 3 beside other depths."""
+    """Whether bare numbers in the headings are depths.
+
+    They may count the sensors instead, if they are headed as `Channel`, or run 1, 2, 3 beside a row of other
+    depths.
+    """
     if _OF_CHANNELS.fullmatch(table.headings[table.date].lower()):
         return False
     own = {at: number for at, one in enumerate(table.headings) if (number := value_in(one)) is not None}
@@ -92,7 +100,7 @@ def _numbers_are_depths(table: Table) -> bool:
 
 
 def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]) -> list[Channel]:
-    """The channels that are taken."""
+    """Choose the channels to read among `offers`, with their depths. Any doubt is added to `questions`."""
     has_an_order = all(one.has_an_order for one in offers)
     fits = has_an_order and len(told.depths or ()) == len(offers)
     if told.by_heading is not None:
@@ -139,7 +147,9 @@ def chosen(table: Table, offers: list[Channel], told: Told, questions: list[str]
 
 
 def _may_be_centimetres(channels: list[Channel], depths_m: Sequence[float]) -> bool:
-    """Whether depths that name no unit fit the survey in centimetres too, or else are as large as those."""
+    """Whether depths with no unit may be centimetres: they fit the survey as such, or are too large for
+    metres.
+    """
     numbers = [one.depth_m or 0 for one in channels]
     if not (any(numbers) and all(one.is_bare for one in channels) and all(one % 1 == 0 for one in numbers)):
         return False
@@ -163,10 +173,11 @@ def _how_to_give_depths(channels: list[Channel], offers: list[Channel], told: To
 
 
 def _by_name(table: Table, offers: list[Channel], told: Told, questions: list[str]) -> list[Channel]:
-    """A description that has `ignore` is complete, so any other column of values is refused.
+    """The channels that the description names by their headings. Columns that it lacks may raise a question.
 
-    One without it need not name the logger's other instruments, but a further sensor of the same string is
-    refused too. That is one whose heading states a depth, or is like another's, as `T_3` is like `T1`.
+    A description that has `ignore` is complete, so any other column of values is refused. Without `ignore` it
+    need not name the logger's other instruments, but a further sensor of the same string is still refused.
+    That is a column whose heading states a depth, or is like another's, as `T_3` is like `T1`.
     """
     given_as = "`columns` in the site file" if told.in_site_file else "--column"
     places, channels = {bare(one.name): one.place for one in offers}, []
@@ -199,7 +210,7 @@ def _letters_of(name: str) -> str:
 def temperature_units(
     table: Table, channels: list[Channel], labels: Labels, told: Told, questions: list[str]
 ) -> list[str | None]:
-    """C, F or K for each channel, or None while that is open.
+    """The unit of each channel, as C, F or K, or None while that is an open question.
 
     With no word of a unit the values are in °C, unless their size or any other text leaves a doubt.
     """
@@ -248,7 +259,7 @@ def temperature_units(
 
 
 def _is_a_number(table: Table, channel: Channel) -> bool:
-    """Whether a `cm` in or below its heading is of its depth, as below `25`, and not of its values."""
+    """Whether the heading is a number, such as `25`, so that a `cm` in or below it is its depth's unit."""
     return bool(re.match(r"[-\d.,]+$|.*\d ?[(\[][a-z]+[)\]]", table.headings[channel.place]))
 
 
@@ -269,7 +280,11 @@ def _are_too_warm(table: Table, channels: list[Channel]) -> bool:
 def check_fields(
     table: Table, channels: list[Channel], labels: Labels, told: Told, questions: list[str]
 ) -> None:
-    """A field's values are never converted. No trust outweighs a statement of another known unit."""
+    """Add a question for each column whose unit may differ from its field's, since values are never
+    converted.
+
+    `trust_units` does not outweigh a file's statement of another known unit.
+    """
     letters = letters_in([table.headings[one.place] for one in channels])
     for one in channels:
         unit = unit_spelt(declared := (told.field_units or {})[one.field])

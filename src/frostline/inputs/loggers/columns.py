@@ -41,17 +41,20 @@ _OPTIONAL = re.compile(
 
 
 def is_housekeeping(heading: str) -> bool:
-    """Whether it is a maker's heading for a counter, a battery, an event or the like."""
+    """Whether this is a logger maker's heading for a counter, a battery, an event or the like."""
     return bool(_HOUSEKEEPING.search(heading.lower()))
 
 
 def is_optional(heading: str) -> bool:
-    """Whether it heads notes or events, before which loggers and people end a row that has none."""
+    """Whether this heading is of notes or events. Loggers and people may end a row before such a column."""
     return bool(_OPTIONAL.search(heading.lower()))
 
 
 def depth_in(heading: str, bare_m: float | None = 1) -> float | None:
-    """The depth in metres that a heading states. A number alone counts in steps of `bare_m`, if any."""
+    """The depth in metres that a heading states, or None.
+
+    A bare number is in units of `bare_m` metres, if given.
+    """
     label = _LABEL.search(heading)
     text = without_degrees(label[1] if label else heading).lower().replace("\N{MINUS SIGN}", "-")
     text = re.sub(r"[(\[] *[)\]]| +(?=[)\]])", "", text).strip(" _,")
@@ -79,14 +82,17 @@ def steps_of_depths(heading: str, cells: Sequence[str] = ()) -> set[float | None
 
 
 def value_in(cell: str) -> float | None:
-    """HOBOware can put the minus last. It can also leave the decimal mark out, and 0032 is then not 32."""
+    """The number in a cell, or None.
+
+    HOBOware can put the minus last. It can also leave the decimal mark out, so 0032 is not read as 32.
+    """
     if _NO_MARK.fullmatch(cell):
         return None
     return number_in(f"-{cell[:-1]}" if cell.endswith("-") else cell)
 
 
 def values_in(cells: list[str]) -> list[float | None]:
-    """As `value_in` of each. Most rows have only plain numbers, which one look can tell."""
+    """The `value_in` of each cell, with a quick path for the usual row of plain numbers."""
     text = " ".join(["", *cells]).replace(",", ".")
     with suppress(ValueError):
         values: list[Any] = list(map(float, text.split(" ")[1:]))

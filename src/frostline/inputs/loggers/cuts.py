@@ -32,7 +32,10 @@ def name_lines(numbers: Iterable[int]) -> str:
 
 
 def without_zeros(lines: Sequence[str], broken: dict[int, str]) -> list[str]:
-    """A card has zero bytes where it lost what was written. Lines that they may have cut join `broken`."""
+    """The lines without the zero bytes that a card has where it lost data.
+
+    Lines they may have cut join `broken`.
+    """
     kept = list(lines)
     for at, line in enumerate(lines):
         if "\0" in line:
@@ -46,7 +49,10 @@ def without_zeros(lines: Sequence[str], broken: dict[int, str]) -> list[str]:
 
 
 def without_open_quotes(lines: Sequence[str], separator: str, broken: dict[int, str]) -> list[str]:
-    """Likewise lines that end within quotes, unless a note or heading goes on in the next."""
+    """The lines, with those that end within quotes emptied and added to `broken`.
+
+    A line stays if its note or heading goes on in the next.
+    """
     kept, at = list(lines), 0
     while at < len(lines) - 1:
         count = (
@@ -60,9 +66,10 @@ def without_open_quotes(lines: Sequence[str], separator: str, broken: dict[int, 
 
 
 def without_run_ons(rows: list[Record], date: int, width: int, broken: dict[int, str]) -> list[Record]:
-    """A row that follows a cut one on its line ends a cell with its date, where most rows have none.
+    """The rows, without those in which a cut row and the next have run together. Those join `broken`.
 
-    That, or any other cell too many, also moves the later ones to the right.
+    Such a row has a cell that ends with the second row's date, where most rows have none. That, or any other
+    cell too many, also moves the later cells to the right.
     """
     firsts, kept = [one.cells for one in rows[:TITLE_ROWS_MAX]], []
     dated = Counter(at for cells in firsts for at, cell in enumerate(cells) if begins_as_a_date(cell))
@@ -91,7 +98,10 @@ def without_run_ons(rows: list[Record], date: int, width: int, broken: dict[int,
 
 @lru_cache(maxsize=256)
 def _form_of(date: str) -> re.Pattern[str] | None:
-    """It finds a text that ends in a date which is written like this one, whose digits are zeros."""
+    """A pattern for text that ends in a date written like `date`, whose digits are zeros.
+
+    None if it is no date.
+    """
     if not begins_as_a_date(date):
         return None
     parts = re.findall(r"0+|[A-Za-z]+|.", date)
@@ -104,12 +114,17 @@ def _form_of(date: str) -> re.Pattern[str] | None:
 
 
 def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
-    """Whether a cell that should repeat the `first` is a part of it, perhaps with the next row's after it."""
+    """Whether a cell that should repeat `first` is only its start, perhaps with the next row's
+    cell after it.
+    """
     return (ends_its_line or cell.endswith(first)) and first.startswith(cell.removesuffix(first))
 
 
 def cut_times(cells: Mapping[int, str], read: Mapping[int, Written]) -> dict[int, str]:
-    """Of times that end their lines, by line: those few that are only the start of most, and out of step."""
+    """The faults, by line, of times that end their lines and seem cut.
+
+    Those are the few times that are only the start of the usual form, and are out of step.
+    """
     in_step = _in_step(read) if cells else set()
     forms = {line: re.sub(r"\d", "0", cell).replace("P", "A") for line, cell in cells.items()}
     counts = Counter(forms.values())
@@ -123,7 +138,10 @@ def cut_times(cells: Mapping[int, str], read: Mapping[int, Written]) -> dict[int
 
 
 def _in_step(read: Mapping[int, Written]) -> set[int]:
-    """The lines that are the usual interval from those beside them. That says nothing of a lost zone."""
+    """The lines whose times are the usual interval from their neighbours'.
+
+    There are none if any time has a zone, since being in step says nothing of a lost zone.
+    """
     if len(read) < 2 or any(one.time.tzinfo or one.zone_word for one in read.values()):
         return set()
     steps = {pair: read[pair[1]].time - read[pair[0]].time for pair in pairwise(read)}
@@ -132,7 +150,7 @@ def _in_step(read: Mapping[int, Written]) -> set[int]:
 
 
 def _lines_of_a_row(lines: Sequence[str], separator: str) -> int:
-    """Of the first. It is 0 if its quotes would swallow another row."""
+    """How many lines the first row takes, or 0 if its quotes would swallow another row."""
     reader = csv.reader([*lines, ""], delimiter=separator, skipinitialspace=True)
     with suppress(csv.Error):
         cells = next(reader)

@@ -54,7 +54,7 @@ UNTOLD = Told()
 
 
 class Undescribed(UserError):
-    """A file leaves questions open. The message asks them all.
+    """The error for a file that leaves questions open. The message asks them all.
 
     `proposal` is the lines of a description, and `fault` names the first row that cannot be read, if any.
     `has_rows` says whether some other row can be.
@@ -83,7 +83,10 @@ def quoted(option: str, words: Iterable[str]) -> str:
 
 
 def _as_toml(value: object) -> str:
-    """TOML's strings and lists are JSON's. `tomli_w` is not used, since it gives a table its own header."""
+    """A value as inline TOML, whose strings and lists are JSON's.
+
+    `tomli_w` would give a table its own header.
+    """
     if isinstance(value, dict):
         return f"{{ {', '.join(f'{_as_toml(key)} = {_as_toml(its)}' for key, its in value.items())} }}"
     return json.dumps(value, ensure_ascii=False).replace("\x7f", "\\u007f")

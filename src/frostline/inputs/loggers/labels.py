@@ -37,7 +37,9 @@ def has_words(table: Table, at: int) -> bool:
 
 
 class Labels:
-    """What the `unread` columns say. A row whose label may be cut joins the table's broken lines.
+    """Finds what the `unread` columns say of borehole, unit and zone.
+
+    Rows with a cut label become broken lines.
 
     In a table with a row for each depth, any column could tell two boreholes apart. In the usual table only
     a label or a name could, or words that differ between rows of one time.

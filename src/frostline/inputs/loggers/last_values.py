@@ -22,7 +22,9 @@ _PADDED = re.compile(r"[.,]\d*0([eE].*|-?)$")
 
 
 class LastValues:
-    """Judges the last column that is taken, by the description's decimals or else by those of the file."""
+    """Judges whether values in the last column that is read are cut, by the description's decimals or the
+    file's.
+    """
 
     def __init__(
         self, table: Table, rows: list[Record], channels: list[Channel], units: list[str | None], told: Told
@@ -63,7 +65,9 @@ class LastValues:
         return not is_full or (self._has_signs_last and not cell.endswith("-"))
 
     def fault_of(self, cell: str) -> str:
-        """Why a value that a line break follows may be cut, if it may."""
+        """Why the value at the end of a finished line may be cut, or an empty string if it is not
+        in doubt.
+        """
         is_short = _decimals_in(cell) < self._fixed
         if is_short and self.decimals and (cell == "-" or self._is_measured(cell)):
             return (
@@ -85,15 +89,18 @@ class LastValues:
 
 
 def _decimals_in(cell: str) -> int:
-    """The characters after a number's decimal mark, so that an exponent which is cut off counts too."""
+    """How many characters follow a number's decimal mark.
+
+    An exponent counts, so that a cut in it shows too.
+    """
     return len(re.sub(r"^[^.,]*[.,]?|-$", "", cell))
 
 
 def _fixed_decimals(cells: Sequence[str]) -> int | None:
-    """The decimals to which these numbers are padded, if they show that.
+    """The count of decimals to which these numbers are padded, or None if they show no such count.
 
-    They do if one ends in a needless zero, none has more decimals, and nearly all have as many. A logger
-    that keeps a count of digits instead, as in -9.990 and -10.01, has no fixed decimals.
+    They show one if a number ends in a needless zero, none has more decimals, and nearly all have as many. A
+    logger that keeps a count of digits instead, as in -9.990 and -10.01, has no fixed decimals.
     """
     counts = Counter(map(_decimals_in, cells))
     most = max(counts, default=0)

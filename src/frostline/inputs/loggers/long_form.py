@@ -29,7 +29,7 @@ class Line(NamedTuple):
 
 
 class LongForm(NamedTuple):
-    """The places of its two columns."""
+    """The indexes of the depth and temperature columns, in a table with a row for each time and depth."""
 
     depth: int
     value: int
@@ -114,7 +114,11 @@ def gathered(lines: list[Line], rows: list[Record], form: LongForm, channels: li
         numbers.setdefault(line.time, []).append(line.number)
 
     def may_be_mixed(time: str) -> bool:
-        """It may be if its depths differ in their number of values, or one profile is gathered from afar."""
+        """Whether the values of this time may be of two passings of an hour that came twice.
+
+        They may if its depths differ in their number of values, or one profile is gathered from lines far
+        apart.
+        """
         counts, its = set(seen[time].values()), numbers[time]
         return not is_in_order or len(counts) > 1 or (counts == {1} and its[-1] - its[0] >= len(its))
 
@@ -126,9 +130,10 @@ def _depth_of(cells: list[str], form: LongForm) -> float:
 
 
 def _cut_depths(rows: list[Record], depth: int, times: Sequence[int]) -> dict[int, str]:
-    """The faults, by line, of depths that end their lines and are the start of one that their time lacks.
+    """The faults, by line, of depths that end their lines and seem cut.
 
-    Such a depth must be out of place too: rare, or the only one that its time has twice.
+    Such a depth is the start of a depth that its time lacks. It must be out of place too: rare, or the only
+    one that its time has twice.
     """
     ends = {line: (cells[depth], tuple(cells[at] for at in times)) for line, cells in rows}
     counts, present = Counter(cell for cell, _ in ends.values()), Counter(ends.values())

@@ -30,7 +30,7 @@ class LoggedRow(NamedTuple):
 
 
 class Logged(NamedTuple):
-    """All of a file. Each text names the file, and the line if it is of one."""
+    """A whole file's packed rows, with its faults and notes. Each text names the file, and any line."""
 
     rows: list[LoggedRow]
     faults: list[str]  # of the rows that cannot be read
@@ -48,7 +48,10 @@ class Logged(NamedTuple):
 def read_profiles(
     path: Path, depths_m: Sequence[float] = (), told: Told = UNTOLD
 ) -> tuple[ProbeLayout, list[bytes]]:
-    """The survey's probe, or without its `depths_m` the header's, and a payload for each row."""
+    """Read a file as a probe and a payload for each row. Raises `UserError` if any row cannot be read.
+
+    The probe has the survey's `depths_m`, or else the depths in the file's header.
+    """
     logged = read_logged(path, depths_m, told)
     if fault := next(iter(logged.faults), logged.cut):
         raise UserError(fault)
@@ -60,7 +63,10 @@ def read_profiles(
 def read_logged(
     path: Path, depths_m: Sequence[float], told: Told = UNTOLD, text: list[str] | None = None
 ) -> Logged:
-    """As `read_values`, with each row packed. An error code is kept as the nearest number that fits."""
+    """Read a file as `read_values` does, and pack each row.
+
+    An error code becomes the nearest number that fits.
+    """
     values = read_values(path, told._replace(depths_m=depths_m), text)
     own = list(map(float, values.channels))
     try:
@@ -83,7 +89,10 @@ def read_logged(
 
 
 def _payload_of(probe: ProbeLayout, values_c: list[float | None], time: datetime, told: Told) -> bytes:
-    """Release 0.4.0 left the largest codes out, and a row that it gave is not given again."""
+    """Pack a row, or return the payload that release 0.4.0 made of it if the mote has taken that.
+
+    That release left the largest error codes out, and its rows must not be offered twice.
+    """
     if told.is_taken and (DEGREES_MAX in values_c or -DEGREES_MAX in values_c):
         earlier = probe.pack([None if abs(one or 0) == DEGREES_MAX else one for one in values_c], time)
         if told.is_taken(earlier):
@@ -100,7 +109,7 @@ def line_of(fault: str, path: Path) -> int:
 
 
 def note_of_rounding(rows: Iterable[tuple[datetime, int, list[float | None]]], decimals: int) -> list[str]:
-    """Names the first value that has more decimals than are kept, if any has."""
+    """A note that names the first value with more decimals than are kept, or an empty list if none has."""
     for _, line, values in rows:
         for value in filter(None, values):
             if round(value, decimals) != value or (

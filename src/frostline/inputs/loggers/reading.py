@@ -45,7 +45,7 @@ _HOW_ZONED = (
 
 
 class Values(NamedTuple):
-    """All of a file, before it is packed. Each text names the file, and the line if it is of one."""
+    """A whole file's values before they are packed, with its faults and notes. Each text names the file."""
 
     channels: list[float | str]  # the depth or field of each column
     rows: list[tuple[datetime, int, list[float | None]]]  # each with its line. Temperatures are in °C
@@ -57,7 +57,9 @@ class Values(NamedTuple):
 
 
 def read_values(path: Path, told: Told, text: list[str] | None = None) -> Values:
-    """Raises `Undescribed` if the file leaves questions open. An error code stays as it was written.
+    """Read a logger's file by its description. Raises `Undescribed` if the file leaves questions open.
+
+    An error code stays as it was written.
 
     `text` is the file's lines, if they have been read.
     """
@@ -65,7 +67,7 @@ def read_values(path: Path, told: Told, text: list[str] | None = None) -> Values
 
 
 class _Reader:
-    """Settles the columns when it is made, and reads the rows by them."""
+    """Reads one table. Making the reader settles what each column holds, and `values` then reads the rows."""
 
     def __init__(self, table: Table, told: Told) -> None:
         self._table, self._told, self._faults = table, told, table.broken
@@ -244,7 +246,10 @@ class _Reader:
         return timed
 
     def _name_cut_times(self, read: list[tuple[Written, Line]]) -> None:
-        """A cut spoils one line, which in a table with a row for each depth is one value."""
+        """Add a fault for each line whose time seems cut.
+
+        A cut spoils one line, which in a table with a row for each depth is one value.
+        """
         last, rows = max(self._times), dict(self._rows)
         cut = cut_times(
             {one.number: rows[one.number][last] for _, one in read}, {one.number: time for time, one in read}
@@ -258,7 +263,10 @@ class _Reader:
                 self._faults[line] = cut[line]
 
     def _written(self, cells: list[str], places: Sequence[int]) -> tuple[list[Written | None], tzinfo | None]:
-        """Each time as it is written, and the zone of those that name none. A question leaves these empty."""
+        """Parse each time as it is written, and find the zone of those that name none.
+
+        A question leaves these empty.
+        """
         told, written = self._told, list[Written | None]()
         shown = told.shown or ShownOrder()
         if interval := interval_among(cells, told.zone):
@@ -372,7 +380,9 @@ class _Reader:
 
 
 def _zone_beside(path: Path) -> list[str]:
-    """GTN-P's download has the zone in a second file, and so has an export for it."""
+    """The `Timezone:` lines of the metadata file that lies beside a GTN-P download or export, if there is
+    one.
+    """
     borehole = path.stem.partition("-Dataset_")[0]
     if not (beside := path.with_name(f"{borehole}.metadata.txt")).is_file():
         return []

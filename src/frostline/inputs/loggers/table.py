@@ -61,7 +61,7 @@ class Table:
         self.sample = list(islice(dated, TITLE_ROWS_MAX)) or [one.cells for one in self.rows[:1]]
 
     def column(self, at: int) -> list[str]:
-        """The cells of the sample that are not empty."""
+        """The cells of column `at` in the first rows, without the empty ones."""
         return [cell for cells in self.sample for cell in cells[at : at + 1] if cell]
 
     def other_text(self) -> list[str]:
@@ -80,7 +80,10 @@ class Table:
         return known.index(bare(name))
 
     def least_width(self) -> int:
-        """The cells that a whole row has at least. It may end before notes, or cells that most rows lack."""
+        """The fewest cells that a whole row has.
+
+        It may end before notes, or before cells that most rows lack.
+        """
         width = len(self.headings)
         while width > 1 and not self.is_toa5:
             is_rare = len(self.sample) >= RARE_ROWS and not self.mostly(width - 1, bool)
@@ -91,16 +94,21 @@ class Table:
 
 
 def lines_in(path: Path, opened: int | None = None) -> list[str]:
-    """Bytes that are not UTF-8 can only be in a title or a degree sign, or else spoil a number aloud."""
+    """Read a logger's file as lines, with any bytes that are not UTF-8 replaced.
+
+    Such bytes can only be in a title or a degree sign, or else spoil a number, which is then reported.
+    """
     lines = read_lines(path, "", _LINES_MAX, "replace", opened)
     return [line.removeprefix("\N{BYTE ORDER MARK}") for line in lines]  # as in joined downloads
 
 
 def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] | None:
-    """Of a long file that has only grown: enough old lines to read others by, without and with the new.
+    """Two excerpts of a long file that has only grown, without and with its new lines.
 
-    Those are its head, some rows of every season for the order of its dates, and the latest. The rest are
-    left empty, so that each keeps its number.
+    None for any other file.
+
+    Both keep enough old lines to read the others by: the file's head, some rows of every season for the order
+    of its dates, and the latest. The rest are left empty, so that each line keeps its number.
     """
     whole = len(before) - 1
     if whole < 3 * _EXCERPT_LINES or now[:whole] != before[:whole]:
@@ -116,7 +124,10 @@ def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] |
 
 
 def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequence[str] = ()) -> Table:
-    """`time_headings` are the description's, by which a file with no row yet shows its header."""
+    """Split a logger's file into its header, units, rows and other text.
+
+    `time_headings` are the description's, by which a file with no row yet shows its header.
+    """
     lines = lines or lines_in(path)
     if lines[0].count("\0") > 1:
         raise UserError(f"{path}: not UTF-8 text; save or export it as such")
@@ -162,7 +173,10 @@ def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequen
 
 
 def _separator_in(lines: list[str]) -> str:
-    """A comma is none if another mark sets the dates apart, and leaves every comma within a number."""
+    """The mark that separates the cells.
+
+    It is not the comma if another mark sets the dates apart, and leaves every comma within a number.
+    """
     if (sniffed := separator_of(lines)) != ",":
         return sniffed
     votes = dict.fromkeys(",;\t", 0)
@@ -178,7 +192,7 @@ def _separator_in(lines: list[str]) -> str:
 
 
 def _header_in(head: list[Record], time_headings: Sequence[str], path: Path) -> tuple[int, int]:
-    """The header's place, and the column of dates.
+    """The index of the header among the first lines, and the column of dates.
 
     The rows are found first, by their dates, and the header stands above the first. A file with no row yet
     has only its words to go by.
@@ -219,7 +233,10 @@ def _header_in(head: list[Record], time_headings: Sequence[str], path: Path) -> 
 
 
 def is_a_date(cell: str) -> bool:
-    """Eight digits alone are as likely an id, as GTN-P's are."""
+    """Whether a cell begins with a date.
+
+    Eight digits alone do not count, being as likely an id, as GTN-P's are.
+    """
     return begins_as_a_date(cell) and not cell.isdecimal()
 
 
@@ -254,7 +271,7 @@ def _rows(
     date: int,
     path: Path,
 ) -> Iterator[Record]:
-    """The lines that are meant as rows. `header` has the headings and the rows of units.
+    """Yield the lines that are meant as rows. `header` has the headings and the rows of units.
 
     Downloads that were joined repeat their header, and may have other titles above it. Under any other
     header the columns may mean something else, so that refuses the file. Their titles are added to `titles`.
@@ -314,7 +331,10 @@ def _another_header(path: Path, line: int) -> UserError:
 
 
 def _without_details(rows: Iterator[Record], width: int) -> Iterator[Record]:
-    """HOBOware may list the logger's to the right. But a second date shows that two rows ran together."""
+    """The rows, cut to `width` cells, since HOBOware may list the logger's details to the right.
+
+    A row with a second date is left whole, since it shows that two rows ran together.
+    """
     for line, cells in rows:
         if len(cells) > width and sum(map(begins_as_a_date, cells[:width])) > 1:
             yield Record(line, cells)
@@ -323,7 +343,10 @@ def _without_details(rows: Iterator[Record], width: int) -> Iterator[Record]:
 
 
 def _is_remark(cells: list[str]) -> bool:
-    """A line with a value or a unit after its first cell is never a remark, but for FG2's in <brackets>."""
+    """Whether a line is a remark among the rows.
+
+    A line with a value or a unit after its first cell never is, except for FG2's lines in <brackets>.
+    """
     if not _REMARK.fullmatch(text := _text_of(cells)):
         return False
     later = list(filter(None, cells))[1:]
@@ -344,7 +367,10 @@ def _numbers_in(cells: list[str]) -> int:
 
 
 def _is_of_units(cells: list[str], time: int) -> bool:
-    """A unit may have digits, or be 1. `TS` is that of TOA5's times."""
+    """Whether a line is a row of units.
+
+    A unit may have digits or be 1, and `TS` is the unit of TOA5's times.
+    """
     when = "".join(cells[time : time + 1])
     if re.match(r"\d|#.*[#!?A]$", when) or cells[0][:1].isdecimal() or any(map(begins_as_a_date, cells)):
         return False

@@ -16,13 +16,20 @@ _VOID = "expired", "unknown", "withdrawn"  # the last by `--again`
 
 
 def record_for(*mote: object, kind: str = "taken") -> Path:
-    """With the user's state, since a sensor's user may not write in the daemon's folder."""
+    """The path of the file that records what this mote has taken.
+
+    It is in the user's state folder, since a sensor's user may not write in the daemon's.
+    """
     state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")  # noqa: PTH111 (no error)
     return Path(state, "frostline", f"{kind}-{_digest(repr(mote).encode())}.txt")
 
 
 class Taken:
-    """Each line has a payload's digest, its reading's id and a state. The last of a digest counts."""
+    """The record of which payloads one mote has taken, and what became of them.
+
+    Each line of its file has a payload's digest, its reading's id and a state. The last line of a digest
+    counts.
+    """
 
     def __init__(self, path: Path | None = None) -> None:
         self.trouble = ""  # why the file may lack some
@@ -41,7 +48,9 @@ class Taken:
         return self._path and self._path.with_suffix(f".{name}.txt")
 
     def get(self, payload: bytes) -> tuple[str, str] | None:
-        """Its reading's id, and its state when that was last asked. None if it is known to be lost."""
+        """The id and last known state of a payload's reading, or None if it was not taken or is known to be
+        lost.
+        """
         known = self._known.get(_digest(payload))
         return known if known and known[1] in _SAFE else None
 
@@ -50,11 +59,14 @@ class Taken:
         self._note({_digest(payload): (reading, "pending")})
 
     def withdraw(self, payloads: Iterable[bytes]) -> None:
-        """For good, so that a later run goes on where this one stops."""
+        """Mark these payloads as withdrawn in the file, so that a later run goes on where this one stops."""
         self._note({_digest(one): (known[0], "withdrawn") for one in payloads if (known := self.get(one))})
 
     def settled(self, wait: Callable[[str, float], str], within_s: float = 0) -> Iterator[tuple[bytes, str]]:
-        """Notes the fates of the oldest, and waits so long for the first. A mote is slow to find old ones."""
+        """Record and yield the fates of the oldest pending payloads, up to the first that is still pending.
+
+        It waits up to `within_s` for the first. A mote is slow to find old readings.
+        """
         while self._pending:
             reading, _ = self._known[digest := _digest(self._pending[0])]
             if (state := wait(reading, within_s)) == "pending":
@@ -64,7 +76,10 @@ class Taken:
             yield self._pending.popleft(), state
 
     def newest_sealed(self, wait: Callable[[str, float], str]) -> Iterator[tuple[bytes, str]]:
-        """Likewise of the newest, if that has sealed. A backlog seals its fresh readings first."""
+        """Record and yield the newest pending payload if it has sealed.
+
+        A backlog seals its fresh readings first.
+        """
         if self._pending:
             reading, _ = self._known[digest := _digest(self._pending[-1])]
             if wait(reading, 0) == "sealed":
@@ -72,7 +87,7 @@ class Taken:
                 yield self._pending.pop(), "sealed"
 
     def check(self, payloads: Iterable[bytes], fate: Callable[[str], str]) -> None:
-        """Forgets those that expired, or that went with a wiped flash."""
+        """Ask the mote about these payloads, and forget those that expired or went with a wiped flash."""
         if not self._is_of_this_life:
             sealed = {
                 digest: reading for digest, (reading, state) in self._known.items() if state == "sealed"

@@ -74,9 +74,10 @@ def time_columns(table: Table, told: Told, questions: list[str]) -> list[int]:
 def ask_about_hours(
     table: Table, times: list[str], unread: list[int], is_long: bool, questions: list[str]
 ) -> None:
-    """If no row has a time of day, an unread column of small whole numbers may hold it, in any language.
+    """Ask whether an unread column of small whole numbers holds the hour, if no row has a time of day.
 
-    A counter or a flag is suspected only if rows share a date, since they must differ in something.
+    Its heading may be in any language. A counter or a flag is suspected only if rows share a date, since they
+    must differ in something.
     """
     if table.is_toa5 or any(_HAS_A_CLOCK.search(one) and not _MIDNIGHT.search(one) for one in times):
         return
@@ -91,7 +92,7 @@ def ask_about_hours(
 
 
 def time_in(cells: Sequence[str], times: Sequence[int]) -> str:
-    """A column with the time of day outranks any that the date's cell has."""
+    """A row's time as one text. A column with the time of day outranks any that the date's cell has."""
     date, *rest = (cells[at] for at in times)
     return " ".join([_FROM_THE_CLOCK.sub("", date) if rest and CLOCK.match(rest[0]) else date, *rest])
 

@@ -34,7 +34,7 @@ class Written(NamedTuple):
 
 
 class UnclearDates(Exception):
-    """Several orders fit the dates of a file, or another than the one that was given."""
+    """The error for dates that fit several orders of day, month and year, or not the order that was given."""
 
 
 class ShownOrder:
@@ -48,7 +48,7 @@ def begins_as_a_date(cell: str) -> bool:
 
 
 def is_never_a_time(cell: str) -> bool:
-    """Whether what follows its date is no time of day, whichever order that date has."""
+    """Whether what follows the cell's date is no time of day, whichever order that date has."""
     return bool((found := _WRITTEN.fullmatch(cell)) and not _time_on(datetime(2000, 1, 1), found))
 
 
@@ -59,7 +59,7 @@ def names_a_zone(cell: str) -> bool:
 def read_times(
     cells: Sequence[str], order: str | None, shown: ShownOrder | None = None
 ) -> list[Written | None]:
-    """None for a cell that is no time. All of a file's dates have one order, so some of them may show it."""
+    """Parse each cell as a time, or give None. All of a file's dates have one order, which some may show."""
     times: list[Written | None] = []
     others: dict[int, re.Match[str]] = {}
     for row, cell in enumerate(cells):
@@ -80,9 +80,10 @@ def read_times(
 
 
 def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
-    """One such as 06:00-07:00, if that is no time with its offset. `zone` is the one that the user gave.
+    """A cell such as 06:00-07:00 if the cells seem to be intervals, and not times with offsets. Otherwise "".
 
-    Then the ends change as no zone's offset does, or contradict the user. Most rows decide, and not each.
+    They do if their ends change as no zone's offset does, or contradict the `zone` that the user gave. Most
+    rows decide, and not each.
     """
     found = [one for one in map(_INTERVAL.search, cells) if one and one[0].count(":") != 3]  # ends alike
     if 2 * len(found) <= len(cells):
@@ -99,7 +100,10 @@ def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
 
 
 def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dict[str, datetime]:
-    """An order is ruled out only by more than slips. A 31 September is always one."""
+    """The day that each written date means. Raises `UnclearDates` if their order is in doubt.
+
+    An order is ruled out only by more than a few slips. A 31 September is always a slip.
+    """
     ways = {way: {text: day for text in written if (day := _day_in(text, way))} for way in _ORDERS}
     rows = {text: written[text] for days in ways.values() for text in days}
 
@@ -189,7 +193,7 @@ def came_twice(written: Written, zone: tzinfo) -> bool:
 
 
 def _in_zone(written: Written, zone: tzinfo) -> datetime | str | None:
-    """None in an hour that came twice."""
+    """The time with its zone, or a message on why it has none, or None in an hour that came twice."""
     time, word = written
     if time.tzinfo:
         return time

@@ -23,13 +23,16 @@ _LENGTH = re.compile(
 
 
 def fahrenheit_in(title: str) -> set[str]:
-    """An F alone counts only in a title that speaks of the values, and so not in `Site F`."""
+    """`{"F"}` if a title mentions Fahrenheit.
+
+    An F alone counts only beside words for values, so not in `Site F`.
+    """
     is_named = _FAHRENHEIT.search(title) or (_LETTER_F.search(title) and _OF_VALUES.search(title))
     return {"F"} if is_named else set()
 
 
 def lengths_in(title: str, depths: Collection[float | None]) -> set[str]:
-    """The units of length but metres that could be those of `depths`, which are numbers alone.
+    """The units of length other than metres that a title names, and that could be those of the bare `depths`.
 
     A unit that follows any other number is that number's, as in `casing 50 mm`.
     """

@@ -54,7 +54,9 @@ def without_degrees(heading: str) -> str:
 
 
 def letters_in(headings: Sequence[str]) -> set[str]:
-    """The letters in brackets, if they differ. Then they count the sensors, as in `T (E)` and `T (F)`."""
+    """The single letters that headings have in brackets, if they differ and so count sensors, as `T (E)`, `T
+    (F)`.
+    """
     letters = {one for heading in headings for one in _set_apart(heading) if len(one) == 1 and one.isalpha()}
     return letters if len(set(map(str.upper, letters))) > 1 else set()
 
@@ -80,7 +82,7 @@ def names_another_unit(heading: str, unit: str) -> bool:
 
 
 def celsius(value: float, unit: str) -> float | None:
-    """None for an error code that would become a likely temperature."""
+    """A temperature in °C, or None for an error code that would become a likely temperature."""
     if unit == "C":
         return value
     if value in _CODES[unit] or (unit == "F" and value <= _COLDEST_F):

@@ -39,7 +39,9 @@ def zone_named(text: str) -> tzinfo | None:
 
 
 def stated_in(heading: str) -> tzinfo | None:
-    """The zone that the heading of the times states, if it names just one and has only plain words else."""
+    """The zone that a heading of times states, or None unless it names just one and has only plain other
+    words.
+    """
     zones, rest = _zones_in(heading)
     is_plain = all(map(_PLAIN_WORD.fullmatch, re.findall(r"[^\W_]+", rest.lower())))
     return zones.pop() if len(zones) == 1 and is_plain else None
@@ -101,7 +103,9 @@ def may_mean(abbreviation: str, time: datetime) -> bool:
 
 
 def _names_both_seasons(zones: set[tzinfo], words: set[str]) -> bool:
-    """As AKST/AKDT, GMT/BST and -03/-04 do, and AKST (UTC-9) does not."""
+    """Whether these name both winter and summer time, as AKST/AKDT, GMT/BST and -03/-04 do, but not AKST
+    (UTC-9).
+    """
     meanings = [_abbreviations()[one] for one in words] + [{one.utcoffset(None)} for one in zones]
     return len(words) > 1 or (len(meanings) > 1 and not set.intersection(*meanings))
 
@@ -131,7 +135,10 @@ def _zone_of(found: re.Match[str]) -> tzinfo | None:
 
 @cache
 def _packaged(name: str) -> ZoneInfo:
-    """`ZoneInfo(name)` would prefer the system's rules, which a device in the field seldom updates."""
+    """A zone from the package tzdata.
+
+    `ZoneInfo(name)` would prefer the system's rules, which are seldom updated.
+    """
     with files("tzdata").joinpath("zoneinfo", name).open("rb") as file:
         return ZoneInfo.from_file(file, name)
 
