@@ -1,4 +1,4 @@
-"""Holding a run's record against every promise (checks/checker.md)."""
+"""Checking a run's record against every promise (checks/checker.md)."""
 
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -31,7 +31,9 @@ _MOTE_HOURS_WORTH_FORKING = 30_000  # of shares, which take about a second to de
 def check_run(
     path: Path, jobs: int = 1, say: Callable[[str], None] = lambda _: None, archive: Path | None = None
 ) -> dict[str, Finding]:
-    """A finding for each promise, by its number. The same folder always gives the same findings.
+    """Check the run in the folder `path`, and return a finding for each promise, by its number.
+
+    The same folder always gives the same findings.
 
     Without an `archive` to judge, the run's flights are flown again into a scratch one.
     """

@@ -18,7 +18,7 @@ _COPIES = 2  # of the drone's setting, on a mote's flash
 
 
 class Jumps(NamedTuple):
-    """Hours, each 0 or more."""
+    """How far a clock has jumped back and how far forward, in hours, each 0 or more."""
 
     back: float
     forward: float
@@ -55,7 +55,9 @@ class Clocks:
         return Jumps(last.back - first.back, last.forward - first.forward)
 
     def gained(self, mote: int, after: float, by: float) -> float:
-        """Hours that its clock has jumped forward, but none if it only went a little to and fro."""
+        """The hours by which the mote's clock jumped forward in this span, or 0 if it only went a little to
+        and fro.
+        """
         skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
         lead = most = 0.0
         for skew in sorted(skews, key=lambda fault: fault.at):
@@ -75,7 +77,10 @@ class Clocks:
         return Jumps(back + drift, forward + drift)
 
     def error_once_corrected(self, mote: int, at: float) -> Jumps:
-        """As `error`, for a time that is counted back from the next visit. A long step forbids that."""
+        """How far a time that is counted back from the next visit may be behind, and how far ahead.
+
+        A long step of the clock forbids counting back, so each step adds only a few minutes here.
+        """
         by = min(self.next_setting(mote, at), self._timeline.record.hours)
         skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
         steps = [skew.hours for skew in skews if skew.at > at - self._lag_hours]
@@ -93,9 +98,11 @@ class Clocks:
         return next((at for at in self._settings[mote] if at >= since + self._lag_hours), math.inf)
 
     def _may_be_undone(self, mote: int, setting: float, by: float, is_marked: bool) -> bool:
-        """Damage undoes it only with a boot, since it is in RAM too, and only by taking both its copies.
+        """Whether a fault up to hour `by` may have undone the drone's `setting` of the mote's clock.
 
-        They are in two blocks. One bit may take a copy, if another had flipped there before the setting.
+        Damage undoes a setting only with a boot, since it is in RAM too, and only by taking both its copies,
+        which are in two blocks. One flipped bit may take a copy, if another had flipped there before the
+        setting.
         """
         timeline = self._timeline
         if not (boots := timeline.faults_of(mote, BOOTS, by + self._lag_hours)):

@@ -49,7 +49,7 @@ class DecodeAttempt(NamedTuple):
 def symbols_of(
     survey: Survey, name: BatchName, content: bytes, coding: Coding
 ) -> Iterator[tuple[str, range]]:
-    """Each reading of a batch, and the slices in which it lies. May raise `Malformed`."""
+    """Yield each reading of a batch, with the slices (unknowns) in which it lies. May raise `Malformed`."""
     size, slices = len(content) // (coding.generation_size * coding.degree), coding.slices // coding.degree
     width = -(-size // slices)
     for raw, place in zip(unpack_batch(survey, name, content), places_in(content), strict=True):
@@ -114,7 +114,10 @@ class FlightEvidence:
     def begin_decode(
         self, label: str, motes: Iterable[int], also: Iterable[bytes] = ()
     ) -> Callable[[], DecodeAttempt]:
-        """What it returns is to be called once, and waits for the attempt."""
+        """Start a `decode` in the background.
+
+        Return a function, to be called once, that waits for the attempt.
+        """
         chosen = list(motes)
         answers = (self.record.answer(self.flight, mote) for mote in chosen)
         wait = begin(partial(decode, self.record.survey, chain(list(also), answers)), self.jobs)
@@ -128,7 +131,7 @@ class FlightEvidence:
         return self.attempts[-1]
 
     def places(self, order: Iterable[int] | Motes) -> Motes:
-        """Each mote's place in `order`. Those left out come after all others."""
+        """Each mote's index in `order`. Motes that are left out come after all others."""
         motes = np.fromiter(order, dtype=np.intp)
         places = np.full(self.record.survey.motes, len(motes))
         places[motes] = np.arange(len(motes))
@@ -154,7 +157,10 @@ class FlightEvidence:
             self.batches.append(matrix)
 
     def _place_the_rest(self) -> None:
-        """A batch with a polluted codeword does not solve plainly, but the decoder may still know it."""
+        """Find the batches of readings that only the public decoder could recover.
+
+        A batch with a polluted codeword does not solve plainly, but that decoder may still know it.
+        """
         by_holders = sorted(enumerate(self.batches), key=lambda entry: len(entry[1].holders))
         numbers = {batch.name: number for number, batch in by_holders}
         for found in self.everyone.decoded.readings:

@@ -15,7 +15,7 @@ from frostline.record.run_folder import GATEWAYS, HOME, SILENCES, UPLINKS
 
 
 class HomeRow(NamedTuple):
-    """A row of home.csv."""
+    """A row of home.csv: a reading reached the office through a gateway."""
 
     reading: str
     at: float
@@ -23,7 +23,7 @@ class HomeRow(NamedTuple):
 
 
 class AttemptRow(NamedTuple):
-    """A row of uplinks.csv."""
+    """A row of uplinks.csv: one attempt of a gateway to upload."""
 
     at: float
     gateway: int
@@ -32,7 +32,7 @@ class AttemptRow(NamedTuple):
 
 
 class ChangeRow(NamedTuple):
-    """A row of silences.csv."""
+    """A row of silences.csv: the office changed what it calls a mote."""
 
     at: float
     mote: int
@@ -44,7 +44,7 @@ def has_gateways(record: Record) -> bool:
 
 
 class Gateways:
-    """The files of a run that `has_gateways`. With a live mesh, `home` and `changes` are empty."""
+    """The gateways' tables of a run that `has_gateways`. With a live mesh, `home` and `changes` are empty."""
 
     def __init__(self, history: History) -> None:
         self._history = history

@@ -1,4 +1,7 @@
-"""Which motes may have been given a share of a reading. Sets of motes are integers here, a bit a mote."""
+"""Which motes may have been given a share of a reading.
+
+A set of motes is an integer here, with a bit for each.
+"""
 
 from functools import cache
 
@@ -26,7 +29,9 @@ class Reach:
         return up & ~(1 << row.mote)
 
     def _find_within_reach(self, first: int, stop: int) -> tuple[int, list[int]]:
-        """The motes that were up in any of these intervals, and one side of each partition through all."""
+        """The motes that were up in any of these intervals, and one side of each partition that lasted
+        through all.
+        """
         history, record = self._history, self._history.record
         start, end = history.starts[first], min(history.end_of(stop - 1), record.hours)
         sides = [

@@ -1,4 +1,4 @@
-"""A run's folder as read back: all that a checker may know. Times are survey hours, as in the files."""
+"""A run's folder as it is read back, which is all that a checker may know. Times are survey hours."""
 
 import json
 import math
@@ -38,7 +38,10 @@ Points = NDArray[np.float64]
 
 
 class LedgerRow(NamedTuple):
-    """A row of the ledger. What never happened is at infinity."""
+    """One reading that a sensor offered, from the ledger.
+
+    The time of an event that never happened is infinity.
+    """
 
     at: float
     mote: int
@@ -73,7 +76,7 @@ class FaultRow(NamedTuple):
 
     @property
     def end(self) -> float:
-        """When it stopped doing harm to a mote's flash or clock."""
+        """The hour at which the fault stopped doing harm to a mote's flash or clock."""
         return self.until if self.kind in BOOTS else self.at
 
 
@@ -137,7 +140,7 @@ class Record:
         return chosen
 
     def unreadable_at(self, at: float, chance_over: float = 0) -> Mask:
-        """The motes whose flash then fails to give what it holds."""
+        """The motes whose flash fails to give what it holds at hour `at`."""
         failures = (one for one in self.faults if one.kind == "unreadable" and one.chance > chance_over)
         during = (fault for fault in failures if fault.at <= at <= fault.until + self.lag_hours)
         return self.mask([mote for fault in during for mote in fault.motes])
@@ -174,8 +177,10 @@ def read_record(path: Path) -> Record:
 
 
 def read_unfinished(path: Path) -> Record:
-    """A run with no run.json, up to the last thing that it recorded. It is not fit to be judged, since the
-    motes may have done more than they had time to tell."""
+    """Read a run that has no run.json, up to the last thing that it recorded.
+
+    Such a record is not fit to be judged, since the motes may have done more than they had time to report.
+    """
     board = refresh_views(path).board
     survey = read_survey(path / "survey.toml")
     record = _Reader(path, survey.motes).record(survey, 0, 0, board)

@@ -81,12 +81,16 @@ class Timeline:
 
     @cached_property
     def listening(self) -> Mask:
-        """As `running`, without the motes that may have failed to boot, since their flash cannot be read."""
+        """A mask like `running`, without the motes that may have failed to boot, since their flash cannot be
+        read.
+        """
         return self._running_unless_booted_in(["unreadable"], RETRIED_CHANCE)
 
     @cached_property
     def keeping_time(self) -> Mask:
-        """As `running`, without the hours of a failing flash that a boot may have made the mote forget."""
+        """A mask like `running`, without the hours of a failing flash that a boot may have made the mote
+        forget.
+        """
         return self._running_unless_booted_in(FLASH_FAILURES)
 
     def _running_unless_booted_in(self, kinds: Collection[str], chance_over: float = 0) -> Mask:
@@ -102,12 +106,15 @@ class Timeline:
 
     @cached_property
     def settled(self) -> Mask:
-        """As `joined`, without the motes that were down in the last hour, which may be counted silent."""
+        """By interval and mote: who is in the largest part, and has not been down in the last hour.
+
+        A mote that was down so lately may still be counted as silent.
+        """
         return self._largest_parts(self.steady)
 
     @cached_property
     def steady(self) -> Mask:
-        """As `up`, without the motes that were down in the last hour."""
+        """By interval and mote: who is up, and has not been down in the last hour."""
         return self._up_for(self._outages + self.stoppages, _SETTLING_HOURS)
 
     def interval_at(self, at: float) -> int:
@@ -131,7 +138,7 @@ class Timeline:
         ]
 
     def faults_of(self, mote: int, kinds: Collection[str], by: float = math.inf) -> list[FaultRow]:
-        """Kind by kind."""
+        """The faults of these kinds that hit the mote up to hour `by`, grouped by kind."""
         return [fault for kind in kinds for fault in self._faults_of.get((mote, kind), ()) if fault.at <= by]
 
     def may_have_lost(self, mote: int, written: float, by: float) -> bool:
@@ -153,7 +160,9 @@ class Timeline:
         return stands(self.record.survey, answered & ~retired, roster & ~retired)
 
     def graph(self, interval: int, among: Mask) -> csr_array:
-        """The links that deliver at least half both ways, among those that are up and share a key."""
+        """The graph of links that deliver at least half both ways, between motes that are up and
+        share a key.
+        """
         return (self.deliveries(interval, among) > 0).astype(float)
 
     def deliveries(self, interval: int, among: Mask) -> csr_array:
@@ -201,7 +210,7 @@ class Timeline:
         return int(np.bincount(self.stripes[motes], minlength=self.record.survey.stripes).min())
 
     def _up_for(self, outages: list[tuple[FaultRow, float]], hours: float) -> Mask:
-        """By interval, then mote: those that are up, and have been for so long."""
+        """By interval and mote: who is up, and has been for `hours`."""
         steps = np.zeros((len(self.starts) + 1, self.record.survey.motes), dtype=np.int32)
         for fault, until in outages:
             steps[bisect_left(self.starts, fault.at), fault.motes] += 1
@@ -218,7 +227,7 @@ class Timeline:
 
 
 def _stoppages(record: Record) -> Iterator[FaultRow]:
-    """Each step back that leaves some motes' clocks all but stopped, with those motes alone.
+    """Yield each step back of the clocks that leaves some all but stopped, as a fault of just those motes.
 
     The clock is a mote's only timer, so promise 7 takes this for an outage.
     """

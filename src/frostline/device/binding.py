@@ -38,7 +38,10 @@ _log = logging.getLogger("frostline.mote")
 
 
 class Binding:
-    """One daemon's answer to whether this board is its mote. `is_on_udp` says that the radio is a bench's."""
+    """Decides whether this board is the one that its mote's id is bound to.
+
+    `is_on_udp` means a bench's radio.
+    """
 
     def __init__(self, folder: MoteFolder, settings: MoteSettings, is_on_udp: bool = False) -> None:
         self._folder = folder
@@ -53,13 +56,18 @@ class Binding:
         self._logged = ""
 
     def attach(self, state: State) -> None:
-        """Call this as the mote boots. The flash keeps a dismissal too, in case the disk has not taken it."""
+        """Connect to the mote as it boots, and apply any dismissal that its flash has kept and the disk
+        lacks.
+        """
         self._state = state
         self._give_way_to(state.store.registers.get(DISMISSED))
         self._settle()
 
     def check(self, eui64: str) -> None:
-        """Call this with the radio's address before the radio is used. UDP may have none."""
+        """Compare the radio's address with the bound one.
+
+        Call this before the radio is used. UDP may have none.
+        """
         self._found = eui64
         if self._is_on_udp and self._is_stamped and not self._settings.eui64:
             self._settings = replace(self._settings, eui64=eui64)
@@ -73,12 +81,14 @@ class Binding:
 
     @property
     def wants_visit(self) -> bool:
-        """Whether to answer a drone that has done with this id, since it must have met another board."""
+        """Whether to answer a drone that has finished with this id, because that drone must have met another
+        board.
+        """
         return bool(self._state and self._state.is_disowned) or uptime_s() > self._visited_s + _FLIGHT_REAL_S
 
     @property
     def trouble(self) -> str:
-        """Why the mote may take no reading, if so."""
+        """A message on why this board may take no reading, or an empty string if it may."""
         if not self.is_another_board:
             return ""
         mote, bound, found = self._settings.config.mote, self._settings.eui64, self._found
@@ -106,7 +116,7 @@ class Binding:
         return bytes([self.is_another_board]) + pack_eui64(self._found or "")
 
     def tend(self) -> None:
-        """Write whatever the disk or the flash has yet to take."""
+        """Write the binding to the disk and the flash, if either has yet to take it."""
         settings = self._settings
         if self._state and settings.dismissal and self._found is not None and self.is_another_board:
             with suppress(OSError):  # the flash has logged it
@@ -122,7 +132,10 @@ class Binding:
         return "" if config.link_layer == DIRECT else emulated_eui64(config.mote)
 
     def _give_way_to(self, raw: bytes) -> bool:
-        """`raw` is the address at which a drone has met this id. Return whether this board is dismissed."""
+        """Dismiss this board if `raw`, the address at which a drone met this id, is another's.
+
+        Return whether it did.
+        """
         settings = self._settings
         known = name_eui64(raw) if len(raw) == EUI64_BYTES else ""
         if known in ("", settings.eui64 or self._found, *settings.moved_between):
@@ -132,7 +145,7 @@ class Binding:
         return True
 
     def _settle(self) -> None:
-        """Act on the answer, once the mote has booted."""
+        """Tell the booted mote whether it is on another board, and save and log that."""
         if not self._state:
             return
         self._state.is_on_another_board = self.is_another_board
@@ -165,7 +178,10 @@ def _read_bound(folder: MoteFolder, settings: MoteSettings) -> MoteSettings | No
 
 
 def _bound_as(earlier: MoteSettings | None, settings: MoteSettings) -> MoteSettings:
-    """New settings never move a folder that is bound."""
+    """The settings, with the binding of the `earlier` ones if they had any.
+
+    New settings never move a binding.
+    """
     if not (earlier and earlier.eui64):
         return settings
     return replace(

@@ -39,7 +39,10 @@ class SurveyClock(NamedTuple):
 
 
 class Pace:
-    """Holds a clock against the system's uptime. Only one that has another crystal may drift from that."""
+    """Checks that a clock keeps pace with the system's uptime.
+
+    Only a clock with its own crystal may drift.
+    """
 
     def __init__(self, speed: float, has_own_crystal: bool) -> None:
         self._speed = speed
@@ -49,7 +52,10 @@ class Pace:
         self._slips_s = 0.0  # their sum, since `has_stepped` last said so
 
     def has_stepped(self) -> bool:
-        """Whether the clock has lately slipped by enough to misdate a reading. It says so once."""
+        """Whether the clock has lately slipped by enough to misdate a reading.
+
+        Each slip is reported only once.
+        """
         if has_stepped := abs(self._slips_s) > _SLIPS_S_MAX:
             self._slips_s = 0.0
         return has_stepped
@@ -73,7 +79,7 @@ class Pace:
 
 
 class Standstill:
-    """Whether the system's clock has lately stood still, or nearly so, by the uptime."""
+    """Watches whether the system's clock has lately stood still, or nearly so, compared with the uptime."""
 
     def __init__(self, clock: SurveyClock) -> None:
         self.was_on = False

@@ -154,7 +154,7 @@ def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
 
 
 class Daemon:
-    """Boots the mote when it is made, and is its host's `Outputs`.
+    """Runs one mote on a device. It boots the mote when it is made, and is the `Outputs` of the mote's host.
 
     `open_radio` gives the `Line` to a co-processor, unless the survey's radios are always on.
     `radio` is its name on the command line, by which an always-on radio's address is found.
@@ -279,7 +279,11 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        """A quiet mote seldom saves its state, and a restart makes all that it holds younger by the rest."""
+        """Before each of the mote's timers, measure the clock's gain, and save the state if that is due.
+
+        A quiet mote seldom saves its state by itself, and a restart makes all that it holds younger by the
+        unsaved time.
+        """
         state = self._mote.state
         if self._keeps_pace:
             self._lead.note(self._clock.now_s())
@@ -448,7 +452,7 @@ class Daemon:
         return error and f"the flash has failed since the daemon started: {error}"
 
     def _doubts(self) -> Iterator[str]:
-        """What a loss of flash has left in doubt, until the drone comes."""
+        """Yield words for what a loss of flash has left in doubt, until the drone comes."""
         if self._mote.clock.is_in_doubt:
             yield "its clock's setting, so its readings are marked; a flight before any restart dates them"
         if self._mote.state.roster_version == LOST_ROSTER:

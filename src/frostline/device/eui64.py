@@ -14,7 +14,7 @@ def pack_eui64(eui64: str) -> bytes:
 
 
 def parse_eui64(text: str, where: str = "") -> str:
-    """From 16 hex digits, with colons, hyphens or spaces between the bytes, or with none."""
+    """Parse an EUI-64 of 16 hex digits, with colons, hyphens or spaces between the bytes, or with none."""
     try:
         raw = bytes.fromhex(text.replace(":", " ").replace("-", " "))
     except ValueError:

@@ -1,6 +1,7 @@
-"""Fates in a form that is small enough for the flash, where they wait while the disk takes no writes.
+"""The *fates* of readings (sealed, held or fetched), packed small to wait on the flash while the disk fails.
 
-A boot numbers its readings, and they mostly meet their fates in that order. So it needs about one *run*.
+A boot numbers its readings, and they mostly meet their fates in that order. So a boot needs about one *run*,
+which is a range of numbers with one fate.
 """
 
 from collections.abc import Iterable
@@ -23,7 +24,10 @@ RUNS_MAX = (RECORD_BYTES_MAX - 1) // RUN_BYTES
 
 
 class Run(NamedTuple):
-    """Readings with one fate. The times tell them from another boot's that drew the same numbers."""
+    """Consecutive readings with one fate.
+
+    The times tell them from another boot's that drew the same numbers.
+    """
 
     state: str
     first: int

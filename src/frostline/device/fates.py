@@ -1,10 +1,11 @@
-"""Which of a mote's readings are sealed, held or fetched, kept for a sensor that asks late.
+"""The *fates* of a mote's readings (sealed, held or fetched), kept in a file for a sensor that asks late.
 
-A mote forgets a reading when it needs the room. This file never does.
-A mote runs on while it cannot be read or written, says so, and keeps the new fates on its flash as runs.
-Those that a restart finds there go into the file as they are, each on a line that begins with #.
+A mote forgets a reading when it needs the room, but this file never does. The file ends in empty lines, over
+which new fates are written, so a disk that fills up still has room for them.
 
-It ends in empty lines, over which new fates are written. So a disk that fills up still has room for them.
+While the file cannot be read or written, the mote runs on, says so, and keeps the new fates on its flash as
+runs (fate_runs.py). Runs that a restart finds there go into the file as they are, each on a line that begins
+with #.
 """
 
 import logging
@@ -123,7 +124,10 @@ class Fates:
                 yield text
 
     def state_of(self, reading: str) -> str | None:
-        """However old it is. Raises `UserError` if only the file could say."""
+        """A reading's fate, however old it is, or None.
+
+        Raises `UserError` if only an unreadable file could say.
+        """
         state, start = self.states.get(reading), b"\n%s " % reading.encode(errors="replace")
         if len(start) > _LINE_BYTES_MAX or start.count(b"\n") > 1:  # so it is no id
             return None

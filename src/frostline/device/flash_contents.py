@@ -20,12 +20,15 @@ def has_store(image: bytes) -> bool:
 
 
 def newest_format(image: bytes) -> int:
-    """It is 0 if no release has written there."""
+    """The newest format of any block in the image, or 0 if no release has written there."""
     return max(map(_by_blocks(ImageFlash(image)).format_at, range(0, len(image), BLOCK_BYTES)))
 
 
 def owner_of(image: bytes) -> OwnerRecord | None:
-    """Without its life."""
+    """The record of which mote the image belongs to, or None.
+
+    Its `life`, the flash's random id, is set to 0.
+    """
     chip = _by_blocks(ImageFlash(image))
     for index in range(len(image) // BLOCK_BYTES):
         for raw in _records_in(chip, index, REGISTERS):
@@ -36,19 +39,19 @@ def owner_of(image: bytes) -> OwnerRecord | None:
 
 
 def records_in(block: bytes, index: int) -> set[bytes]:
-    """`index` is the block's place on the flash."""
+    """The records in one block, whose place on the flash is `index`."""
     return set(_records_in(_by_blocks(_LoneBlock(block)), index))
 
 
 class _LoneBlock(ImageFlash):
-    """It stands at every place."""
+    """A flash on which one block appears at every place."""
 
     def read(self, offset: int, size: int) -> bytes:
         return super().read(offset % BLOCK_BYTES, size)
 
 
 def _by_blocks(flash: ImageFlash) -> Chip:
-    """One whose segments are single blocks."""
+    """A `Chip` over this flash whose segments are single blocks."""
     return Chip(flash, FLASH_BYTES, lambda _: None)
 
 

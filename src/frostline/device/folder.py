@@ -4,7 +4,7 @@ from pathlib import Path
 
 
 class MoteFolder:
-    """The paths of its files."""
+    """The paths of the files in a mote's folder."""
 
     def __init__(self, path: Path) -> None:
         self.path = path

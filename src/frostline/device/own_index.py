@@ -19,7 +19,10 @@ _STALE_MAX = 10_000  # ids by which an index may more than double, before it is 
 
 
 class OwnIndex:
-    """Answers as `Source.is_pending` and `Source.is_sealed` do, which read all readings for each."""
+    """Answers `is_pending` and `is_sealed` by an index.
+
+    `Source` gives the same by reading all its readings.
+    """
 
     def __init__(self, source: Source, store: Store) -> None:
         self._source, self._store = source, store
@@ -101,7 +104,7 @@ class _Index:
         self._next_number = self._source.next_number
 
     def _read_on(self) -> int:
-        """Return how many entries it found."""
+        """Index the entries that were added since the last read, and return how many there were."""
         stream, readings, found = self._stream, self._readings, 0
         for segment in stream.segments:
             if self._is_of_pending and not readings.pending_in(segment):
@@ -120,7 +123,7 @@ class _Index:
         return found
 
     def _read_block(self, start: int) -> int:
-        """Likewise, up to its end."""
+        """Index one block's entries from position `start` to its end, and return how many there were."""
         block = start // BLOCK_BYTES
         try:
             entries = list(self._stream.entries(start, (block + 1) * BLOCK_BYTES, is_strict=True))

@@ -35,9 +35,9 @@ def new_master_key() -> bytes:
 
 
 def create_survey(folder: Path, survey: Survey, beside: Mapping[str, bytes]) -> Path:
-    """Returns the survey's file. That gets its name last, so after any failure the same command will do.
+    """Write a new survey's folder, and return its file. `beside` has the other files that it keeps, by name.
 
-    `beside` has the other files that it keeps, by name.
+    The survey's file gets its name last, so after any failure the same command can be run again.
     """
     path = folder / SURVEY_FILE
     _refuse_to_replace(path)
@@ -179,7 +179,7 @@ def _unbound(ledger: Ledger, motes: Sequence[int]) -> list[int]:
 
 
 def _take_back(ledger: Ledger, new: set[int], out: Path) -> None:
-    """After a failure: an id whose settings never got their name has not been given."""
+    """After a failure, remove from the ledger the new ids whose settings file was never put in place."""
     unmade = {mote for mote in new & ledger.motes if not MoteFolder(out / str(mote)).settings.exists()}
     if unmade and ledger.is_original:
         ledger.write(ledger.motes - unmade)
@@ -188,7 +188,7 @@ def _take_back(ledger: Ledger, new: set[int], out: Path) -> None:
 def add_motes(
     path: Path, count: int, out: Path, first: int | None = None, eui64s: Mapping[int, str] | None = None
 ) -> Provisioned:
-    """Take so many new ids in the survey's file, and make their folders.
+    """Add `count` new ids to the survey's file, and make their folders.
 
     `first` is the operator's word that no id from there on has been given.
     """
@@ -227,7 +227,9 @@ def _new_ids(survey: Survey, ledger: Ledger, count: int, first: int | None) -> r
 
 
 def _check_folders(survey: Survey, motes: Sequence[int], out: Path, eui64s: Mapping[int, str] | None) -> None:
-    """Refuse what no word of the operator's would mend."""
+    """Raise `UserError` for what no option can override: a folder that exists, or a mote with no
+    EUI-64 row.
+    """
     SurveyClock.of(survey)
     for mote in motes:
         if (settings := MoteFolder(out / str(mote)).settings).exists():
@@ -244,9 +246,10 @@ def _draft_folders(
     draft: Callable[[Path], Path],
     eui64s: Mapping[int, str],
 ) -> None:
-    """All that takes room is written before the ledger, and no file has its name until after it.
+    """Draft each mote's settings, and the first flash image of each `new` mote.
 
-    So a full disk leaves the ledger as it was, and a power cut leaves no image that the ledger lacks.
+    All that takes room is written before the ledger, and no file has its name until after it. So a full disk
+    leaves the ledger as it was, and a power cut leaves no image that the ledger lacks.
     """
     clock = SurveyClock.of(survey)
     make_private_folder(out)
@@ -262,7 +265,10 @@ def _draft_folders(
 
 
 def _finish_folders(motes: Sequence[int], new: Collection[int], out: Path) -> None:
-    """Only the first folder of an id is stamped, so that no two can pass for the original."""
+    """Stamp the `new` motes' folders, and sync all.
+
+    Only the first folder of an id is stamped, so that no two can pass for the original.
+    """
     for mote in motes:
         if mote in new:
             stamp(MoteFolder(out / str(mote)))

@@ -48,7 +48,7 @@ class Radio(Protocol):
     """An open radio. No call blocks, and all but `fileno` and `close` may raise `RadioDown`."""
 
     def fileno(self) -> int:
-        """It is readable when a frame may be waiting."""
+        """A file descriptor that is readable when a frame may be waiting."""
 
     def send(self, payload: bytes, to: int = BROADCAST) -> None: ...
 
@@ -62,12 +62,15 @@ class Radio(Protocol):
 
 
 def open_radio(spec: str, address: int) -> Radio:
-    """`address` is a mote's id, or `DRONE`."""
+    """Open the radio that `spec` names. `address` is a mote's id, or `DRONE`."""
     return radio_opener(spec, address)()
 
 
 def radio_opener(spec: str, address: int) -> Callable[[], Radio]:
-    """Refuses a malformed `spec` now, and leaves `RadioDown` to the function that it returns."""
+    """A function that opens the radio which `spec` names, and may raise `RadioDown`.
+
+    A bad `spec` is refused now.
+    """
     kind, _, rest = spec.partition(":")
     if kind == "wpan" and 0 < len(rest.encode()) < _INTERFACE_NAME_BYTES:
         return partial(WpanRadio, rest, address)
@@ -87,7 +90,10 @@ def radio_opener(spec: str, address: int) -> Callable[[], Radio]:
 
 
 def eui64_of(spec: str) -> str:
-    """Of a radio that `radio_opener` takes, even while it is down. UDP has only one that follows an @."""
+    """The EUI-64 of the radio that `spec` names, even while it is down.
+
+    UDP has one only if it follows an @.
+    """
     kind, _, rest = spec.partition(":")
     if kind != "wpan":
         return parse_eui64(rest.partition("@")[2], "--radio: ") if "@" in rest else ""
@@ -108,9 +114,10 @@ _PASSED_OVER_MAX = 1_024  # frames for others in one `receive`, so that a flood 
 
 
 class UdpRadio:
-    """Every frame is a datagram to a network's broadcast address, so all who use that port are neighbours.
+    """A bench's radio, on which each frame is a UDP broadcast, so that all who use one port are neighbours.
 
-    The network gives a sender its own datagrams back. Those are dropped, but a twin's are not.
+    The network gives a sender its own datagrams back. Those are dropped, but those of a duplicate mote are
+    not.
     """
 
     def __init__(self, network: str, port: int, address: int) -> None:
@@ -268,7 +275,10 @@ class WpanRadio:
         return _SOCKET_ADDRESS.pack(_AF_IEEE802154, _SHORT_ADDRESSING, self._pan, address)
 
     def _call(self, function: str, *arguments: object) -> int:
-        """The result is negative if the call would have had to wait."""
+        """Call a function of the C library on the socket.
+
+        The result is negative if it would have had to wait.
+        """
         result: int = getattr(self._libc, function)(self._socket.fileno(), *arguments)
         if result < 0 and (number := ctypes.get_errno()) not in _CONGESTED:
             self._pan_of_interface()  # which usually raises, with a better message

@@ -38,7 +38,7 @@ class NoDaemon(NotAccepted):
 
 
 class Busy(NotAccepted):
-    """A daemon listens, but had too many callers waiting for as long as this one would. Nothing was sent."""
+    """A daemon listens, but its queue of callers stayed full until the timeout. Nothing was sent."""
 
 
 class NoReply(UserError):
@@ -84,7 +84,9 @@ class Sensor:
         )
 
     def wait(self, reading: str, timeout_s: float = inf) -> Fate:
-        """The reading's fate once it is no longer pending, or as it stands after so many real seconds."""
+        """Wait until the reading is no longer pending, or for `timeout_s` real seconds, and
+        return its fate.
+        """
         deadline_s = time.monotonic() + timeout_s
         while True:
             left_s = deadline_s - time.monotonic()

@@ -42,14 +42,14 @@ _log = logging.getLogger("frostline.mote")
 
 
 class Unread(NamedTuple):
-    """What the file has."""
+    """The contents of `unread.img`: the former flash, and which of its blocks are kept."""
 
     image: bytes = b""  # the former flash, as far as it has been read
     blocks: frozenset[int] = frozenset()
     taken: frozenset[int] = frozenset()  # of those: read whole and taken in, so only their erasure is left
 
     def hidden_in(self, image: bytes) -> bytes:
-        """With those blocks as the upgrade saw them."""
+        """`image`, with the kept blocks replaced by what the upgrade saw of them."""
         for block in self.blocks:
             image = _with_block(image, block, _block_of(self.image, block))
         return image
@@ -87,7 +87,7 @@ def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, form
 
 
 def _test(flash: DeviceFlash, block: int, contents: bytes) -> tuple[bytes, bool]:
-    """Return the block as the ring is to be read from it, and whether it has been read whole.
+    """Test whether a block was read whole, by clearing a bit. Return the contents to use, and the answer.
 
     The bit is in the marker of the entry that would come next. So it harms no entry that is really there, and
     otherwise looks like a torn write. If the test fails, the markers are returned as set, which means damage.
@@ -121,9 +121,11 @@ def _unlocked(flash: DeviceFlash, block: int) -> Iterator[None]:
 def take_in_unread(
     folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, state: State | None = None
 ) -> bool:
-    """At each start, before the mote boots. What fails is tried again with the running mote's `state`.
+    """Try the kept blocks again, move their readings into today's store, and erase those that read whole.
 
-    Return whether a sensor should wait for a block. It need not for damage that has outlasted a window.
+    This runs at each start, before the mote boots, and what fails is tried again with the running mote's
+    `state`. Returns whether a sensor should wait for a block. It need not for damage that has outlasted a
+    window.
     """
     unread, unchanged = recall_unread(folder, config, flash), set()
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):

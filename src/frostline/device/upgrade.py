@@ -1,9 +1,9 @@
-"""Taking over the flash of a former release, with a power cut allowed at any instant.
+"""Upgrading the flash of a former release, with a power cut allowed at any instant.
 
 A full flash has no room for a second copy of itself. So its old and new images first go into one file of the
-mote's folder. The flash is rewritten from that, from the beginning if need be.
-The file is deleted only once all of the new image has been read back. Blocks that may have been misread are
-left as they are (unread_blocks.py).
+mote's folder. The flash is rewritten from that, from the beginning if need be. The file is deleted only once
+all of the new image has been read back. Blocks that may have been misread are left as they are
+(unread_blocks.py).
 """
 
 import logging
@@ -36,12 +36,15 @@ _log = logging.getLogger("frostline.mote")
 
 
 def is_former(image: bytes) -> bool:
-    """Beside today's blocks, former ones are only damage."""
+    """Whether the image is a former release's flash.
+
+    Beside any of today's blocks, former ones are only damage.
+    """
     return len(image) == FLASH_BYTES and not has_store(image) and has_ring(image)
 
 
 def former_owner(image: bytes) -> OwnerRecord | None:
-    """Without its life."""
+    """The record of which mote a former release's image belongs to, or None. Its `life` is set to 0."""
     owner = FormerMote(image).owner if is_former(image) else None
     return owner and OwnerRecord(*owner)._replace(life=0)
 
@@ -52,13 +55,19 @@ def upgraded(image: bytes, config: MoteConfig, bad_blocks: Collection[int] = ())
 
 
 def upgrade_file(path: Path, config: MoteConfig) -> None:
-    """The flash of a testbed's mote that is off, which can be replaced in one step."""
+    """Upgrade the flash file of a testbed's mote that is off, if need be.
+
+    The file is replaced in one step.
+    """
     if is_former(held := path.read_bytes()):
         write_private(path, upgraded(held, config))
 
 
 def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, held: bytes) -> bytes:
-    """The flash has `held`, and is no other mote's. Return what it has afterwards."""
+    """Upgrade the mote's flash and folder if need be, and return what the flash has afterwards.
+
+    `held` is what the flash has now. It must be no other mote's.
+    """
     old, new = _read_images(folder, config)
     first = folder.first_image.read_bytes() if folder.first_image.exists() else b""
     bits = int.from_bytes(first)
@@ -95,7 +104,10 @@ def upgrade_mote(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, hel
 
 
 def _refuse_anothers_readings(held: bytes, config: MoteConfig, flash: DeviceFlash) -> None:
-    """The record that names a flash's owner may be in a block that cannot be read."""
+    """Raise `UserError` if a former release's flash that names no owner has only another mote's readings.
+
+    The record that names the owner may be in a block that cannot be read.
+    """
     readings = FormerMote(held).readings if is_former(held) and not former_owner(held) else {}
     if readings and not any(_is_own(one.raw, config) for one in readings.values()):
         raise UserError(f"wrong key: the flash {flash.path} has another mote's readings; give it its own")
@@ -107,7 +119,10 @@ def _is_own(raw: bytes, config: MoteConfig) -> bool:
 
 
 def _is_outrun(old: bytes, held: bytes, seen: bytes) -> bool:
-    """Whether the former release has run again. More in a kept block counts only if nothing is erased yet."""
+    """Whether the former release has run again since the image `old` was saved.
+
+    More records in a kept block count only if nothing has been erased yet.
+    """
     saved, now, unkept = ({*read_ring(image).records} - {LOSS} for image in (old, held, seen))
     return saved < now or not unkept <= saved
 
@@ -119,7 +134,7 @@ def _keep_images(folder: MoteFolder, config: MoteConfig, old: bytes, new: bytes)
 def _redo(
     folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, old: bytes, bad_blocks: Collection[int]
 ) -> bytes:
-    """Make the new image with nothing in those blocks, and keep it."""
+    """Make the upgraded image with nothing in `bad_blocks`, save it in the folder, and return it."""
     try:
         new = upgraded(old, config, bad_blocks) if has_ring(old) else ERASED * FLASH_BYTES
     except (NoRoom, OSError):  # only its room can fail an image in memory
@@ -136,7 +151,7 @@ def _cannot_upgrade(flash: DeviceFlash, blocks: Collection[int]) -> UserError:
 
 
 def _read_images(folder: MoteFolder, config: MoteConfig) -> tuple[bytes, bytes]:
-    """The old and the new. There is no new one until the blocks of the flash have been tested."""
+    """The saved old and new images. There is no new image until the blocks of the flash have been tested."""
     if not folder.upgrade.exists():
         return b"", b""
     raw = folder.upgrade.read_bytes()
@@ -165,7 +180,10 @@ def _block_of(image: bytes, block: int) -> bytes:
 
 
 def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int]], bytes]) -> bytes:
-    """`without` makes the image again, with nothing in the blocks that turn out to be worn."""
+    """Write `image` to the flash, read it back, and return the image that was written.
+
+    `without` makes the image again, with nothing in the blocks that turn out to be worn.
+    """
     blocks, worn = range(FLASH_BYTES // BLOCK_BYTES), set[int]()
     while len(worn) <= BAD_BLOCKS_MAX:
         _erase_for(flash, image, worn)
@@ -183,7 +201,7 @@ def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int
 
 
 def _erase_for(flash: DeviceFlash, image: bytes, worn: set[int]) -> None:
-    """The blocks that fail are added to the `worn`."""
+    """Erase the flash for `image`, and add the blocks that fail to `worn`."""
     for block in range(FLASH_BYTES // BLOCK_BYTES):
         try:
             if _block_of(image, block) or block not in {*flash.bad_blocks, *flash.kept_blocks}:

@@ -48,7 +48,10 @@ _FALSE_COVER = "promise 4: a flight would vouch for a sealed reading that it lac
 
 
 class Monitor:
-    """Make it with `attached_to`, play the simulator, and then ask for the `finding`."""
+    """Checks the promises against the motes' flash while a simulation runs.
+
+    Make it with `attached_to`, play the simulator, and then ask for the `finding`.
+    """
 
     def __init__(self, simulator: Simulator) -> None:
         self._simulator = simulator
@@ -167,7 +170,12 @@ class Monitor:
             self._try_stale_quorums()
 
     def _try_stale_quorums(self) -> None:
-        """A flight counts a mote that is behind too, for each stretch that its runs cover."""
+        """Check that no quorum of running motes, even with some behind, would vouch for a reading that it
+        lacks.
+
+        A flight counts a mote that is behind too, for each stretch of time that its log covers without a
+        break.
+        """
         running = self._record.mask(list(filter(self._simulator.mesh.is_running, range(self._survey.motes))))
         for group in self._blind_sets.open.values() if (running & ~self._counted()).any() else ():
             if self._blind_sets.is_at_risk(group, bits_of(running)):
@@ -219,7 +227,7 @@ class Monitor:
             self._foresight.forget(mote)
 
     def _counted(self) -> Mask:
-        """The motes that count towards a quorum, those that are down among them."""
+        """The motes that count towards a quorum, including any that are only down."""
         counted = ~self._history.excuses.at(self._hour + _JUST_AFTER_HOURS / 2)
         counted |= self._current_among(~counted)
         counted[list(self._simulator.runner.faults.dead)] = False
@@ -229,7 +237,10 @@ class Monitor:
         return motes & self._record.mask(self._foresight.current()) if motes.any() else motes
 
     def _search(self, group: WatchedReadings, counted: Mask) -> None:
-        """Promise 2 is owed for the window, and `complete` for all of its oldest hour."""
+        """Search for a quorum that cannot decode this group of readings, and record any breach.
+
+        Promise 2 is owed for the window, and `complete` for all of the window's oldest hour.
+        """
         blind_sets = self._blind_sets
         quorum = self._survey.stripe_quorum
         blind = blind_sets.blind_among(group, counted)

@@ -15,7 +15,10 @@ from frostline.sim.simulator import Simulator
 
 
 class Foresight:
-    """What only that visit could date is dated `LAST_S`, so a judgement holds until something is written."""
+    """Judges a simulation's motes as a flight would at this instant.
+
+    Whatever only that flight could date is dated `LAST_S`, so a judgement holds until something is written.
+    """
 
     def __init__(self, simulator: Simulator) -> None:
         self._simulator = simulator
@@ -24,11 +27,11 @@ class Foresight:
         self._horizons_s: dict[int, float] = {}
 
     def forget(self, mote: int) -> None:
-        """A fault has hit its flash."""
+        """Drop what was read of this mote, since a fault has hit its flash."""
         self._read.pop(mote, None)
 
     def current(self) -> set[int]:
-        """By a flight over all."""
+        """The motes that a flight over all of them would find `current`."""
         survey = self._simulator.survey
         if self._judged != (shown := self._shown_by(range(survey.motes))):
             self._judged, stripes = shown, coverages(survey, *shown, LAST_S)
@@ -37,12 +40,12 @@ class Foresight:
         return {mote for mote, horizon_s in self._horizons_s.items() if horizon_s <= start_s}
 
     def horizon_s(self, motes: Iterable[int]) -> float:
-        """Of a flight over just these."""
+        """The time since which a flight over just these motes would claim to have all that sealed."""
         stripes = coverages(self._simulator.survey, *self._shown_by(motes), LAST_S)
         return max(one.horizon_s for one in stripes)
 
     def _shown_by(self, motes: Iterable[int]) -> tuple[dict[int, MoteLog], dict[int, float]]:
-        """The logs of those that would answer, and since when the rosters let each count."""
+        """The logs of those of `motes` that would answer, and since when the rosters let each count."""
         mesh, rosters = self._simulator.mesh, self._simulator.drone.rosters
         cores = {mote: mesh.cores[mote] for mote in motes if mesh.is_running(mote)}
         logs = {mote: self._log_of(mote, core) for mote, core in cores.items() if isinstance(core, Mote)}

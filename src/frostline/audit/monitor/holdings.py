@@ -76,7 +76,10 @@ class Holdings:
         self._flashes = [_FlashView(blank(survey.flash_bytes)) for _ in range(survey.motes)]
 
     def update(self, mote: int, blocks: Snapshot) -> list[StoredBatch]:
-        """Returns the batches of which the mote no longer has a share to give."""
+        """Take in a new snapshot of the mote's flash.
+
+        Return the batches of which it no longer has a share.
+        """
         self._given_up = []
         flash = self._flashes[mote]
         chip = Chip(MemoryFlash(blocks), self._survey.flash_bytes, lambda _: None)
@@ -123,8 +126,8 @@ class Holdings:
     def mixers(self, reading: str, sealing_round: int, at: float) -> int:
         """The motes with a codeword in which one of the reading's symbols has some weight.
 
-        In the round that seals it, so are those that had one and had voted when a fault took it lately.
-        No seal can know of that, any more than of a fault just after it.
+        In the round that seals the reading, a mote also counts if it had such a codeword and had voted when a
+        fault lately took it. No seal can know of that fault, any more than of one just after the seal.
         """
         motes = 0
         for stored, symbols in self.symbols[reading].items():
@@ -181,7 +184,9 @@ class Holdings:
         yield from ((stored, share.row) for stored in batches)
 
     def _decode(self, page: bytes, mote: int, raw: bytes, batches: list[StoredBatch]) -> None:
-        """The first shares that reach full rank tell which readings a batch holds."""
+        """Add a share to its page's decoder, and record each batch's readings as soon as the
+        batch decodes.
+        """
         decoder = self._decoders.get(page) or self._decoders.setdefault(page, PageDecoder(self._survey, page))
         decoder.add(mote, raw)
         found = decoder.batches() if decoder.solve() else {}
@@ -196,7 +201,7 @@ class Holdings:
 
 
 def _weighed(mesh_key: bytes, page: tuple[int, int], coding: Coding, mote: int, row: int) -> bytes:
-    """Zero for each unknown that has no weight in that share."""
+    """A byte for each unknown, which is 0 if that unknown has no weight in the mote's share."""
     weights = weights_of(mesh_key, RoundName(*page).pack(), mote, coding)
     return bytes(map(any, zip(*(coefficients_of(coding, row, one) for one in weights), strict=True)))
 

@@ -15,7 +15,10 @@ UNRECORDED = "promise 4: sealed late, and a quorum has no record of a vote for i
 
 
 class LateSeals:
-    """Each method yields the kind of each breach that it finds, and what to say of the reading."""
+    """Checks held readings and late seals.
+
+    `see_held` and `see_seal` yield each breach's kind and its words.
+    """
 
     def __init__(self, record: Record, holdings: Holdings) -> None:
         self._survey = record.survey

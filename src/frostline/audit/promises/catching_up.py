@@ -1,4 +1,4 @@
-"""Who is a surviving mote: `behind` has to have a reason and an end, and `current` has to be earned.
+"""Checking the motes' standing: `behind` must have a reason and an end, and `current` must be earned.
 
 A *disruption* is any time outside the largest part, any boot, a corruption or a skew. Without one a mote is
 current. After one it refills within 3 hours if it is alone in that. A mote that booted is not current while
@@ -27,7 +27,7 @@ _FULL = 0.85  # of the flash
 
 
 class _Disruption(NamedTuple):
-    """What was sealed from `lost_from` to `until` may be missing from the mote."""
+    """A fault or silence of one mote, which may then lack what was sealed from `lost_from` to `until`."""
 
     kind: str
     at: float
@@ -57,7 +57,10 @@ class CatchingUp(Checker):
 
     @cached_property
     def _stored_rosters(self) -> RosterHistory:
-        """Motes that could not store a new roster may yet seal under the old, without those that it lacks."""
+        """The rosters as the motes could store them.
+
+        Motes that could not store a new one may seal under the old.
+        """
         return RosterHistory(self.record, needs_writes=True)
 
     def _disruptions_by(self, mote: int, at: float) -> list[_Disruption]:
@@ -104,7 +107,7 @@ class CatchingUp(Checker):
         self.finding.breach(f"{evidence.name}: behind after the lost hours left the window", lingering)
 
     def _date_of(self, mote: int, loss: float, at: float) -> float:
-        """The drone's first visit after that, which may be the one at `at`."""
+        """The hour of the drone's first visit to the mote after `loss`, which may be the visit at `at`."""
         if loss == -math.inf:
             return loss
         return min(self.history.clocks.next_setting(mote, loss), at) + self.record.lag_hours

@@ -22,7 +22,10 @@ from frostline.audit.workers import share_out
 
 
 def _legible(evidence: FlightEvidence) -> Mask:
-    """The motes whose answers show all that they hold. Short of a quorum, a batch may not decode."""
+    """The motes whose answers show all that they hold.
+
+    Short of a quorum, a batch may not decode and so not show.
+    """
     motes = evidence.record.mask(evidence.flight.current) & ~evidence.record.unread_by(evidence.flight)
     if not evidence.record.survey.is_quorum(evidence.counted):
         decoded = {number for batches in evidence.symbols.values() for number in batches}
@@ -32,7 +35,9 @@ def _legible(evidence: FlightEvidence) -> Mask:
 
 
 class Quarters:
-    """Contiguous quarters of the motes that are not retired."""
+    """The contiguous quarters of the basin's motes, without the retired, for testing how widely holders
+    spread.
+    """
 
     def __init__(self, record: Record, retired: Mask) -> None:
         self._labels: dict[int, str] = {}

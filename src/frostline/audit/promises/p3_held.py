@@ -73,7 +73,7 @@ class HeldReadings:
         return bits_of(~legible)
 
     def _check_voters(self, evidence: FlightEvidence, owed: list[LedgerRow]) -> None:
-        """Check that each held reading has enough voters, and that no large set of them is blind to it.
+        """Check that each held reading has enough voters, and that no large set of them fails to decode it.
 
         It is enough if one of the reading's batches passes. A batch that did not decode may hold any reading.
         """

@@ -145,7 +145,7 @@ class NoLoss(Checker):
             self.finding.breach(f"{evidence.name}: {what}", lost)
 
     def _owed_by_company(self, evidence: FlightEvidence) -> dict[tuple[int, ...], list[LedgerRow]]:
-        """The window's pending readings of the dead, by the survivors that their source was joined to."""
+        """The window's pending readings of dead sources, by the survivors that each source was joined to."""
         history, survey = self.history, self.record.survey
         owed = defaultdict[tuple[int, ...], list[LedgerRow]](list)
         for source, offers in self._offers.items():
@@ -231,7 +231,7 @@ class NoLoss(Checker):
         return at < self._full_from[mote]
 
     def _is_untold(self, row: LedgerRow, at: float) -> bool:
-        """Whether the sensor never heard of this seal, though its source stayed up to tell it."""
+        """Whether the sensor never heard of this reading's seal, though its source stayed up to tell it."""
         has_gone_down = any(fault.until >= at for fault in self.history.faults_of(row.mote, OUTAGES))
         return (
             row.sealed_at == math.inf and at + self.record.lag_hours < self.record.hours and not has_gone_down

@@ -50,7 +50,9 @@ class _Export(NamedTuple):
 
 
 class ArchiveIntegrity(Checker):
-    """Judges the scratch archive after each flight, or else the present state of one that is `given`."""
+    """Checks the verdicts and readings of the scratch archive after each flight, or of an archive that is
+    `given`.
+    """
 
     promise = "A"
     title = "The archive is never wrong"
@@ -146,7 +148,10 @@ class ArchiveIntegrity(Checker):
             self.finding.breach(f"{label}: no longer complete, after a timely flight with a quorum", lapsed)
 
     def _check_lasting(self, export: _Export, label: str) -> None:
-        """This archive is not damaged, and its clock is true. So only a later seal can replace a verdict."""
+        """Check that no lasting verdict was replaced without cause.
+
+        This archive is not damaged, and its clock is true, so only a later seal can replace a verdict.
+        """
         kept = {found.reading for found in export.readings}
         sealed = (row for row in self.history.safely_sealed if row.sealed_at <= export.at + _ROUNDING)
         lacking_hours = {int(row.at) for row in sealed if row.reading not in kept}

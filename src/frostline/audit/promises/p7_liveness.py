@@ -91,7 +91,8 @@ class Liveness(Checker):
         )
 
     def _tally(self, deadlines: list[tuple[LedgerRow, float]]) -> tuple[int, int, list[LedgerRow]]:
-        """How many readings were owed in time, how many of those were not, and the late ones, worst first.
+        """Count the readings owed by these deadlines and those that missed them, and list the late, worst
+        hour first.
 
         Of an hour with more than k, the vault may choose which k. A delay at a binding neck is left out.
         """
@@ -113,7 +114,10 @@ class Liveness(Checker):
         return sum(owed.values()), sum(missed.values()), [row for hour in worst_first for row in late[hour]]
 
     def _is_excused_by_a_neck(self, row: LedgerRow, deadline: float) -> bool:
-        """What waited for a neck is a backlog from the end of the neck's hour, and is due as one."""
+        """Whether a reading's delay is excused by a bottleneck (*neck*) that was at its capacity.
+
+        A reading that waited for a bottleneck is a backlog from the end of that hour, and is due as one.
+        """
         due = deadline
         is_held = False
         for neck in self._necks:
@@ -129,7 +133,9 @@ class Liveness(Checker):
         )
 
     def _check_necks_pass_some(self) -> None:
-        """Over each run of hours in which a neck binds, a third of its capacity seals, or at most k."""
+        """Check that while a bottleneck binds, at least a third of its capacity seals, or k an hour if that
+        is less.
+        """
         history = self.history
         record = self.record
         tiers = (FAST_TIER, SLOW_TIER) if record.survey.protocol == DEFAULT_PROTOCOL else (FAST_TIER,)
@@ -231,7 +237,7 @@ class Liveness(Checker):
         return list(deadlines.items())
 
     def _is_gone(self, row: LedgerRow, by: float) -> bool:
-        """Out of the window, or lost with its source's flash, and so waiting for nothing."""
+        """Whether by that hour the reading has left the window or was lost with its source's flash."""
         is_lost = row.sealed_at == math.inf and self.history.may_have_lost(row.mote, row.at, by)
         return is_lost or row.at + self.record.survey.window_hours <= by
 

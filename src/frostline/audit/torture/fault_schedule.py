@@ -1,4 +1,4 @@
-"""The first torture's faults: one of every kind, a few large ones, and flights that come at bad moments.
+"""The first fault-injection test's faults: one of each kind, a few large ones, and flights at bad moments.
 
 Most faults are small, so that sealing has to go on through them. Faults and flights are tables of a scenario
 file. Every fault that ends does so within the period for which it was drawn.
@@ -30,7 +30,10 @@ class FaultSchedule:
     """The faults and flights of one seed, as they are drawn."""
 
     def __init__(self, positions_m: Points, frail: set[int], rng: random.Random, fades: bool = False) -> None:
-        """The batteries of `frail` motes will run out, which counts towards the dead."""
+        """Start an empty schedule.
+
+        The batteries of `frail` motes will run out, so they count among the dead.
+        """
         self.faults: list[Table] = []
         self.flights: list[Table] = []
         self.dead = set(frail)
@@ -153,7 +156,10 @@ class FaultSchedule:
         self._fly_mid_repair(self._fault("rollback", at, patch, to=to))
 
     def _clocks_jump(self) -> None:
-        """Half of the time the patch reboots too, with nothing but its wrong clocks to go by."""
+        """Add a jump of a patch's clocks.
+
+        Half of the time the patch reboots too, with only those clocks to go by.
+        """
         at = self._instant()
         patch = self._some(self._rng.uniform(0.1, 0.35), together=True)
         if self._rng.random() < 0.5:

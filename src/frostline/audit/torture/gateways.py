@@ -1,4 +1,4 @@
-"""Gateways and their own faults, laid over any seed's scenario from a stream of their own.
+"""Adding gateways and their faults to any seed's scenario, from a random stream of their own.
 
 The seed's other faults hit gateways as they do any mote.
 """

@@ -29,7 +29,10 @@ CREDIT_MAX_S = 4.0  # which an hour adds too. Twice this fits in what 1,500 fram
 
 
 class Hello(Fields, frozen=True, tag=1):
-    """The host begins a session, under a random number. `tick` is for a co-processor that has no time."""
+    """The message by which the host begins a session, under a random number.
+
+    `tick` is the time, for a co-processor that has none.
+    """
 
     version: Number
     session: Number
@@ -38,7 +41,7 @@ class Hello(Fields, frozen=True, tag=1):
 
 
 class Ask(Fields, frozen=True, tag=2):
-    """The host wants a report now, for the time in it."""
+    """The host's request for a report now, which it wants for the time in it."""
 
     session: Number
 
@@ -51,7 +54,7 @@ class Burst(Fields, frozen=True):
 
 
 class Reply(Fields, frozen=True, tag=3):
-    """All that the host made of the report with this serial number. The order takes that number too."""
+    """The host's answer to the report with this serial number. Any order in it takes that number too."""
 
     session: Number
     serial: Number
@@ -69,7 +72,10 @@ class VisitFrame(Fields, frozen=True):
 
 
 class Report(Fields, frozen=True, tag=4):
-    """The time, and whatever has happened. Serial numbers count from 1 in each session."""
+    """The co-processor's message with its time and any events.
+
+    Serial numbers count from 1 in each session.
+    """
 
     session: Number
     serial: Number
@@ -83,7 +89,7 @@ class Report(Fields, frozen=True, tag=4):
 
 
 class NoSession(Fields, frozen=True, tag=5):
-    """The co-processor has been reset, or does not know the host's session or version."""
+    """The co-processor's notice that it has been reset, or does not know the host's session or version."""
 
     version: Number
 

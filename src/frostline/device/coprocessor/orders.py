@@ -33,11 +33,14 @@ _Span = Annotated[float, Meta(ge=0, le=FOREVER)]
 
 
 class Fields(Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
-    """On the line, an array of the fields in their order. A tag, if there is one, comes first."""
+    """The base of all messages.
+
+    On the line, each is an array of its fields in order, after its tag if it has one.
+    """
 
 
 class SamplingFields(Fields, frozen=True):
-    """Of a `Sampling`."""
+    """A `Sampling` in the form in which it is sent."""
 
     channels: Annotated[tuple[_Channel, ...], Meta(min_length=1, max_length=LAP_SLOTS)]
     first: Annotated[float, Meta(ge=-FOREVER, le=FOREVER)]
@@ -48,7 +51,7 @@ class SamplingFields(Fields, frozen=True):
 
 
 class TransmitFields(Fields, frozen=True, tag=0):
-    """Of a `Transmit`."""
+    """A `Transmit` action in the form in which it is sent."""
 
     at: Tick
     to: Address
@@ -63,7 +66,7 @@ class TransmitFields(Fields, frozen=True, tag=0):
 
 
 class ReceiveFields(Fields, frozen=True, tag=1):
-    """Of a `Receive`."""
+    """A `Receive` action in the form in which it is sent."""
 
     at: Tick
     give_up: Tick
@@ -77,7 +80,7 @@ class ReceiveFields(Fields, frozen=True, tag=1):
 
 
 class OrderFields(Fields, frozen=True):
-    """Of a `TimedOrder`."""
+    """A `TimedOrder` in the form in which it is sent."""
 
     sampling: SamplingFields | None
     ack: _Ack | None
@@ -87,7 +90,7 @@ class OrderFields(Fields, frozen=True):
 
 
 class HeardFields(Fields, frozen=True):
-    """Of a `Heard`."""
+    """A `Heard` frame in the form in which it is sent."""
 
     sender: Address
     to: Address
@@ -97,7 +100,7 @@ class HeardFields(Fields, frozen=True):
 
 
 class OutcomeFields(Fields, frozen=True):
-    """Of an `Outcome`."""
+    """An `Outcome` in the form in which it is sent."""
 
     order: Number
     has_acted: bool
@@ -145,7 +148,10 @@ def unpack_outcome(fields: OutcomeFields, order: timed.TimedOrder) -> timed.Outc
 
 
 def _is_possible(fields: OutcomeFields, order: timed.TimedOrder) -> bool:
-    """A faulty co-processor must not spend its mote's budget for good, or overfill its tables."""
+    """Whether the order can have had this outcome.
+
+    A faulty co-processor must not spend its mote's budget for good, or overfill its tables.
+    """
     action = order.action
     heard_max = action.count + action.hops if isinstance(action, timed.Receive) else FRAMES_MAX
     is_within_budget = fields.frames_sent <= FRAMES_MAX and fields.on_s <= ON_S_PER_HOUR
@@ -165,7 +171,10 @@ class NumberedOrders:
         return pack_order(order)
 
     def unpack_outcome(self, fields: OutcomeFields) -> Result:
-        """`LATE` if the order is unknown, or cannot have ended so, since the mote then starts afresh."""
+        """The outcome of a recent order, or `LATE` if the order is unknown or cannot have ended so.
+
+        After `LATE` the mote starts afresh.
+        """
         order = next((order for number, order in self._recent if number == fields.order), None)
         return unpack_outcome(fields, order) if order and _is_possible(fields, order) else LATE
 
@@ -176,6 +185,9 @@ class NumberedOrders:
         return order
 
     def pack_outcome(self, outcome: timed.Outcome) -> OutcomeFields:
-        """An order that is too old to be known gets 0, which is no order's number."""
+        """The outcome with its order's number.
+
+        An order that is too old to be known gets 0, which no order has.
+        """
         number = next((number for number, order in self._recent if order is outcome.order), 0)
         return pack_outcome(outcome, number)

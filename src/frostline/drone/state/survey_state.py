@@ -1,4 +1,4 @@
-"""The survey state's six parts together, and the changes that touch several of them at once.
+"""The parts of the survey state together, and the changes that touch several of them at once.
 
 The *record* is this state, as the archive stores it.
 """
