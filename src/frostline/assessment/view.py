@@ -264,7 +264,7 @@ class View:
         return self.deadline(self.survey, self.archive.chain if self.archive else CoverChain([]))
 
     def deadline(self, survey: Survey, flights: CoverChain) -> NextFlight:
-        """When the flight after these is due."""
+        """When the next flight after `flights` is due."""
         due = next_flight(
             survey, flights, self.hour * HOUR_S, self.archive.damaged_hours if self.archive else {}
         )

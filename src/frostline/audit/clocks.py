@@ -139,7 +139,7 @@ class Clocks:
 
     @cached_property
     def _flash_bytes(self) -> dict[int, list[tuple[int, int]]]:
-        """By mote: each hour's end, and how much of its flash was written then."""
+        """For each mote, pairs of an hour's end and the bytes of its flash that were written by then."""
         by_mote = defaultdict(list)
         for row in sorted(self._timeline.record.radio, key=lambda row: row.hour):
             by_mote[row.mote].append((row.hour + 1, row.flash_bytes))

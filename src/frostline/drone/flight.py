@@ -260,7 +260,9 @@ class Flight:
 
     @property
     def other_boards(self) -> dict[int, bytes]:
-        """By mote whose id answered from another radio than its own: that radio's EUI-64, if it has one."""
+        """The motes whose id answered from another radio than their own, each with that radio's EUI-64 if
+        any.
+        """
         others = {mote: self.rosters.devices.boards_of(mote).other for mote in self.answered}
         return self._copies | {mote: eui64 for mote, eui64 in others.items() if eui64 is not None}
 

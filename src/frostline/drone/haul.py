@@ -327,7 +327,9 @@ class Haul:
         return sum((page.held & ~page.rebuilt).bit_count() for page in self._open.values())
 
     def ranks(self) -> dict[int, tuple[int, int]]:
-        """By hour: the rank in hand and the rank in all, of the known pages that may hold its readings."""
+        """For each hour, how many independent sums of the pages that may hold it are in hand, and how many
+        needed.
+        """
         needed, missing = Counter[int](), Counter[int]()
         for page in self._pages.values():
             number = max(_numbers_in(page.held & ~page.rebuilt) or page.ages, default=None)

@@ -162,7 +162,7 @@ def earlier_frontiers(archive: Archive, flight: int) -> list[Earlier]:
 
 
 def _sound_visits_s(archive: Archive, flight: int) -> dict[int, float]:
-    """By mote: its last visit, unless damage may have taken what that fetched.
+    """The time of each mote's last visit, unless damage may have taken what that visit fetched.
 
     Only a report says which flight a visit was of. Its time does not: flights may overlap or be undated.
     """

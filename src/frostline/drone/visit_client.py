@@ -63,7 +63,7 @@ Expect = Callable[[int, Exchange], None]  # tells a radio which of a mote's fram
 
 
 class VisitFailed(Exception):
-    """The mote does not answer, or answers nonsense."""
+    """The error for a mote that does not answer, or answers nonsense."""
 
 
 class BackupCheck:

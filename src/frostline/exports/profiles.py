@@ -43,7 +43,7 @@ class Profiles(NamedTuple):
 
     @property
     def bounds_s(self) -> NDArray[np.float64]:
-        """By row: its earliest and its latest true time in survey seconds, if its mote's time is in doubt.
+        """Each row's earliest and latest true time in survey seconds, where its mote's time is in doubt.
 
         They are NaN for any other row, and the latest is infinite if no dated flight has yet followed.
         """

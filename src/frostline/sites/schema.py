@@ -120,20 +120,20 @@ class CorrectionTable(Struct, kw_only=True):
 
 
 class DepthCorrectionTable(CorrectionTable, kw_only=True):
-    """A [[borehole.correction]]."""
+    """A [[borehole.correction]] table of the site file."""
 
     depths_m: Depths | None = None
     true_depths_m: Depths | None = None
 
 
 class FieldCorrectionTable(CorrectionTable, kw_only=True):
-    """A [[sensor.correction]]."""
+    """A [[sensor.correction]] table of the site file."""
 
     fields: Annotated[list[str], Meta(min_length=1, description='a list such as ["width"]')] | None = None
 
 
 class FieldTable(Struct):
-    """A [[sensor.field]]."""
+    """A [[sensor.field]] table of the site file: one quantity that a sensor measures."""
 
     name: FieldName
     unit: Name
@@ -153,7 +153,7 @@ class StationTable(Struct, kw_only=True):
 
 
 class BoreholeTable(StationTable, kw_only=True):
-    """A [[borehole]]."""
+    """A [[borehole]] table of the site file."""
 
     range_c: Range | None = None
     error_codes: Codes = []
@@ -162,7 +162,7 @@ class BoreholeTable(StationTable, kw_only=True):
 
 
 class SensorTable(StationTable, kw_only=True):
-    """A [[sensor]]."""
+    """A [[sensor]] table of the site file, for any instrument that is no borehole."""
 
     field: list[FieldTable]
     deployment: list[InstrumentTable]
@@ -170,7 +170,7 @@ class SensorTable(StationTable, kw_only=True):
 
 
 class SiteTable(Struct):
-    """The whole file."""
+    """The top level of the site file."""
 
     name: Line = ""
     summary: Text = ""

@@ -29,7 +29,7 @@ INTERVAL_UNITS_S = {"d": 24 * int(HOUR_S), "h": int(HOUR_S), "min": 60, "s": 1}
 
 
 class Field(NamedTuple):
-    """What a channel measures."""
+    """What a depth or field measures: its unit, its possible range, and its error codes."""
 
     unit: str
     least: float = -math.inf

@@ -32,7 +32,7 @@ _PAGES_CACHED = 4  # whose readings may be sealing at one time
 
 @dataclass(eq=False)
 class StoredBatch:
-    """One batch's shares. Sets of motes are integers, a bit a mote."""
+    """The shares of one batch on all motes. A set of motes is an integer here, with a bit for each."""
 
     name: BatchName
     coding: Coding

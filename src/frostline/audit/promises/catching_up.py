@@ -127,7 +127,7 @@ class CatchingUp(Checker):
 
     @cached_property
     def _full_from(self) -> dict[int, int]:
-        """By mote: the first hour in which its flash was full."""
+        """The first hour in which each mote's flash was full."""
         latest_first = sorted(self.record.radio, key=lambda row: -row.hour)
         full_bytes = _FULL * self.record.survey.flash_bytes
         return {row.mote: row.hour for row in latest_first if row.flash_bytes > full_bytes}

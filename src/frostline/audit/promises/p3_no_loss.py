@@ -246,7 +246,7 @@ class NoLoss(Checker):
 
     @cached_property
     def _full_from(self) -> dict[int, float]:
-        """By mote: the start of the first hour at whose end its flash was nearly full."""
+        """For each mote, the start of the first hour at whose end its flash was nearly full."""
         hours = defaultdict[int, float](lambda: math.inf)
         for row in self.record.radio:
             if row.flash_bytes >= _FULL_SHARE * self.record.survey.flash_bytes:

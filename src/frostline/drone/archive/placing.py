@@ -45,7 +45,9 @@ class Interval(NamedTuple):
 
     @property
     def gain_s(self) -> float:
-        """By how much the last boot may be later than it seems, since an uptime counts a crystal's drift."""
+        """How much later the last boot may have been than it seems, since an uptime includes a crystal's
+        drift.
+        """
         gain_s = DRIFT_MAX * self.report.vitals.up_s if self.report and not self.is_one_boot else 0
         return gain_s if gain_s > RIGHT_TO_S / 2 else 0
 

@@ -166,7 +166,7 @@ class Queries(Record):
         return (errors, self._rosters().clocks.slow_clocks, misleading) if errors or misleading else None
 
     def wrong_periods(self) -> dict[int, list[Period]]:
-        """By source: the periods in which its clock was wrong."""
+        """The periods in which each source's clock was wrong, by mote."""
         summaries, dates = self.summaries(), self.dates()
         return {
             mote: [one for one in periods_of(errors, summaries[mote].reports, dates) if one.leads_s]
@@ -367,7 +367,9 @@ class Queries(Record):
         return {row.mote: row._replace(is_bridged=False) for row in last}
 
     def emptied_s(self) -> dict[int, float]:
-        """By mote: when it last gave a flight all that it held. A report comes at the end of a visit."""
+        """When each mote last gave a flight all that it held, as shown by its report at the end
+        of a visit.
+        """
         finished = {one.flight for one in self.flights() if one.finished}
         sound = (row for row, has_failed in self._with_failures() if not has_failed)
         return {row.mote: row.heard_s for row in sound if row.is_dated and row.flight in finished}

@@ -496,7 +496,7 @@ class Record:
         return int(self._run(query, (STRUCTURE,)).fetchone()[0])
 
     def damaged_hours(self) -> dict[int, int]:
-        """By hour that may have lost readings to damage: the first flight after that."""
+        """The hours that may have lost readings to damage, each with the first flight after that damage."""
         hours, rows = self.chain().hours, self._damaged_spans()
         return {hour: flight for flight, first, last in rows for hour in hours[max(first, 0) : last + 1]}
 

@@ -234,7 +234,7 @@ class TrueTimes:
         return sorted(places)
 
     def _are_over(self, stamped: Readings) -> Iterator[bool]:
-        """For each jump: whether it was put right long before any of these readings."""
+        """For each jump of the clock, yield whether it was put right long before any of these readings."""
         dates, window_s, first = self._flights.dates, self._flights.window_s, min(stamped.flight)
         for _, found_s, lead_s in self._errors.jumps:
             is_dated = not dates.may_be_wrong(found_s) and dates.flights_at(found_s)[0] < first
@@ -247,7 +247,7 @@ class TrueTimes:
 
     @cached_property
     def _may_be_late(self) -> list[bool]:
-        """By period: whether a flight after its end may bring readings of it."""
+        """For each period, whether a flight after its end may bring readings that were taken in it."""
         return [one.late_until_s(self._flights.window_s, 0, inf) > -inf for one in self._periods]
 
     def _judged(self, reading: Recovered, flight: int) -> Recovered:

@@ -82,7 +82,7 @@ class Members(Struct):
         return self.added.union(range(survey.deployed)) - self.retired
 
     def every_digest(self) -> dict[int, bytes]:
-        """By version, of all the rosters that this record has made."""
+        """The digest of each roster that this survey state has made, by version."""
         return self.digests | {self.standing.version: digest_of(parts_of(self.standing))}
 
     def has_made_roster(self, told: KeyReport) -> bool:

@@ -92,7 +92,10 @@ def depths_offered(
 
 
 def gathered(lines: list[Line], rows: list[Record], form: LongForm, channels: list[Channel]) -> list[Line]:
-    """One line for each profile. A second value for a time and depth begins another profile."""
+    """Gather rows of single values into one line for each profile.
+
+    A repeated time and depth begins another.
+    """
     depths = {line: f"{_depth_of(cells, form):.12g}" for line, cells in rows}
     places = {one.name: at for at, one in enumerate(channels)}
     profiles: list[Line] = []
