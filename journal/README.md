@@ -19,7 +19,10 @@ Read these first, in this order.
 | [What if a mote's clock was wrong?](true-or-marked-times.md) | Each time is true, or is marked with the earliest and latest that it can be. | A power cut and a slow crystal look alike, so some right times are marked too. |
 | [When may a reading be erased?](proof-before-erasure.md) | Only for room, and only on proof that it is sealed or fetched. | Every rule that asked a clock lost readings in some history. A full mote now refuses. |
 | [What if a mote is copied?](one-id-one-board.md) | Provisioning binds its id to one radio. | [Binding at the first start](late-binding.md) could not stop an early copy. No protocol can tell two perfect copies apart. |
-| [How will a backlog seal?](late-seal.md) | A page is stored once, and seals later by votes alone. This is modelled, and not yet built. | Today a backlog is sent and stored again. |
+| [How does a backlog seal?](late-seal.md) | A page is stored once, and seals later by votes alone. Its readings are [held](held-readings.md) meanwhile, so their source may erase them. | Sending a backlog again took the relays and the flash just when both were short. The drone's verdicts [had to learn of late votes](late-votes-at-the-drone.md). |
+| [How does the mesh meet an event?](rounds-follow-the-load.md) | Rounds come sooner under load, and [an urgent reading starts one](urgent-readings.md). | With a fixed period, a landslide took the hours before it. |
+| [What limits the rate?](bytes-of-a-page.md) | The frames of the busiest relay, so readings travel at their true length and shares are leaner. [Small sites](small-sites-at-speed.md) had limits of their own. | Bolder relays sealed less. |
+| [How does the office see the readings?](gateway.md) | A gateway asks each round for its whole page, and [the office](office.md) keeps a file of its own. | The gateway's neighbours pay for every page. |
 | [Can a microcontroller run it?](whole-mote.md) | The same source runs under MicroPython, and [its bytecodes are counted](processor.md). | The code and the heap are larger than was aimed for. |
 | [How does an archive last ten years?](archive-blocks.md) | Closed blocks in one SQLite file, and checking only what is read. | Parquet took half the room, but one borehole touched every file. |
 | [How is a borehole described?](site-file.md) | In a file that people edit, to which each payload is bound by a check. | The archive must [keep each version of that file](site-file-in-the-archive.md). |
@@ -40,6 +43,7 @@ Read these first, in this order.
 - [A store for a month](month-store.md)
 - [Deleting the store of whole codewords](one-store.md)
 - [A mote erases a reading only on proof](proof-before-erasure.md)
+- [What the flash records for a late seal](held-readings.md)
 - [What may free room](what-may-free-room.md)
 - [When a pending reading goes again](spreading-again.md)
 - [How a source learns that newcomers lack its readings](census.md)
@@ -67,6 +71,10 @@ Of designs that have been replaced:
 - [Cheap trials of the weather](weathers.md)
 - [A page is counted under one roster](one-roster-for-a-page.md)
 - [A page is stored once, and seals later by votes alone](late-seal.md)
+- [The bytes and frames of a page](bytes-of-a-page.md)
+- [Why small sites carried so little](small-sites-at-speed.md)
+- [Rounds that follow the load](rounds-follow-the-load.md)
+- [Urgent readings](urgent-readings.md)
 
 Of designs that have been replaced:
 
@@ -113,6 +121,7 @@ Of designs that have been replaced:
 - [Dating a loss by the drone's visits](dating-by-visits.md)
 - [Dated verdicts, a true deadline, and what a source may lack](dated-verdicts.md)
 - [Verdicts and standings that do not depend on the way of flying](verdicts-from-evidence.md)
+- [What the drone makes of a late vote](late-votes-at-the-drone.md)
 - [A time is true, or is marked with bounds](true-or-marked-times.md)
 - [One piece of code says what is missing](one-answer.md)
 - [What the page and `load` say of data that is not home](what-is-not-home.md)
@@ -157,11 +166,17 @@ Of designs that have been replaced:
 - [What an upgrade may erase](erasing-in-an-upgrade.md)
 - [Counting the processor, and running under MicroPython](processor.md)
 - [A whole mote under MicroPython](whole-mote.md)
+- [The mote's files are linked for a board](linking-for-a-board.md)
 
 Of designs that have been replaced:
 
 - [Fit for a small board](small-board.md)
 - [Binding an id at its first start](late-binding.md)
+
+### Gateways and the office
+- [How a gateway gets every page](gateway.md)
+- [The office: where its readings live, and how they are published](office.md)
+- [When the office calls a mote silent](naming-silences.md)
 
 ### Plans, loggers and data
 - [Planning: where extra motes help, and one verdict](planning.md)
@@ -222,3 +237,4 @@ Of designs that have been replaced:
 - Checks that had been loosened, judged again: of [the store](loosened-checks-store.md), [the round](loosened-checks-round.md), [flights](loosened-checks-flights.md) and [the black box](loosened-checks-files.md)
 - [The manual against the contract](manual-against-contract.md)
 - [The time that tests take](test-time.md)
+- [A reading test of the manual and the docstrings](reading-test.md)

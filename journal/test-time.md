@@ -54,3 +54,16 @@ The tests had more than doubled in number. Both runs are from a fresh clone, on 
 | with about 105 functions of over ten seconds, and `device/test_lost_records`, moved | 3a03e2a1 | 30 to 160 | 5,654 | 32 | 49 |
 
 **So the 15 minutes are missed** on a busy machine, and no quiet one was tried. Most tests that share a costly fixture stayed, since `make test-long` deals neighbours to different workers, and each would build it.
+
+## Marks, and a tour
+`make test` took about half an hour on two cores, where ten minutes were wanted. Two lists of names said which tests were slow or long, and 5,240 tests were in neither. Those alone took 23 minutes of one core.
+
+| leave out each test that takes, with all its cases, over | functions left out | seconds of one core that remain |
+| --- | --: | --: |
+| 5 s | 59 | 607 |
+| 2 s | 124 | 419 |
+| **1 s** | **262** | **220** |
+| 0.5 s | 422 | 105 |
+
+The lists became marks on the tests. `make test` now runs the unmarked tests, and about two dozen slow ones marked `tour`, which were chosen so that each part and each promise is tried once.
+Two seasons of `test_seasons.py` were first among them, but took 125 s. Smaller runs of a landslide and a partition took their place. No test was dropped: `make test-long` runs all the rest.

@@ -1,6 +1,6 @@
 """The survey state: all that the drone remembers between flights, apart from readings and health reports.
 
-The archive stores it as one record. It has six subjects, each with its own invariants and its own merge.
+The archive stores it as one record. It has these subjects, each with its own invariants and its own merge.
 
 | module | subject |
 | --- | --- |
@@ -10,6 +10,7 @@ The archive stores it as one record. It has six subjects, each with its own inva
 | `devices` | the flash and the board that answered for each mote, and the readings that it refused |
 | `staleness` | the signs that this archive lacks a flight which the motes know of |
 | `deadline` | how much the flights have fetched, from which the next flight's deadline follows |
+| `facts` | the survey's settings, for whoever reads an archive without the survey's file |
 
 Any module may read a subject's fields, but only the subject's own methods change them. `survey_state` has the
 changes that touch several subjects at once, such as a roll call or a recovery. `stored` gives the record its
