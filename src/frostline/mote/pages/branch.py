@@ -648,7 +648,8 @@ class Branch:
         if not (self._is_awaited or self._has_news()):
             return -1
         has_much = self.marks.news() > self._held_max()
-        if self._has_part or (has_much and not self.is_busy):
+        cannot_wait = self._mote.standstill.is_on()  # since no gap ends on a clock that has stopped
+        if self._has_part or ((has_much or cannot_wait) and not self.is_busy):
             return 0
         slowness = self._courier.ways.slowness
         if has_much:
