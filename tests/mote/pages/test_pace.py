@@ -78,6 +78,16 @@ def test_an_urgent_reading_starts_one_round_and_seals_in_three_minutes(tmp_path)
     assert rounds_between(simulator, 1.3, 2) == 2 and not breaches(tmp_path / "run")
 
 
+@pytest.mark.long
+def test_so_it_does_among_25_motes_whose_radios_sleep(tmp_path):
+    """Each woken child once took its parent to sample slowly, so all their reports collided."""
+    rows = [(1.3 + 1.1 * number, 4 * number, 1) for number in range(6)]
+    ground = {"basin": {"motes": 25, "shape": "reference"}, "radio": {"shadowing": "rough", "model": "board"}}
+    simulator = played(tmp_path, rows, 7, motes=25, quorum=12, holders=8, seed=13, **ground)
+    waits_s = sorted(one.sealed_at_s - one.offer.at_s for one in simulator.ledger)
+    assert waits_s[3] < 120 and waits_s[-1] < 180 and not breaches(tmp_path / "run")
+
+
 @pytest.mark.slow
 def test_an_urgent_reading_gets_another_round_if_its_leader_dies(tmp_path):
     """Both sources start a round, and the one whose round wins dies before it has closed its page."""

@@ -466,7 +466,9 @@ class PageRounds(Round):
     def _period_for(self, branch: Branch) -> float:
         """Between the samples that this wave needs, or 0 if it needs none."""
         ways, is_waiting = self._courier.ways, branch.is_busy or branch.awaits_offer()
-        if ways.is_fading or (branch.is_busy and not branch.terms):
+        # A mote that was called in its sleep takes its parent to sample as it does itself.
+        was_asleep = bool(branch.wave.forecast.is_asked) and is_waiting
+        if ways.is_fading or was_asleep or (branch.is_busy and not branch.terms):
             return AWAKE_S
         if not (is_waiting or branch.is_reporting() or (branch.has_source() and not branch.is_over())):
             return 0.0
