@@ -8,6 +8,7 @@ from math import inf
 
 _SETTLE_HOURS = 0.5  # after a fault, until a mote is in the rounds again
 _STRIKE_HOURS = 0.1  # that a landslide takes to kill its motes
+_ROUNDS_HOURS = 1.5  # in which every mote has had two rounds
 _HOLD_HOURS = 3  # within which a reading is held, if a quorum can be reached
 
 
@@ -61,9 +62,14 @@ def _possible_voters(history, one):
     return history.motes - away - gone - {one.mote}
 
 
+def _slides_during(history, one):
+    return [slide for slide in history.landslides if slide["t0"] <= one.held_t and one.t0 <= slide["t1"]]
+
+
 def _has_its_share(history, mote, one, until):
     since = one.t0 - history.real_s(_SETTLE_HOURS)
     is_near = not history.at("fault", mote, since, one.held_t)
+    is_near &= not any(one.mote in slide["motes"] for slide in _slides_during(history, one))
     return mote != one.mote and is_near and not history.at("loss", mote, since, until)
 
 
@@ -112,7 +118,7 @@ def a_flight_says_in_the_air_that_nothing_seals(history):
     """It met all the survivors, and was not calling the roll."""
     for slide in (slide for slide in history.landslides if slide.get("end") != "partition"):
         for flight in history.flights:
-            is_within = slide["h0"] + _HOLD_HOURS < flight.h0 and flight.h1 < slide["h1"] - _SETTLE_HOURS
+            is_within = slide["h0"] + _ROUNDS_HOURS < flight.h0 and flight.h1 < slide["h1"] - _SETTLE_HOURS
             is_plain = flight.is_clean and not flight.over and "--roll-call" not in flight.options
             if is_within and is_plain and len(slide["motes"]) >= history.survey.quorum:
                 yield (

@@ -65,11 +65,16 @@ def motes_count_again(history):
 
 
 def _may_have_erased_undated(history, flight, mote):
-    """Its flash is full, and no visit from before the window came after the rounds that it has erased."""
+    """Its flash is full, and no visit from before the window came after the rounds that it has erased.
+
+    The first flight says for how many hours a flash has room at k, and so for how many readings.
+    """
     first = history.flights[0].facts
-    erased_until = flight.h1 - (first["next_flight"]["flash_until"] - first["at"])
+    fitting = int((first["next_flight"]["flash_until"] - first["at"]) * history.survey.k)
+    taken = sorted(one.h0 for one in history.readings.values() if one.t0 < flight.t1)
+    erased_until = taken[-fitting] if len(taken) > fitting else -inf
     visits = (one.h0 for one in history.flights if _is_a_calm_visit(history, one, mote))
-    return erased_until > first["at"] and not any(
+    return erased_until > -inf and not any(
         erased_until <= hour < flight.h0 - history.survey.window for hour in visits
     )
 
