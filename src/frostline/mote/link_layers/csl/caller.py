@@ -46,7 +46,6 @@ _UNSTEADY_FAILURES: Final = 3  # in a row, until which a keep-alive also tries w
 _FRESH_TIMED_TRIES: Final = 4  # where clocks keep jumping, but the neighbour has just been heard
 _BUSY_TRIES: Final = 4  # that find the channel busy count as one, or jamming would hold frames for ever
 _FOLLOWED_FAILURES: Final = 2  # in a row, after which a collision is an unlikely reason for silence
-_FOLLOWED_DELIVERY: Final = 0.5  # and likewise over a link that delivers less
 _FUTILE_SHARE: Final = 0.45  # of what the link delivers on its best channel
 _UNTIMED_SPREAD: Final = 8  # periods, so that calls which need no aim seldom overlap
 _GUARD_ERRORS: Final = 2.0  # standard deviations of a sample's time that a first try spans, either way
@@ -243,8 +242,8 @@ class Caller:
     # What came of a call
 
     def on_unanswered(self, peer: Peer, queue: Queue, aim: Aim, was_sent: bool) -> None:
-        delivery = self.station.links[peer.mote].prr_out * peer.channels.share_on(aim.channel)
-        may_have_collided = peer.failures < _FOLLOWED_FAILURES and delivery >= _FOLLOWED_DELIVERY
+        is_futile = was_sent and self._is_futile(peer, aim.channel)
+        may_have_collided = peer.failures < _FOLLOWED_FAILURES and not is_futile
         follows_up = aim is queue.aim and queue.is_slow and (may_have_collided or not was_sent)
         queue.aim = None
         queue.has_missed, queue.missed_on = True, aim.channel
@@ -257,7 +256,6 @@ class Caller:
         if was_sent or not self.station.rng.randrange(_BUSY_TRIES):
             queue.tries += 1
         first = queue.parcels[0] if queue.parcels else None
-        is_futile = was_sent and self._is_futile(peer, aim.channel)
         is_spent = first and 0 < first.tries <= queue.tries // self._repeats(peer, aim.channel)
         if first and (is_spent or (is_futile and first.period_s)):
             queue.withdraw(first)

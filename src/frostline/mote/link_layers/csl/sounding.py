@@ -47,8 +47,10 @@ _GUARD_MAX: Final = 28  # ticks, beyond which the radio could not sleep between 
 _SWEEPS_MIN: Final = 8  # to which a mote must have listened, for its counts to make a table
 _SILENT_SWEEPS: Final = 6  # with no probe at all, after which the mote stops listening
 _FAINTEST: Final = 0.12  # the delivery of a link that is worth an invitation
-# Channels differ if the tables vary by this many times as much as chance alone would make them.
-_UNLIKE: Final = 1.6
+# Channels differ if the tables vary by this many times as much as chance alone would make them, and by a
+# margin more. That allows for the sweeps that a busy mote leaves out, and for having few links.
+_UNLIKE: Final = 1.9
+_UNLIKE_MARGIN: Final = 8
 _KEPT: Final = 0.97  # of that evidence, at each new table
 _SQUARED: Final = bytes([2] * CHANNELS_USED)
 _CHANGED: Final = 4  # probes. The gains have changed if the old best channel is so far behind the new best
@@ -226,7 +228,8 @@ class Soundings:
         variance = (sum(map(pow, table, _SQUARED)) - CHANNELS_USED * mean * mean) / (CHANNELS_USED - 1)
         self._varied = _KEPT * self._varied + variance
         self._by_chance = _KEPT * self._by_chance + mean * (1 - mean / SWEEPS)
-        were_alike, self.are_alike = self.are_alike, self._varied <= _UNLIKE * self._by_chance
+        were_alike = self.are_alike
+        self.are_alike = self._varied <= _UNLIKE * self._by_chance + _UNLIKE_MARGIN
         for each in self.station.peers.table.values() if self.are_alike != were_alike else [peer]:
             each.channels.judge(self.are_alike)
             if each.channels.heard or each.channels.told:
