@@ -9,7 +9,7 @@ from typing import Final
 
 from frostline.formats.cargo import CARGO_BYTES, first_within, weight_of
 from frostline.formats.census import GROUP_BYTES, summed
-from frostline.formats.hops import SHARERS_MAX
+from frostline.formats.hops import FRAGMENT_BYTES, SHARERS_MAX
 from frostline.formats.late import sum_of_counts
 from frostline.formats.marks import DOUBLED, HERE, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.waves import (
@@ -65,6 +65,8 @@ _HELPED_TRIES: Final = 170  # in hundredths, of each frame that goes to a helper
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _APART_PERCENT: Final = 145  # of a page. Children that lack no more in all are served apart
 _OWED_CROSSINGS: Final = 3  # after joining a wave, by when its page has come if it is to come soon
+_BURST_MOTES: Final = 60  # in a branch, from which it can tell that loggers read at once
+_BURST_PARTS: Final = 2  # times its part of a page, which it then lifts
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
 _HEEDED_SHARE: Final = 4  # of a quorum. A page is no larger than the relays of so many motes can afford
 
@@ -617,7 +619,9 @@ class Branch:
             child.takes_batches |= beginning > 1 or len(child.wants) > min(page.pieces_max, WANTS_MAX - 1)
         large = [one for one in large if one.takes_batches]
         if len(large) > 1 and beginning:
-            self._is_apart = sum([one.lacks_percent() for one in large]) <= _APART_PERCENT
+            self._is_apart = (
+                sum([one.lacks_percent(self._passed_weight()) for one in large]) <= _APART_PERCENT
+            )
         is_shared = len(large) > 1 and not self._is_apart
         is_fork = is_shared and 3 * self.motes() > self._mote.config.deployed
         for child in large:
@@ -681,17 +685,6 @@ class Branch:
         # Where listening costs nothing, every mote asks for the outcome, and so can witness the seal.
         report.has_source = int(self.has_source() or self._mote.radio.layer.overhears)
         report.batches = len(self.page.batches) if self.page else 0
-        if not self.terms:
-            excess = self._own_sums[LOAD] - self.wave.forecast.load
-            reach = self.wave.forecast.reach * self._mote.config.stripes
-            report.sums, report.affords, report.visited_s = self.sums(), self.affords(), self.visited_s
-            report.groups, report.claim = self.groups(), self.claim()
-            if self._has_earned:
-                report.sums[EARNING] = 0
-            report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)
-        has_trains = self._mote.radio.budget.bulk_left() > _KEPT_FRAMES // 4 or not self.terms
-        report.parts = self.marks.take_frame(_PARTS_BYTES_MAX if has_trains else _SHORT_PARTS_BYTES)
-        report.lacking = self.lacking() if report.parts else b""  # all so far, and not just the news (X1)
         if self.cargo:
             lifts, fresh = CARGO_BYTES * self._lifts(), fresh_in(self._lifted)
             cargo = affordable(self.cargo, lifts, self._lifted_weight, fresh)
@@ -700,6 +693,18 @@ class Branch:
             self.cargo = cargo[len(report.cargo) :]
             self._lifted += report.cargo
             self._lifted_weight += weight_of(report.cargo)
+        if not self.terms:
+            excess = self._own_sums[LOAD] - self.wave.forecast.load
+            reach = self.wave.forecast.reach * self._mote.config.stripes
+            report.sums, report.visited_s = self.sums(), self.visited_s
+            report.affords = self.affords(weight_of(report.cargo + self.cargo) * self._mote.has_overlaps)
+            report.groups, report.claim = self.groups(), self.claim()
+            if self._has_earned:
+                report.sums[EARNING] = 0
+            report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)
+        has_trains = self._mote.radio.budget.bulk_left() > _KEPT_FRAMES // 4 or not self.terms
+        report.parts = self.marks.take_frame(_PARTS_BYTES_MAX if has_trains else _SHORT_PARTS_BYTES)
+        report.lacking = self.lacking() if report.parts else b""  # all so far, and not just the news (X1)
 
     def candidates(self) -> list[int]:
         """For the next owner, the best last. A relay does not stand, since it has this page to pay for."""
@@ -722,30 +727,58 @@ class Branch:
         kept = _KEPT_FRAMES * (2 + self._courier.ways.is_fading) // 2
         return max(self._mote.radio.budget.bulk_left() - kept - self.owed_before(self), 0)
 
-    def affords(self) -> int:
-        """The readings of full length that this mote can pass on, as can each large relay below it."""
+    def affords(self, unsent_weight: int = 0) -> int:
+        """The readings of full length that this mote can pass on, as can each large relay below it.
+
+        It has yet to pay for lifting cargo of `unsent_weight`.
+        """
         large = [
             child.affords
             for child in self._children
             if _HEEDED_SHARE * child.motes() > self._mote.config.quorum
         ]
-        return min(large + [self._own_affords()])
+        return min(large + [self._own_affords(unsent_weight)])
 
     def _lifts(self) -> int:
         """A relay that limits the page lifts little more than its branch's part, or it could serve none.
 
         That is its part of the motes or of the new readings, since a few sources may take them all.
         """
-        affords, motes = self._own_affords(), self.motes()
-        if CARGO_BYTES * affords >= self._mote.page_weight or 4 * motes <= self._mote.config.quorum:
+        affords, motes, new = self._own_affords(), self.motes(), self.sums()[EARNING]
+        is_burst = motes <= 2 * new <= 4 * motes and new > self._timetable.new_readings
+        if is_burst and motes >= _BURST_MOTES and self._mote.has_overlaps:
+            # Most of its motes have just read at once, and so have all the others if they are alike.
+            part = self._mote.page_weight // CARGO_BYTES * motes // max(self.wave.forecast.reach, 1)
+            return min(affords, _BURST_PARTS * part // self._mote.config.stripes)
+        if 4 * motes <= self._mote.config.quorum:
             return affords
-        by_motes = 5 * affords * motes // (4 * max(self.wave.forecast.reach, 1))
-        by_readings = 5 * affords * self.sums()[EARNING] // (4 * max(self._timetable.new_readings, 1))
-        return min(affords, max(by_motes, by_readings))
+        page, percent = affords, self._part_of(100, new)
+        if percent < 100 and self._mote.has_overlaps:  # it must pay for lifting its part of that page too
+            cost, tries = self._cost_percent(), self._tries_up()
+            frames = affords * cost + self._lifted_weight // CARGO_BYTES * tries
+            page = frames // (cost + percent * tries // 100)
+        if CARGO_BYTES * page >= self._mote.page_weight:
+            return affords
+        return min(affords, self._part_of(page, new))
 
-    def _own_affords(self) -> int:
+    def _part_of(self, readings: int, new: int) -> int:
+        """A quarter more than the part of so many that comes from this branch, which has `new` ones."""
+        by_motes = 5 * readings * self.motes() // (4 * max(self.wave.forecast.reach, 1))
+        return max(by_motes, 5 * readings * new // (4 * max(self._timetable.new_readings, 1)))
+
+    def _tries_up(self) -> int:
+        """In hundredths, of each frame to its parent."""
+        return 100 * 100 // max(self._courier.ways.percent(self.parent), 20)
+
+    def _own_affords(self, unsent_weight: int = 0) -> int:
         most = 2 * self._mote.page_weight // CARGO_BYTES
-        return min(most, _READINGS_IN_100_FRAMES * self._spare_frames() // self._cost_percent())
+        spare = max(self._spare_frames() - unsent_weight * self._tries_up() // (100 * FRAGMENT_BYTES), 0)
+        return min(most, _READINGS_IN_100_FRAMES * spare // self._cost_percent())
+
+    def _passed_weight(self) -> int:
+        """Of the readings that it has not dropped, and so that the page may have."""
+        is_relay = self.wave.depth and self._mote.has_overlaps
+        return self._lifted_weight + weight_of(self.cargo) if is_relay else self._mote.page_weight
 
     def _cost_percent(self) -> int:
         """The frames that it takes to serve the children, for each hundred that the page fills."""
@@ -753,7 +786,7 @@ class Branch:
         is_fading = self._courier.ways.slowness > 1  # so fewer trains are shared, and some go twice
         frames, shared = 1, 0
         large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]
-        is_apart = sum([one.lacks_percent() for one in large]) <= _APART_PERCENT
+        is_apart = sum([one.lacks_percent(self._passed_weight()) for one in large]) <= _APART_PERCENT
         crowd = self._crowd(whole)
         frames += 100 * bool(crowd)
         for child in self._children:
@@ -766,7 +799,7 @@ class Branch:
             if child in crowd:
                 frames += self._missed_percent(child) * tries // 100
             elif is_apart:
-                frames += (child.lacks_percent() if part == 100 else part) * tries // 100
+                frames += (child.lacks_percent(self._passed_weight()) if part == 100 else part) * tries // 100
             elif part > self._shared_percent():
                 frames, shared = frames + tries - shared, 50 if is_fading else _HEARD_PERCENT
             else:

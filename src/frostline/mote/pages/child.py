@@ -77,9 +77,12 @@ class Child:
         held = _PACKED_BYTES + 2 * len(self.wants) + KEY_BYTES * len(self.kept)
         return held + GROUP_BYTES * len(self.groups) + len(self.claim) + len(self.lacking)
 
-    def lacks_percent(self) -> int:
-        """Of a page, at most. A little more than a page may have been lifted, and keys take room too."""
-        return 100 - 80 * len(self.kept) * self._kept_weight // self._mote.page_weight
+    def lacks_percent(self, passed_weight: int) -> int:
+        """Of a page, at most. A little more than a page may have been lifted, and keys take room too.
+
+        Its readings are in the page only if its parent has passed them on, and that has `passed_weight`.
+        """
+        return 100 - 80 * min(len(self.kept) * self._kept_weight, passed_weight) // self._mote.page_weight
 
     def next_look_s(self, now_s: int) -> int:
         """When its parent should look at it again, or 0 if it is not waited for."""

@@ -353,6 +353,9 @@ class Closing:
             return False
         if self.can_seal and self._affords() < min(len(self._branch.cargo), self._page_readings // 2):
             return False  # each turn takes frames of the relay that has too few
+        offered = sums[FRESH] * self._branch.wave.forecast.fresh // CERTAIN
+        if offered > 2 * self._page_readings and mote.has_overlaps:
+            return False  # sources hold all of those back until this page has shown which it lacks
         is_heavy = (
             self._is_fading() and 2 * sums[FRESH] > self._page_readings
         )  # for a trunk that needs helpers

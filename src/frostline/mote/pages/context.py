@@ -74,6 +74,8 @@ class Context:
         hurried_s = max(self.period_s * _HURRIED_PERCENT // USUAL_PERCENT, _HURRIED_MIN_S)
         self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind
         self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin
+        # Whether a turn may begin before the last has been served. Relays then lift readings more sparingly.
+        self.has_overlaps = self.period_s - self.sooner_s < 2 * self.crossing_s
         # After one that could not seal and left over a page, all of which is due within three hours.
         self.soonest_s = max(
             self.period_s - max(hurried_s // 2, _HURRIED_MIN_S, 4 * self.crossing_s), self.sooner_s

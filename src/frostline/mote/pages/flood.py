@@ -20,6 +20,8 @@ _LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
 _LOAD_FRAMES: Final = 240  # of the last hour, which cost a second
 _FRAMES_IN_8000_BYTES: Final = 56  # of cargo, that each further try of a page would add to those
 _LOAD_MAX_MS: Final = 60_000
+# Of a long toll, which is left out at random. The first child then calls the others, and no fork forms here.
+_UNEVEN_PERCENT: Final = 30
 _WEAR_MJ: Final = 300  # of the last days, which do so with three eighths of the usual wear added
 _WEAR_MAX_MS: Final = 20_000
 _NEAR_DEPTH: Final = 2  # within which wear costs nothing, or one relay might get the whole tree
@@ -104,6 +106,8 @@ class Flood:
             retries = min(100 * typical * typical // (percent * percent) - 100, _RETRIES_MAX)
             frames = load + page_frames * retries // 100
             link_ms = _RETRY_MS * retries // 100 + _toll_ms(frames, _LOAD_FRAMES, 4, _LOAD_MAX_MS)
+            if link_ms > _AWAITED_MS and mote.has_overlaps:
+                link_ms -= mote.rng.randrange(link_ms * _UNEVEN_PERCENT // 100)
             link_ms += _LONE_MS if ways.is_fading and ways.is_lone(neighbour) else 0
             wait_ms = _HOP_MS + link_ms + wear_ms
             self._waiting.append(((wait_ms + mote.rng.randrange(_SPREAD_MS)) // pace, neighbour))

@@ -32,6 +32,7 @@ _OFFERED_MIN: Final = 128  # for which earlier offers are forgotten, though thei
 CENSUSES_MAX: Final = 2  # that await their pages' outcomes. A page whose census is forgotten may cost a copy
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
+_OVERTAKEN_S: Final = 25 * 60  # before its source's newest, from which a fresh reading goes in every turn
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
 _HELD_BACK_CROSSINGS: Final = 3  # and so much longer
 _FADING_CROSSINGS: Final = 4  # and longer still, where links fade
@@ -216,7 +217,11 @@ class Stakes:
             newest = [
                 one for one in fresh if forecast.is_overloaded and one.created > mote.state.now_s - turn_s
             ]
-            fresh = newest + self._admit([one for one in fresh if one not in newest], forecast.fresh)
+            # A reading that is left from the loggers' last instant does not compete with the next.
+            has_left = fresh and mote.has_overlaps and not forecast.is_overloaded
+            until_s = fresh[-1].created - _OVERTAKEN_S if has_left else 0
+            sure = newest + [one for one in fresh if until_s and one.created < until_s]
+            fresh = sure + self._admit([one for one in fresh if one not in sure], forecast.fresh)
             old.reverse()
         ranked = [(_URGENT, one) for one in urgent]
         ranked += [(_NEWEST_FIRST if forecast.is_overloaded else _OLDEST_FIRST, one) for one in fresh]
