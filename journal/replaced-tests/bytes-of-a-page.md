@@ -8,3 +8,4 @@
 | `mote/pages/test_page_guards.py::test_the_longest_report...` | it tries three lengths of reading, each with a head that shares nothing | a report's readings now vary in length |
 | `audit/test_thin_runs.py`, two tests of a sound run | a random 52 of 300 must decode, where 40 had to. `inspect` reads 55 motes, whose shares have 22 slices and 4 sums | the rule is now 520 for a quorum of 920, and this run's is 92 |
 | `audit/test_thin_monitor.py::test_a_sound_run_passes...` | the largest blind set lies from 7 to 13, where it lay from 6 to 10 | its shares have 22 slices, whose bound is 9, and a seal there may lack four votes |
+| `mote/test_overload.py::test_a_loaded_neck...` | seed 4 now passes and has lost its mark. Seed 7 is new, and is expected to fail | S27 stays. Of seeds 1 to 7, two seal too little |

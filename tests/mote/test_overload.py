@@ -23,7 +23,7 @@ def test_pending_readings_leave_room_for_pages(tmp_path, hourly, hours):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", [1, 2, 3, pytest.param(4, marks=known_bug("S27"))])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, pytest.param(7, marks=known_bug("S27"))])
 def test_a_loaded_neck_seals_a_third_of_its_capacity(tmp_path, seed):
     """Mote 26 joins two files of motes, over links that deliver 60%."""
     pairs = list(permutations(range(53), 2))
