@@ -3,7 +3,7 @@
 ## The problem
 Sensors speed up before a slope fails. A site of 25 motes that logs 28 bytes every ten minutes is sized for k = 150. When 17 of them go to each minute it is offered 1,068 an hour.
 Its rounds still came every 27 minutes, or every 16 after one that left readings behind, and a page held 150 readings. So it sealed about 530 an hour. When 40% were buried after four hours, the oldest row that was lost was 230 to 237 minutes old.
-The motes had used two thirds of their frames at most, and a twentieth of their flash.
+The motes had used two thirds of their frames at most, and their flash was nearly empty.
 
 `python -m benchmarks.paces event:25 event-early:25 quiet:25` plays these cases on the board, on rough ground, and checks each run. `benchmarks.landslide_on_daemons` plays the first on real daemons.
 
@@ -34,17 +34,19 @@ Minutes are the longest that any reading of the event waited for its seal, which
 | before | 516 | 227 and more | 905 |
 | the rule alone, with every reading still 80 bytes on its way up, and 150 to a page | 990 to 1,050 | 22 to 44, for 99% | 1,201 |
 | and readings at their true length | 1,046 to 1,060 | 12, and 29 on one seed | 1,052 |
-| and a page's own readings count as new | | 12 | |
+
+The 29 minutes were a turn after rivals, which is told below. Twelve are the event's first readings, and the median is three.
 
 ## Results
 These seeds were not tuned on. `frostline check` passed in every run.
 
 | case | seeds | oldest row lost, minutes | before |
 | --- | --- | --: | --: |
+| buried after four hours, the leader among them | 11 to 14 | 0.2 to 3.2 | 230 to 237 |
 | buried in the event's first hour | 11 to 16 | 0.8 to 2.4 | |
 | real daemons on UDP at 40 times the speed, with the leader buried | one run | 3.0 | |
 
-Quiet sites pay nothing. At 150 readings an hour, three seeds had 2.2 to 2.3 rounds an hour before and after. The mean mote's radio took 57, 58 and 61 mJ an hour before, and 53, 53 and 57 after, which is the gain of the shorter readings.
+Quiet sites pay nothing. At 150 readings an hour, three seeds had 2.2 to 2.3 rounds an hour before and after. The mean mote's radio took 57, 58 and 61 mJ an hour before, and 53, 53 and 57 after, which is the gain of the shorter readings. Both were measured before links chose their channels.
 
 
 ## What failed

@@ -50,9 +50,25 @@ Each row below is one run of six hours on seed 1, by which the limits were set.
 | 100 | 64 | 1,700 | 1,578 | 100%, but falling behind | 1,253 |
 | 200 and 300 | 28 | 3,000 | 3,000 | 100% | 1,184 |
 
+## The targets
+Each run is 13.5 hours on the board, and `frostline check` passed unless a figure is bold. No limit was set by these seeds, though seed 12 was then used to try the levers below.
+
+| | seeds | sealed in 90 minutes | minutes for 99% | most frames in an hour |
+| --- | --- | --: | --: | --: |
+| 25 motes at 1,500, on one channel | 11 to 13 | 100% each | 12 to 14 | 1,123 |
+| on eight channels | 12 to 14 | 100% each | 12 | 1,100 |
+| 100 motes at 3,000, on one channel | 11 to 13 | 100%, **89.4%**, 100% | 20, and never | 1,297 |
+| on eight channels | 12 to 14 | 100% each | 19 to 21 | 1,209 |
+
+At their own limits, 12 motes with a quorum of 8, 40 with quorums of 6 and 10, 25 and 50 sealed everything within 24 minutes, in 13 runs of six or eight hours.
+On one unseen basin 3,000 motes sealed 4,000 and 4,800 records of 28 bytes an hour in time, for four hours on one channel. So up to 3,000 motes the limit of 2,100 is now counted in bytes too, which allows 3,990 such records.
+
 ## What failed
 **Smaller pages.** At 100 motes a full page is 820 readings, and a fork often cannot afford it. But with pages of 60% and 45% in place of 85%, the two basins on the ideal radio sealed 2,299 and 1,871 an hour, and then 2,516 and 1,866. At 85% the first had sealed 2,255. The same relay limits every tree, and more turns only cost it more calls.
+On the board and one channel, seed 12 kept up with pages of 50% and fell behind with 66%. A mesh so near its limit tips either way by chance, so that showed nothing.
+
+**Lifting less under overload.** A cut page wastes what was lifted for it. But with a fifth less admitted, 100 motes that were offered 3,300 sealed 3,260 an hour and not 3,310.
 
 ## Left open
-- The limits are those of the board. On a radio that is always on, fragments are a tenth shorter and each train is answered, so 100 motes carry less. `frostline plan` plays a real site's own links.
+- The limits are those of the board. On a radio that is always on, fragments are a tenth shorter, each train is answered, and there is one channel. So 100 motes that were offered 3,000 an hour sealed 2,250 and 1,870 on two rough basins, while 25 kept up with 1,500. `frostline plan` plays a real site's own links.
 - In fair weather 25 motes could decode batches of nine symbols and not four, which would halve the shares. A survey has one shape for life.

@@ -11,7 +11,7 @@ A reading waited up to 27 minutes for its round, whatever it said. An alarm shou
 | the source sends a request to the next leader, along the last tree | a new message, and a tree that is up to 27 minutes old and may be buried. The flood still has to wake everybody afterwards. Not built |
 | **the source leads a turn itself** | chosen. It is an ordinary turn with one more flag, so no rule of safety changes, and rival turns already merge |
 
-The flag tells callers that their neighbours sample only every 7.5 s, and tells every mote not to take the turn for the work of a fast clock. The flood is slower for it: such a turn takes 76 to 104 s among 25 motes, where a usual one takes 35 to 60, and 12 minutes among 3,000, where a usual one takes 6 to 8.
+The flag tells callers that their neighbours sample only every 7.5 s, and tells every mote not to take the turn for the work of a fast clock. The flood is slower for it: such a turn takes 68 to 114 s among 25 motes, where a usual one takes 35 to 60, and 12 minutes among 3,000, where a usual one takes 6 to 8.
 
 A source waits for four things (`mote/pages/alarm.py`):
 
@@ -31,18 +31,24 @@ Making room for those ranks showed a fault. The rank of a reading that no other 
 **Leaving every urgent turn to the sources.** With 17 sensors that each marked a reading a minute, up to twelve started rival floods for each turn, into a sleeping mesh. Relays ran short of frames within half an hour. The median reading then took 7 minutes, and rows of 210 minutes were lost.
 Now a page with two urgent readings sets [the shortest period](rounds-follow-the-load.md), and one keeps it there. Successors lead those turns, with everybody awake and no rivals. The median fell to 2.3 minutes. The price is about six extra turns after an alarm of several readings, while the period grows back.
 
+**Letting woken leaves doze.** Once links chose their channels, an urgent turn among 25 motes took 116 s on average, and some readings 3.2 minutes. All had joined within 40 s, so it was not the flood, and three other guesses at the callee's period gained nothing.
+A mote that is called in its sleep has heard no neighbour's rate of sampling, and takes its parent's to be its own. So leaves called at four-second samples, met each other there, and backed off to slower ones. All now sample fast until they have their shares, and the turn takes 86 s.
+
+**A period of 120 s while relays have frames to spare.** The median wait in the event fell from 2.3 minutes to 2.1, and the longest not at all. Not kept.
+
 ## Results
 `frostline check` passed in every run.
 
 | case | seeds | median, minutes | longest |
 | --- | --- | --: | --: |
-| 25 motes, 152 lone urgent readings | 3 to 10 | 1.7 | 2.6 |
-| 3,000 motes at k = 800, 4 of them | 1 | 13.0 | 13.1 |
-| the event, with every reading marked | 1 to 4 | 2.3 | 4.6 |
+| 25 motes, 152 lone urgent readings, on one channel | 3 to 10 | 1.7 | 2.6 |
+| 25 motes, 48 of them, on eight channels | 13 to 16 | 1.7 | 2.5 |
+| 3,000 motes at k = 800, 4 of them, on one channel | 1 | 13.0 | 13.1 |
+| the event, with every reading marked | 12 to 14 | 2.4 | 6.8 |
 
-In that event, with the leader buried in its first hour, the oldest row lost was 0.4 to 2.7 minutes old on six new seeds. On real daemons, after four hours, it was 1.0.
+In that event, with the leader buried in its first hour, the oldest row lost was 0.4 to 2.7 minutes old on six new seeds, and after four hours 0.2 to 2.8 on four. On real daemons, after four hours, it was 1.0.
 
-One sensor that marks a reading every minute makes everybody's seals sooner, and costs energy. Each row is of seed 11.
+One sensor that marks a reading every minute makes everybody's seals sooner, and costs energy. Each row is of seed 11, on one channel.
 
 | motes | k | minutes for 99% of all readings | rounds an hour | most frames in an hour | mean mJ an hour |
 | --: | --: | --: | --: | --: | --: |
@@ -51,7 +57,8 @@ One sensor that marks a reading every minute makes everybody's seals sooner, and
 | 25 | 1,500 | 4 | 21.4 | 1,132 | 331 |
 | 100 | 3,000 | 18 | 14.4 | 1,140 | 284 |
 | 300 | 1,500 | 8 | 13.6 | 837 | 197 |
+| 3,000 | 800 | 17 | 6.8 | 716 | 137 |
 
 ## Left open
-- While urgent readings keep coming, the period is 160 s and a turn takes about 50, so a few in a hundred take over 4 minutes to seal. To seal all in three would take 33 turns an hour, and relays have frames for about 25.
+- While urgent readings keep coming, the period is 160 s and a turn takes about 50, so half take over 2.4 minutes to seal. A few turns in an event take over two minutes, and under 1% of its readings then wait 5 to 7. A burial just then would cost rows older than five minutes. To seal all in three would take 33 turns an hour, and relays have frames for about 25.
 - A mote that reboots forgets that it wanted a turn. Its reading still goes first in the next.
