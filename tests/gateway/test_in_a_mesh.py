@@ -10,6 +10,7 @@ from frostline.audit.check import check_run
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
 from frostline.mote.mote import Mote
+from frostline.mote.pages import context
 from frostline.mote.pages.branch import Branch
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.scenario.resolve import resolve_scenario
@@ -193,3 +194,18 @@ def test_a_page_that_relays_cannot_afford_comes_once_they_can(tmp_path, monkeypa
         child.is_ready = False
     simulator.run()
     assert not any(one.lacks_batches() for one in taken[:-1])
+
+
+@pytest.mark.slow
+def test_under_a_heavy_load_gateways_take_turns_and_miss_no_page_between_them(tmp_path, monkeypatch):
+    monkeypatch.setattr(context, "HEAVY_READINGS_PER_HOUR", 0)
+    monkeypatch.setattr(Branch, "_crowd", lambda *_: [])  # or all overhear the whole page in so small a mesh
+    gateways = [3, 17, 29, 38]
+    simulator = play_mesh(
+        tmp_path, hours=4, **MESH | {"k": 30, "gateway": [{"mote": one} for one in gateways]}
+    )
+    assert all_came_within_an_hour(tmp_path, accepted(tmp_path, 0, 3))
+    rounds = [taken for one in gateways for taken in simulator.mesh.cores[one].rounds._taken if taken.terms]
+    assert all(one.heard for one in rounds)
+    assert 0 < sum(bool(one.batches) for one in rounds) < 0.7 * len(rounds)
+    assert len({row["gateway"] for row in rows_of(tmp_path / "home.csv")}) > 1

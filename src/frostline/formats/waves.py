@@ -352,11 +352,12 @@ class Offer:
         # An earlier offer had the terms' census. With it, the rest would not fit the call before a batch, so
         # each child would need a train and a copy of its own.
         self.omits_census = 0
+        self.is_chosen = 0  # the page is for one gateway only, which is in your branch
         self.data = b""
 
     def pack(self) -> bytes:
         flags = self.is_abridged | self.has_more << 1 | self.is_heard << 3 | self.is_list << 4
-        flags |= self.omits_census << 5
+        flags |= self.omits_census << 5 | self.is_chosen << 6
         head = self.nonce + pack_integers((self.number, self.echo, flags, self.batch, self.due_in_s))
         return head + self.terms.pack(not self.omits_census) + self.data
 
@@ -368,7 +369,7 @@ def parse_offer(raw: bytes) -> Offer:
     offer = Offer(nonce, number, echo, _terms_in(reader))
     offer.has_more, offer.batch, offer.data = flags >> 1 & 3, batch, reader.rest
     offer.due_in_s, offer.is_abridged, offer.is_heard = due_in_s, flags & 1, flags >> 3 & 1
-    offer.is_list, offer.omits_census = flags >> 4 & 1, flags >> 5 & 1
+    offer.is_list, offer.omits_census, offer.is_chosen = flags >> 4 & 1, flags >> 5 & 1, flags >> 6 & 1
     return offer
 
 

@@ -26,6 +26,7 @@ from frostline.formats.waves import (
     SUMS,
     TRIES,
     UNHEARD,
+    WANTS_NEWS,
     WANTS_PAGE,
     WEAR,
     Offer,
@@ -101,6 +102,7 @@ class Branch:
         self.page: Page | None = None
         self.heard = b""  # the leader's list of motes, on its way to a gateway
         self._asked = 0  # of its parent, for a gateway
+        self._is_chosen = not wave.depth  # under a heavy load, the page is for a gateway in this branch
         self._has_released = False  # the page, for want of RAM
         self._lacks_frames = False  # to pass the page to a gateway, so it looks again as its hour moves on
         self.owed_before: Callable[[Branch], int] = lambda _: 0  # frames, to the waves before that one
@@ -249,29 +251,45 @@ class Branch:
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
 
     def _gateway_wants(self) -> int:
-        return max([self._mote.gateway_wants(self.wave.name)] + [child.gateway for child in self._children])
+        """Under a heavy load, a relay that is short of frames leaves the page to another gateway."""
+        below = max([0] + [child.gateway for child in self._children])
+        if below == WANTS_PAGE and self._mote.is_heavy and not self._can_carry():
+            below = WANTS_NEWS
+        return max(below, self._mote.gateway_wants(self.wave.name))
+
+    def _gateway_children(self) -> list[Child]:
+        """Those that are to have the whole page. Under a heavy load, the way to one gateway is drawn."""
+        asking = [child for child in self._children if child.gateway == WANTS_PAGE]
+        if not self._mote.is_heavy:
+            return asking
+        is_open = self._is_chosen and not any(child.is_chosen for child in self._children)
+        if asking and is_open and not self._mote.gateway_wants(self.wave.name):
+            asking[self._mote.rng.randrange(len(asking))].is_chosen = True
+        return [child for child in self._children if child.is_chosen]
 
     def _can_carry(self) -> bool:
         """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it.
 
-        Other children that want much of the page share its trains.
+        Other children that want much of the page share its trains. Under a heavy load it keeps the frames for
+        one more page, since the next round begins before this one ends.
         """
         mote = self._mote
         readings = self.terms.batches * mote.shape.readings if self.terms else mote.page_weight // CARGO_BYTES
         unserved = sum([len(child.wants) for child in self._children if not child.gateway])
-        return self._spare_frames() > readings + min(unserved, readings // 2)
+        return self._spare_frames() > readings * (1 + mote.is_heavy) + min(unserved, readings // 2)
 
     def owes_gateway(self) -> bool:
         """Whether the page has yet to pass through this mote to a gateway."""
         if not (page := self.page):
             return False
-        had = [child.batches_had() for child in self._children if child.gateway == WANTS_PAGE]
+        had = [child.batches_had() for child in self._gateway_children()]
         has_unserved = bool(had) and min(had) < page.terms.batches
         return has_unserved or self._awaits_whole_page()
 
     def _awaits_whole_page(self) -> bool:
         is_lacking = self.page is not None and not (self.page.is_whole or self._has_released)
-        return is_lacking and self._asked == WANTS_PAGE
+        is_lacking &= self.wave.depth > 0
+        return is_lacking and (self._is_chosen if self._mote.is_heavy else self._asked == WANTS_PAGE)
 
     def awaits(self, child: int) -> bool:
         return any(one.id == child and one.next_look_s(self._mote.now_s()) for one in self._children)
@@ -468,6 +486,7 @@ class Branch:
             if self._has_more_offers or self._overtaken_offers
             else 0
         )
+        self._is_chosen |= bool(offer.is_chosen)
         if offer.is_heard:
             self.heard = offer.data
         elif self.page and offer.data and not offer.is_list:
@@ -555,13 +574,13 @@ class Branch:
         page, outcome = self.page, self._stakes.outcome_of(self.wave.name)
         due_in_s = self._timetable.due_in_s() if self._timetable.turn == self.wave.turn else 0
         self._lacks_frames = False
-        for child in self._children if self.terms else []:
-            if child.gateway:
-                if page and child.gateway == WANTS_PAGE and not (child.takes_batches and page.batches):
-                    self._lacks_frames = not self._can_carry()
-                    child.takes_batches |= not self._lacks_frames
-                if not self.wave.depth and (outcome or not self.heard):
-                    self.heard = self.marks.pack_known()
+        for child in self._gateway_children() if page else []:
+            if not child.takes_batches:
+                child.takes_batches = self._can_carry()
+                self._lacks_frames = not child.takes_batches
+        is_listing = self.terms is not None and not self.wave.depth and bool(outcome or not self.heard)
+        if is_listing and any(child.gateway for child in self._children):
+            self.heard = self.marks.pack_known()
         if page and page.terms.has_list and (page.batches or now_s >= self._served_until_s):
             for child in self._children:
                 child.serve_list(page.terms, self._echo, self._stakes.late.list_of(page.name), due_in_s)

@@ -45,6 +45,7 @@ class Child:
         self.affords = 0
         self.has_source = False
         self.gateway = 0  # what a gateway in its branch wants
+        self.is_chosen = False  # under a heavy load, the page is for a gateway in its branch
         self._heard = b""  # the last list of motes that it has been sent for that gateway
         self.candidates: list[int] = []
         self.claim = b""
@@ -206,6 +207,7 @@ class Child:
         echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
         offer = Offer(self.nonce, self._offers + 1, echoed, terms)
         offer.due_in_s, offer.omits_census = due_in_s, int(self._has_terms and bool(terms.census.counts))
+        offer.is_chosen = int(self.is_chosen)
         return offer
 
     def _send(self, offer: Offer, awaits_report: bool, is_batch: bool = False) -> None:

@@ -25,6 +25,8 @@ _TREE_BYTES: Final = 2_400  # that an owner's children and their wants mostly ta
 _ID_BITS: Final = 5  # for the marks of each mote of a stripe, and one more for any mote
 _HURRIED_PERCENT: Final = 50  # the rest clears a backlog within its wait
 _SMALL_QUORUM: Final = 100  # above which batches are so wide that RAM limits a page first
+# Above this, a page goes to one gateway only. At 2,100, a page for each of four made many seals late.
+HEAVY_READINGS_PER_HOUR: Final = 1_200
 _AIR_BYTES_PER_MJ: Final = 555
 
 
@@ -70,6 +72,7 @@ class Context:
         self.page_readings = page_readings(config, shape)
         self.page_weight = self.page_readings * usual_weight(config.record_bytes)  # of its cargo, in bytes
         self.period_s = period_s
+        self.is_heavy = config.readings_per_hour > HEAVY_READINGS_PER_HOUR
         self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
         hurried_s = max(self.period_s * _HURRIED_PERCENT // USUAL_PERCENT, _HURRIED_MIN_S)
         self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind

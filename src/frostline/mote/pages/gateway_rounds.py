@@ -163,7 +163,10 @@ class GatewayRounds(PageRounds):
         """The newest round, if the gateway lacks some of it and nothing has come for too long."""
         branch = self._branches[-1] if self._branches else None
         taken = self._taken_of(branch.wave.name) if branch and branch.wave.depth else None
-        if not (branch and taken and (taken.lacks_batches() or not taken.heard)):
+        if not (branch and taken):
+            return None
+        # Under a heavy load the page goes one way only, so another parent would not have it.
+        if taken.heard and (self._mote.is_heavy or not taken.lacks_batches()):
             return None
         wait_s = (_STALLED_S << len(taken.parents)) + (0 if taken.terms else 2 * self._mote.crossing_s)
         return taken if self._mote.now_s() > taken.progress_s + wait_s else None
