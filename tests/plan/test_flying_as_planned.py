@@ -17,7 +17,8 @@ def test_the_plan_allows_for_the_waits_of_a_visit_with_a_tenth_of_frames_lost(tm
     simulator = play_mesh(tmp_path, hours=25, window_hours=24, flight=[{"at": 24.9}])
     outcome = fly_roll_call(tmp_path, range_m=110, loss=0.1)
     assert outcome.missed == 0
-    assert 0.5 < fmean(outcome.visits_s[:10]) <= longest_visit_s(simulator.survey)
+    without_waits_s = fmean(fly_roll_call(tmp_path, range_m=110, loss=0).visits_s[:10])
+    assert 1.25 * without_waits_s < fmean(outcome.visits_s[:10]) <= longest_visit_s(simulator.survey)
     with patch("frostline.plan.flights._SPEED_MIN_M_S", 11):
         hovering = fly_roll_call(tmp_path, range_m=110, loss=0.1)
     assert (hovering.speed_m_s, hovering.missed) == (10, 0)
