@@ -47,8 +47,10 @@ def searched_mj(simulator: Simulator) -> float:
 
 
 def round_starts(out: Path) -> list[tuple[float, int, StartReason]]:
+    """Several motes may contend for the very first round, within a minute. That counts as one start."""
     events = read_mote_events(out)
-    return [(hour, mote, event.reason) for hour, mote, event in events if isinstance(event, RoundStarted)]
+    first, *rest = [(hour, mote, one.reason) for hour, mote, one in events if isinstance(one, RoundStarted)]
+    return [first] + [start for start in rest if start[0] > first[0] + 1 / 60]
 
 
 def members_of_rounds(out: Path, after: float) -> list[int]:
