@@ -65,6 +65,7 @@ _READINGS_IN_100_FRAMES: Final = 112  # with their calls
 _HELPED_TRIES: Final = 170  # in hundredths, of each frame that goes to a helper
 _FOGGY_TRIES: Final = 280  # in hundredths, of each frame, over a link that has yet to be seen to fall
 _APART_PERCENT: Final = 145  # of a page. Children that lack no more in all are served apart
+_THRONG: Final = 24  # children, whose answers to separate offers queue so long that the offers are repeated
 _OWED_CROSSINGS: Final = 3  # after joining a wave, by when its page has come if it is to come soon
 _BURST_MOTES: Final = 60  # in a branch, from which it can tell that loggers read at once
 _BURST_PARTS: Final = 2  # times its part of a page, which it then lifts
@@ -615,7 +616,8 @@ class Branch:
             if (gain := part - self._missed_percent(child)) > 0:
                 crowd.append(child)
                 saved += gain
-        return crowd if len(crowd) > SHARERS_MAX and saved > _APART_PERCENT else []
+        least = 100 if len(crowd) >= _THRONG else _APART_PERCENT
+        return crowd if len(crowd) > SHARERS_MAX and saved > least else []
 
     def _missed_percent(self, child: Child) -> int:
         return 100 - int(100 * self._mote.radio.neighbours[child.id].prr_min) + _ASKING_PERCENT
