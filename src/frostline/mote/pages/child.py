@@ -97,7 +97,10 @@ class Child:
         return self.is_ready and not (self._transfer and now_s >= self._stalls_s)
 
     def note_crowd(self, children: int, now_s: int) -> None:
-        """Most of so many have yet to answer. Each that fell out of step would take a train of its own."""
+        """Wait longer before calling this child stalled, since it is one of many that share a burst.
+
+        Most of those `children` have yet to answer. Each that was left behind would need a burst of its own.
+        """
         self._stalls_s = now_s + _STALLED_S + _CROWD_TRIES * SHARER_MS * children // 1_000
 
     def batches_had(self) -> int:
