@@ -13,6 +13,7 @@ Where reading could not decide, the old test was played on the new code. The res
 | `mote/test_hearsay`: S20's history of 830 hours was removed | yes | It still misses 58 pages, and a survey that 0.5.0 began can have that window. It became a limit of the design with no test. New surveys are rightly refused it | A test has that history, and shows that the advised flight after three quarters of the window misses none |
 | `device/test_erased_held_readings` lost its assertion that the source learns of the seal | no | The assertion was wrong, since erased readings are reported as ranges of serials. But nothing replaced it | The ranges must name every reading, in the same three hours |
 | `office/test_core`: the memory's limit of 6,000 bytes became the caps of two tables | no | Any other table could grow without end | The whole memory must also stop growing |
+| The recorded histories' C16 excuses a mote that may have erased rounds | no | The excuse is the contract's. But it took the flash for full at the survey's k, whatever was offered | Its author narrowed it to the readings that were offered |
 
 Two tests of a gateway and all the recorded histories' rules for landslides and the office were also removed, by accident, in b1485038 and 041ffc9b. Their author restored them three minutes later, and a comparison found them whole.
 
@@ -39,6 +40,10 @@ Two tests of a gateway and all the recorded histories' rules for landslides and 
 | S11's mark moved from frames of 5 s to frames of 15 s | Stricter, since the old case must now pass. Its cause was not traced, so that may be a changed run and not a mend |
 | `test_late_daemons` has a new case that is marked as S30 | The old case keeps all its assertions, and has no mark. S30 is a new open bug |
 | Channels: `test_frames`, `test_timed_air`, and the simulated radio's rules | They gain cases, and samples that are too close are still refused |
+| S27's mark moved from seed 4 to seed 7 | As strict, and no mend. Seed 4 must now pass, but **seed 7 passed at 656035e9.** Two of the seeds 1 to 7 failed then, and two fail now |
+| `test_hints` counts the contenders for the very first round as one start | Those come three hours before any fault. Every later start counts as before |
+| [Two premises](premises.md): `test_processor` and `test_flying_as_planned` | Each only shows that its test has something to find. The assertions on the product are the same |
+| The teams' rig reads notices of ranges | Stricter, since more readings are known to be sealed |
 | `support/ram_tables` | The limit is the same. Every message that is being sent now counts, and bytes that two tables share count once |
 | `checks/daemons.py`, the one rig for real daemons | Each user keeps its patience, its kills and its order of booting. A daemon that exits is still an error. The upgrade check now reads the logs of all starts, which is stricter |
 | `micro/linking.py` and `micro/renaming.py` | The limits on heap and bytecode are the same, and replays must still match CPython's run of the unlinked source. Every file is still checked and compiled whole. **The limits now apply to the linked files,** so they hold only for a board that is built by this linker |
