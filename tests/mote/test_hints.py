@@ -10,6 +10,7 @@ import pytest
 
 from frostline.mote.events import RoundDecided, RoundJoined, RoundStarted, StartReason
 from frostline.mote.pages.rounds import PageRounds
+from frostline.mote.pages.stakes import number_of
 from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
 from frostline.sim.simulator import Simulator
@@ -51,6 +52,14 @@ def round_starts(out: Path) -> list[tuple[float, int, StartReason]]:
     events = read_mote_events(out)
     first, *rest = [(hour, mote, one.reason) for hour, mote, one in events if isinstance(one, RoundStarted)]
     return [first] + [start for start in rest if start[0] > first[0] + 1 / 60]
+
+
+def lost_first_election(out: Path) -> set[int]:
+    """The rounds that contended to be the very first, and gave way."""
+    events = list(read_mote_events(out))
+    until = round_starts(out)[0][0] + 1 / 60
+    started = {one.round for hour, _, one in events if isinstance(one, RoundStarted) and hour <= until}
+    return started - {one.round for _, _, one in events if isinstance(one, RoundDecided)}
 
 
 def members_of_rounds(out: Path, after: float) -> list[int]:
@@ -98,9 +107,9 @@ def test_a_root_that_is_rolled_back_does_not_take_its_turn_again(tmp_path: Path)
     assert followed == members_of_rounds(tmp_path / "calm", 0) and len(followed) == len(starts)
     assert set(followed) == {MOTES}
     joins = {(call.args[1].name, call.args[0]._mote.config.mote) for call in join.call_args_list}
-    assert [count for count in Counter(name for name, _ in joins).values() if count > 1] == [MOTES] * len(
-        starts
-    )
+    lost = lost_first_election(tmp_path / "rollback")
+    counts = Counter(name for name, _ in joins if number_of(name) not in lost)
+    assert [count for count in counts.values() if count > 1] == [MOTES] * len(starts)
     assert round_starts(tmp_path / "rollback")[-1] == (
         pytest.approx(starts[-1][0], abs=0.001),
         *starts[-1][1:],
