@@ -103,7 +103,7 @@ def test_the_motes_that_were_not_counted_go_by_those_that_are_like_them(tmp_path
 def test_a_run_of_another_scenario_is_not_metered(tmp_path):
     Simulator(on_board(hours=1), tmp_path / "run", "guided").run()
     with pytest.raises(RuntimeError, match="not what this scenario gives"):
-        meter_processors(on_board(hours=1, reply_ms=10), "guided", tmp_path / "run")
+        meter_processors(on_board(hours=1, reply_ms=20), "guided", tmp_path / "run")
     assert not (tmp_path / "run" / "processor.csv").exists()
 
 

@@ -86,7 +86,7 @@ class Call(Value):
         self.messages = messages
         self.hangs_up = hangs_up  # the caller will not listen for a reply
         self.meeting = 0  # a channel that both ends are to sample for some minutes
-        self.lacks_tables = False  # the caller knows nothing of this link's channels
+        self.lacks_tables = False  # the caller lacks the table of the way to the callee
         self.invitation: int | None = None  # the stamp at which the caller's sounding begins
         self.tables = b""  # from `pack_tables`, or nothing
 

@@ -119,10 +119,8 @@ def test_where_channels_are_alike_no_link_is_overrated_and_no_mote_sounds_again(
 def test_a_mote_that_has_lost_its_tables_gets_them_back_from_its_neighbours(has_hint: bool) -> None:
     field = settled(GREY, Board()).wait(HOUR_S)
     field.reboot(2, 60, has_hint)
-    field.wait(HOUR_S)
-    for other in list(field.nodes[2].links.table):  # as a round would, since a grey link is not kept alive
-        field.reaches(2, other, 120)
-    assert regret(field.wait(HOUR_S), [pair for pair in PAIRS if 2 in pair]) < 0.08
+    field.wait(2 * HOUR_S)
+    assert regret(field, [pair for pair in PAIRS if 2 in pair]) < 0.08
     assert soundings(field, since_s=HOUR_S) <= 1
 
 
@@ -169,7 +167,7 @@ def test_calls_and_trains_use_the_better_channels(period_s: float) -> None:
             [one for one in field.wait(1).aired[first:] if one.sender == mote and read_call(one.frame)]
         )
         frames += len([one for one in field.aired[first:] if one.frame[0] >= 128 and other in one.receivers])
-    assert calls < 1.7 * len(PAIRS)
+    assert calls < 1.5 * len(PAIRS)
     assert frames > 0.8 * 20 * len(PAIRS)
 
 

@@ -26,8 +26,8 @@ _EACH: Final = tuple(range(CHANNELS_USED))
 _ALL: Final = 0b1111_1111
 _CHANNELS_AT: Final = 1, _ALL, _ALL, _ALL, 0b0101_0101, 0b0001_0001, 1, 1  # by level
 PERFECT: Final = 4 * SWEEPS  # the quality of a channel on which nothing was lost
-# A call that is lost costs a frame and a second or two, so it is worth some waiting to avoid one.
-_RETRY_TICKS: Final = ticks(2.5)
+# A lost call costs a frame and the wait for another good sample, so avoiding one is worth some waiting.
+_RETRY_TICKS: Final = ticks(3)
 _DELAY_TICKS: Final = ticks(0.05)  # the unit of a link's `delays`
 _TOO_LATE: Final = 4 * 256 * _DELAY_TICKS
 # Neighbours meet on a channel that is sampled anyway, unless another has more quality by so much.

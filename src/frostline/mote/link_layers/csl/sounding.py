@@ -59,6 +59,7 @@ _UNTOLD: Final = 0.7  # of the way in on the drone's channel: the way out, if no
 _DRONE_SHARE: Final = 0.12  # of a link's rating, since some calls can only go on the drone's channel
 _HOUR: Final = ticks(3_600)
 _FIRST_RETRY: Final = ticks(20 * 60)  # after a boot, until missing tables are a reason to sound
+_ASKS: Final = 2  # for lost tables, before it sounds instead
 _APART: Final = _HOUR  # two soundings of one mote, at least
 _ON_CHANGE_WITHIN: Final = ticks(5 * 60)
 # Any one sounding finds a change for the whole mesh, so in a large mesh each mote sounds seldom.
@@ -91,6 +92,7 @@ class Soundings:
         self._skipped = 0  # soundings in a row that were due, while the channels are alike
         self._retry_at = inf  # when it may next sound for want of tables
         self._retry_wait = _FIRST_RETRY
+        self._asks_left = _ASKS
 
     def boot(self) -> None:
         now, rng = self.station.clock.now, self.station.rng
@@ -117,7 +119,7 @@ class Soundings:
             self._skipped = (self._skipped + 1) % _RARER_IF_ALIKE if self.are_alike else 0
             if self._skipped:
                 return
-        elif self.are_alike or not self._lacks_most_tables(peers):
+        elif self._ask_for_tables(peers) or self.are_alike or not self._lacks_most_tables(peers):
             self._retry_at = now + _FIRST_RETRY
             return
         self._retry_wait *= 3
@@ -127,6 +129,20 @@ class Soundings:
         for peer in peers:
             peer.is_uninvited = True
             self._keep_alive.call_back(peer, _TELL_WITHIN * station.rng.random(), _INVITING_TRIES)
+
+    def _ask_for_tables(self, peers: list[Peer]) -> bool:
+        """Call those whose tables are missing, since any call asks for them. Return whether there are any."""
+        station, may_ask = (
+            self.station,
+            self._asks_left > 0 and not (self.are_alike and self.station.sounds_at > -inf),
+        )
+        self._asks_left -= may_ask
+        unknown = [
+            one for one in peers if may_ask and not one.channels.told and station.links.is_usable(one.mote)
+        ]
+        for peer in unknown:
+            self._keep_alive.call_back(peer, _INVITING * station.rng.random(), _INVITING_TRIES)
+        return bool(unknown)
 
     def _lacks_most_tables(self, peers: list[Peer]) -> bool:
         """Of the ways out. Those of faint links do not count, since they often fail to arrive."""
@@ -148,7 +164,7 @@ class Soundings:
         """Add what the neighbour has yet to be told, if the call has room for it."""
         channels = peer.channels
         if room >= NOTICES_BYTES:
-            call.lacks_tables = not (channels.heard or channels.told)
+            call.lacks_tables = not (channels.told or (channels.heard and self.are_alike))
             if peer.is_uninvited:
                 call.invitation = round(self.station.sounds_at) % CYCLE
             if channels.owes_tables:
@@ -161,7 +177,7 @@ class Soundings:
             return
         if call.tables:
             channels.unread, self.read_at = call.tables, min(self.read_at, time + _READ_AFTER)
-        if call.lacks_tables and (channels.heard or channels.told):
+        if call.lacks_tables and channels.heard:
             self._tell(peer, 0)
         if call.invitation is not None and (wait := (call.invitation - call.stamp) % CYCLE) <= _INVITING:
             self.follow(peer, time + wait + peer.clock.offset_at(time))
