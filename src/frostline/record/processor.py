@@ -13,6 +13,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 from frostline.csv_files import parse_as, read_table
+from frostline.formats.csl import CHANNELS_USED, SWEEPS
 from frostline.formats.survey_file import read_survey
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.record.events import RadioRow
@@ -23,6 +24,8 @@ MJ_PER_BYTECODE = 35e-6  # an estimate for MicroPython on an nRF52840
 _HOURLY_BYTECODES = 79_000
 _SENT_FRAME_BYTECODES, _HEARD_FRAME_BYTECODES = 4_820, 3_850
 _SENT_BYTE_SAVES, _HEARD_BYTE_SAVES = 44, 30  # since long frames go in trains, of one order each
+# Motes that boot together sound in the first hour, and the probes of a sweep take only one order.
+_HEARD_PROBES_PERCENT, _HEARD_PROBES_MAX = 75, 900  # of the frames that a mote hears in that hour
 
 _ByHourAndMote = dict[tuple[int, int], float]
 
@@ -40,6 +43,10 @@ class ProcessorRow(NamedTuple):
 def estimated_bytecodes(row: RadioRow) -> int:
     sent = _SENT_FRAME_BYTECODES * row.tx_frames - _SENT_BYTE_SAVES * row.tx_bytes
     heard = _HEARD_FRAME_BYTECODES * row.rx_frames - _HEARD_BYTE_SAVES * row.rx_bytes
+    if row.hour == 0 and row.tx_frames > CHANNELS_USED * SWEEPS:  # so it has sounded
+        probes_heard = min(_HEARD_PROBES_PERCENT * row.rx_frames // 100, _HEARD_PROBES_MAX)
+        sent -= _SENT_FRAME_BYTECODES * (CHANNELS_USED - 1) * SWEEPS
+        heard -= _HEARD_FRAME_BYTECODES * probes_heard * (CHANNELS_USED - 1) // CHANNELS_USED
     return _HOURLY_BYTECODES + max(sent + heard, 0)
 
 
