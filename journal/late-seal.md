@@ -124,7 +124,7 @@ None of these rules bears on safety, and none is modelled. They are in `mote/pag
 | --- | --- |
 | `Report` | before the close, a claim of 8 bytes, if there is one. After it, with any vote: the counts, in runs |
 | `Terms` | a flag for a list, or the bound of a page that may be held |
-| `Offer` | the list, at 5 bytes a page. Each name is its tick, as a step from the one before, and its 4 random bytes |
+| `Offer` | the list, at 5 bytes a page. Each name is its tick, as a step from the one before, and its 4 random bytes. A flag says that the terms omit their census |
 | `Outcome` | a flag for *held*. For a list, the pages that sealed, in runs. Each wave repeats two outcomes, so over 8 bytes of runs are left out there |
 
 The bound of each listed page does not travel. Only the leader needs it, and takes it from its own flash.
@@ -145,6 +145,26 @@ Four sources give half of the 80 readings an hour, and the others read on the ho
 The last row leaves out sources that the deaths had cut off, which had 2.6% and 1.3% of the readings. In `troubled`, a fifth of the motes reboot each day and one is wiped.
 The first five rows are what holding gains by itself, since they are settled by the flight, before any list. The last row is what lists gain: four rounds sealed 29,397 readings in 54 minutes.
 
+
+### 3,000 motes on harsh ground
+The landslide takes 40% at hour 3, and the roll call comes at hour 6. This is one basin on the board's radio, with one run of each version. Runs differ widely by chance, and other changes to the round came between them.
+The figures count every survivor, and without channels about 5% of those are cut off.
+
+| | backlog that was held | backlog sealed in 3 hours | later readings sealed in 90 minutes |
+| --- | --: | --: | --: |
+| no lists | | 35% | 95.7% |
+| lists | 54% | 79% | 94.6% |
+| and a new flood for a page that many lack, and less hurry | 41% | 51% | 92.2% |
+| each link on its best channel, and the census sent once | 92% | 99.9%, within 90 minutes | 99.3% |
+
+Lists did well for whatever had been held. But many pages of the wait had few votes, at times 16 of 1,700.
+
+**Wrong guesses.** That looked like relays with no frames left, so rounds were hurried less while nothing could seal. It did not help, and was taken out.
+
+**The cause** showed when one trunk relay was watched every two seconds. It dropped the whole round for want of RAM, just as the last batch came.
+While nothing can seal, the terms have a census, which made an offer's head up to 101 bytes long. Only 78 fit the call before a train. So no train was shared, and the relay kept a copy of the batch for each child.
+A child now gets the census in its first offer only. In the next run each page of the wait had the votes of at least 94% of those present, and all 1,197 readings of its first 90 minutes that sealed in the end had been held within 90 minutes.
+Channels came in that same run, so what the census gains by itself was not measured.
 
 ## Top-ups are not built
 After a partition, a fog or a blackout, the motes that were away lack the pages, and are still on the roster. So no list can seal those pages, and their readings are sent and stored again, as before.
@@ -211,5 +231,5 @@ All 21 searches with a broken rule find their breach. Four goals are reached, so
 They leave out time, progress, stripes, the rule of half of all motes (`verdicts-half`), and the rebuilding of a page. `late.pml` has one listed page with m = 0, and `held.pml` has no faults. Each takes the others' results as given.
 
 ## The tests
-`tests/mote/pages/test_lists.py` checks the count against every quorum of a small roster, and plays X1 to X4 at one relay. `test_late_seals.py` plays whole meshes, with the leader of a list dying and with drawn faults.
+`tests/mote/pages/test_lists.py` checks the count against every quorum of a small roster, and plays X1 to X5 at one mote. Eleven rules were broken in the code, one at a time, and it failed each time. `test_late_seals.py` plays whole meshes, with the leader of a list dying and with drawn faults.
 `test_late_daemons.py` seals a held reading on real daemons, on UDP and on the emulated co-processor.
