@@ -157,6 +157,8 @@ The figures count every survivor, and without channels about 5% of those are cut
 | and a new flood for a page that many lack, and less hurry | 41% | 51% | 92.2% |
 | each link on its best channel, and the census sent once | 92% | 99.9%, within 90 minutes | 99.3% |
 
+`frostline check` found promise 7 breached in the third run, and every promise kept in the last: 99.74% sealed within 90 minutes, and all 2,463 readings of the backlog in time.
+
 Lists did well for whatever had been held. But many pages of the wait had few votes, at times 16 of 1,700.
 
 **Wrong guesses.** That looked like relays with no frames left, so rounds were hurried less while nothing could seal. It did not help, and was taken out.
