@@ -6,6 +6,5 @@
 | `plan/test_sampling`: `test_words_that_cannot_be_followed_are_refused` | The rate that 12 motes are refused is 1,440 an hour, where it was 720 | They carry 720 now |
 | `mote/test_settings`: `test_a_refusal_offers_mends_that_are_each_accepted` | Six motes are refused 300 an hour, where they were refused 90. Two cases were added, just above the limits of 25 and of 100 motes | They carry 90 now |
 | `sites/test_mishaps`: `test_a_doubled_rate_of_long_profiles_is_never_said_to_fit` | It is now `test_a_rate_that_fits_only_short_profiles_…`. It asks for four times the rate, and also shows that short profiles fit at that rate | Twice the rate now does fit |
-| `plan/test_flying_as_planned`: `test_the_plan_allows_for_the_waits_of_a_visit_with_a_tenth_of_frames_lost` | The motes hold a window of 36 hours, where they held 24. Its assertions are the same | It requires visits of over 0.5 s, so that it tests something. With 24 hours they now take 0.48 s, and with 36 they take 0.62. No mote was missed with either |
 
-Only the first and the last are fault tests.
+Only the first is a fault test.

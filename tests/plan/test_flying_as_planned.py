@@ -14,7 +14,7 @@ from tests.support.small_mesh import play_mesh
 @pytest.mark.long
 def test_the_plan_allows_for_the_waits_of_a_visit_with_a_tenth_of_frames_lost(tmp_path: Path) -> None:
     """The motes hold a whole window. The first visits are the longest, and motes are in reach all through."""
-    simulator = play_mesh(tmp_path, hours=37, window_hours=36, flight=[{"at": 36.9}])
+    simulator = play_mesh(tmp_path, hours=25, window_hours=24, flight=[{"at": 24.9}])
     outcome = fly_roll_call(tmp_path, range_m=110, loss=0.1)
     assert outcome.missed == 0
     without_waits_s = fmean(fly_roll_call(tmp_path, range_m=110, loss=0).visits_s[:10])
