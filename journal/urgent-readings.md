@@ -17,7 +17,7 @@ A source waits for four things (`mote/pages/alarm.py`):
 
 - the last turn's page to close, and half a crossing from its start, since a mote votes for pages in order;
 - a turn that is due within half a crossing, which is quicker;
-- its allowance. Each mote counts the turns that it joins, so all agree without a message: one in two crossings, after a burst of three. It is 16 minutes while a relay is short of frames, and there is none without spare flash;
+- its allowance. Each mote counts the turns that it joins, so all agree without a message: one in two crossings, after a burst of three. While a relay is short of frames it is 16 minutes, but for the first alarm. There is none without spare flash;
 - up to a quarter of a crossing at random, so that the sources of one alarm mostly join the first flood.
 
 If its page is not decided within three crossings, it tries once more. A mote whose turn comes within a quarter of a crossing of the last, by most clocks, is told that its clock is fast, and starts no more.
@@ -34,6 +34,8 @@ Now a page with two urgent readings sets [the shortest period](rounds-follow-the
 **Letting woken leaves doze.** Once links chose their channels, an urgent turn among 25 motes took 116 s on average, and some readings 3.2 minutes. All had joined within 40 s, so it was not the flood, and three other guesses at the callee's period gained nothing.
 A mote that is called in its sleep has heard no neighbour's rate of sampling, and takes its parent's to be its own. So leaves called at four-second samples, met each other there, and backed off to slower ones. All now sample fast until they have their shares, and the turn takes 86 s.
 
+**Sixteen minutes for every alarm while a relay is short of frames.** Among 3,000 motes some relay often is. A reading waited 6 minutes for its turn and sealed in 18.8, and could have taken 28. The first alarm now goes at once.
+
 **A period of 120 s while relays have frames to spare.** The median wait in the event fell from 2.3 minutes to 2.1, and the longest not at all. Not kept.
 
 ## Results
@@ -44,6 +46,7 @@ A mote that is called in its sleep has heard no neighbour's rate of sampling, an
 | 25 motes, 152 lone urgent readings, on one channel | 3 to 10 | 1.7 | 2.6 |
 | 25 motes, 48 of them, on eight channels | 13 to 16 | 1.7 | 2.5 |
 | 3,000 motes at k = 800, 4 of them, on one channel | 1 | 13.0 | 13.1 |
+| 2 of them, on eight channels, before the last mend above | 12 | | 13.1 and 18.8 |
 | the event, with every reading marked | 12 to 14 | 2.4 | 6.8 |
 
 In that event, with the leader buried in its first hour, the oldest row lost was 0.4 to 2.7 minutes old on six new seeds, and after four hours 0.2 to 2.8 on four. On real daemons, after four hours, it was 1.0.

@@ -10,6 +10,7 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import is_marked_urgent
 from frostline.mote.events import RoundDecided, RoundStarted, StartReason
 from frostline.mote.pages import stakes
+from frostline.mote.pages.closing import Closing
 from frostline.mote.store.store import Store
 from frostline.record.mote_events import read_mote_events
 from tests.support.small_mesh import breaches, small_mesh
@@ -78,8 +79,15 @@ def test_an_urgent_reading_starts_one_round_and_seals_in_three_minutes(tmp_path)
     assert rounds_between(simulator, 1.3, 2) == 2 and not breaches(tmp_path / "run")
 
 
+@pytest.mark.slow
+def test_relays_that_are_short_of_frames_allow_one_alarm_at_once_but_not_a_stream(tmp_path, monkeypatch):
+    monkeypatch.setattr(Closing, "_lacks_frames", lambda closing: True)
+    simulator = played(tmp_path, logging([5], 1, 1.2, 2.2, urgent=1), 2.2)
+    assert longest_wait_minutes(simulator, 1.19, 1.21) < 3 and rounds_between(simulator, 1.2, 2.2) <= 5
+
+
 @pytest.mark.long
-def test_so_it_does_among_25_motes_whose_radios_sleep(tmp_path):
+def test_urgent_readings_seal_in_three_minutes_among_25_motes_whose_radios_sleep(tmp_path):
     """Each woken child once took its parent to sample slowly, so all their reports collided."""
     rows = [(1.3 + 1.1 * number, 4 * number, 1) for number in range(6)]
     ground = {"basin": {"motes": 25, "shape": "reference"}, "radio": {"shadowing": "rough", "model": "board"}}

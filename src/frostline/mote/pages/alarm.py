@@ -89,7 +89,7 @@ class Alarm:
         If a scheduled turn is due at about that time, the mote waits for that turn's own leader.
         """
         mote, timetable = self._mote, self._timetable
-        wait_s = max(mote.pace.earliest_s(timetable.forecast) - mote.now_s(), 0)
+        wait_s = max(mote.pace.earliest_s(timetable.forecast, self._cause == _URGENT) - mote.now_s(), 0)
         after_due_s = mote.now_s() + wait_s - timetable.due_s
         margin_s = mote.crossing_s // 2
         return wait_s + margin_s - after_due_s if abs(after_due_s) < margin_s else wait_s

@@ -47,6 +47,7 @@ class Pace:
         self._elapsed_s = 0  # from the turn before that one, or 0 if the mote does not know
         self._paid_s = 0  # when the turns so far would have ended, at the shortest period
         self._shortest_s = min(_SUSTAINED_CROSSINGS * crossing_s, usual_s)
+        self._asked_s = -usual_s  # when the mote last joined a turn that a source had started
         self._usual_s = usual_s
         self._hurried_s = hurried_s
         self._crossing_s = crossing_s
@@ -54,20 +55,22 @@ class Pace:
         self._readings_per_hour = parts.config.readings_per_hour
         self._store = parts.state.store
 
-    def note_turn(self, now_s: int, is_next: bool) -> None:
+    def note_turn(self, now_s: int, is_next: bool, is_asked: bool) -> None:
         """Count a turn that the mote has joined.
 
         `is_next` is false if the mote has missed turns before it.
         """
         self._elapsed_s = (now_s - self.joined_s) * (is_next and self.joined_s >= 0)
-        self.joined_s = now_s
+        self.joined_s, self._asked_s = now_s, now_s if is_asked else self._asked_s
         owed_s = min(max(self._paid_s - now_s, 0), _BURST_TURNS * self._shortest_s)
         self._paid_s = now_s + owed_s + self._shortest_s
 
-    def earliest_s(self, forecast: "Forecast") -> int:
+    def earliest_s(self, forecast: "Forecast", is_urgent: bool) -> int:
         """When a source may start a turn that is not due."""
         gap_s = self._shortest_s if forecast.period_s else self._crossing_s // 2
-        gap_s = self._hurried_s if forecast.is_strained else gap_s
+        if forecast.is_strained:  # as is common among thousands, so a first alarm still goes at once
+            is_first = is_urgent and self.joined_s >= self._asked_s + self._hurried_s
+            gap_s = gap_s if is_first else self._hurried_s
         return max(self.joined_s + gap_s, self._paid_s - _BURST_TURNS * self._shortest_s)
 
     def has_spare_flash(self) -> bool:

@@ -115,7 +115,7 @@ class Timetable:
                 mote.pace.joined_s + mote.crossing_s // 4 if wave.forecast.is_asked else self._soonest_s
             )
             self.is_sudden, self.has_terms = mote.now_s() < soonest_s, False
-            mote.pace.note_turn(mote.now_s(), wave.turn == self.turn + 1)
+            mote.pace.note_turn(mote.now_s(), wave.turn == self.turn + 1, bool(wave.forecast.is_asked))
             self._is_timely = wave.turn == self.turn + 1 and not self.is_sudden
         self.turn, self.forecast, self.is_heir = wave.turn, wave.forecast, False
         self.due_s = mote.now_s() + min(wave.due_in_s, mote.period_s)
