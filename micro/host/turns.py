@@ -21,7 +21,10 @@ _ORDERS_KEPT = 8  # after an outcome of an older one, the link layer starts afre
 def _fields_of(value: Any) -> Any:
     if not (names := FIELDS.get(type(value))):
         return value
-    return _TAGS.get(type(value), []) + [_fields_of(getattr(value, name)) for name in names.split()]
+    fields = [_fields_of(getattr(value, name)) for name in names.split()]
+    if isinstance(value, Transmit):  # a train's frames are made only now
+        fields[names.split().index("frames")] = list(value.frames)
+    return _TAGS.get(type(value), []) + fields
 
 
 class Turns:

@@ -41,6 +41,7 @@ _MEANINGS = {
     "trains": "codewords and readings, sent and received",
     "keep-alive": "empty calls, to idle neighbours and to lost ones",
     "discovery": "finding neighbours, with the wake-up frames for anyone, and measuring links",
+    "sounding": "measuring each link on every channel",
 }
 
 
