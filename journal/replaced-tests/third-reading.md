@@ -2,7 +2,7 @@
 
 This reading covers every change to a test, a checker or a rig since 656035e9. Its reader wrote none of those changes, and its verdicts are model-labelled.
 Tests were compared function by function, so that moves and the marks `slow`, `long` and `tour` drop out. Tests and rules that are new since then were also read commit by commit, for what was eased after it first landed.
-Where reading could not decide, the old test was played on the new code. The restorations below are the reader's own, and have had no second reader.
+Where reading could not decide, the old test was played on the new code. The first six restorations below are the reader's own, and have had no second reader.
 
 ## Weaker, and restored
 | test or rule | listed by its author? | what the change hid | now |
@@ -14,6 +14,7 @@ Where reading could not decide, the old test was played on the new code. The res
 | `device/test_erased_held_readings` lost its assertion that the source learns of the seal | no | The assertion was wrong, since erased readings are reported as ranges of serials. But nothing replaced it | The ranges must name every reading, in the same three hours |
 | `office/test_core`: the memory's limit of 6,000 bytes became the caps of two tables | no | Any other table could grow without end | The whole memory must also stop growing |
 | The recorded histories' C16 excuses a mote that may have erased rounds | no | The excuse is the contract's. But it took the flash for full at the survey's k, whatever was offered | Its author narrowed it to the readings that were offered |
+| `csl/test_channels`: traffic was added after a reboot, and the limit of calls rose from 1.5 to 1.7 | no | After 4da4658e a rebooted mote no longer got its tables back unaided, with a regret of 0.15 for 0.08. Calls had reached 1.50 | Their author mended the causes, and both tests are as they were |
 
 Two tests of a gateway and all the recorded histories' rules for landslides and the office were also removed, by accident, in b1485038 and 041ffc9b. Their author restored them three minutes later, and a comparison found them whole.
 
@@ -41,8 +42,8 @@ Two tests of a gateway and all the recorded histories' rules for landslides and 
 | `test_late_daemons` has a new case that is marked as S30 | The old case keeps all its assertions, and has no mark. S30 is a new open bug |
 | Channels: `test_frames`, `test_timed_air`, and the simulated radio's rules | They gain cases, and samples that are too close are still refused |
 | S27's mark moved from seed 4 to seed 7 | As strict, and no mend. Seed 4 must now pass, but **seed 7 passed at 656035e9.** Two of the seeds 1 to 7 failed then, and two fail now |
-| `test_hints` counts the contenders for the very first round as one start | Those come three hours before any fault. Every later start counts as before |
-| [Two premises](premises.md): `test_processor` and `test_flying_as_planned` | Each only shows that its test has something to find. The assertions on the product are the same |
+| `test_hints` counts the contenders for the very first round as one start | Those come three hours before any fault. Every later start counts as before, and only a contender that was never decided is left out of the joins |
+| [Two premises](premises.md): `test_processor`, whose other scenario later went to 20 ms, and `test_flying_as_planned` | Each only shows that its test has something to find. The assertions on the product are the same |
 | The teams' rig reads notices of ranges | Stricter, since more readings are known to be sealed |
 | `support/ram_tables` | The limit is the same. Every message that is being sent now counts, and bytes that two tables share count once |
 | `checks/daemons.py`, the one rig for real daemons | Each user keeps its patience, its kills and its order of booting. A daemon that exits is still an error. The upgrade check now reads the logs of all starts, which is stricter |
