@@ -43,8 +43,10 @@ On 300 motes at k = 800 in flicker, where that happens often:
 The second row's loss had two causes, which a dump of the gateway's ancestors showed. The motes above the starved relay had dropped the page, never having been asked for it. And a parent that had given a child up never sent again, since that child had nothing more to say.
 
 **Four gateways at the top rate.** At k = 2,100, with all sensors reading on the hour, a page for each of four gateways spent frames that overlapping rounds needed. Only 64.6% of the readings sealed within 90 minutes, where 99.95% did with no gateway. That broke the promise that a gateway only adds.
-So above 1,200 readings an hour a page goes to one gateway only, and a relay on its way keeps the frames for one more page. That threshold is a guess between the two rates that were measured.
+So above 1,200 readings an hour a page goes to one gateway only. That threshold is a guess between the two rates that were measured.
 My first rule let each relay serve one child, and saved nothing, since each gateway hangs from its own part of the trunk. Now the leader draws a branch, and its offer tells that child to draw in turn.
+Each relay was at first to keep the frames for a second page. All seals were then in time, but only 8% of the readings came, since no relay of the trunk ever has so many. Now a relay of the trunk always volunteers, and any other if it has a page and a half.
+In a run of two hours all 4,200 readings then came within an hour, and all sealed in time. These last two runs had channels, and the first two did not, so part of the gain in seals may be theirs.
 
 ## Who is silent
 The leader's list of motes follows the page to the gateway, when the page closes and again at the decision. A full chunk of 256 ids takes five bytes.

@@ -271,13 +271,17 @@ class Branch:
     def _can_carry(self) -> bool:
         """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it.
 
-        Other children that want much of the page share its trains. Under a heavy load it keeps the frames for
-        one more page, since the next round begins before this one ends.
+        Other children that want much of the page share its trains. Under a heavy load, a relay of the trunk
+        always can, since it carries most of the page anyway. Any other volunteers only with half a page more.
         """
         mote = self._mote
         readings = self.terms.batches * mote.shape.readings if self.terms else mote.page_weight // CARGO_BYTES
         unserved = sum([len(child.wants) for child in self._children if not child.gateway])
-        return self._spare_frames() > readings * (1 + mote.is_heavy) + min(unserved, readings // 2)
+        if mote.is_heavy:
+            if any(child.gateway and 3 * child.motes() > readings for child in self._children):
+                return True
+            return self._spare_frames() > readings + (0 if self.terms else readings // 2)
+        return self._spare_frames() > readings + min(unserved, readings // 2)
 
     def owes_gateway(self) -> bool:
         """Whether the page has yet to pass through this mote to a gateway."""
