@@ -29,8 +29,10 @@ Two tests of a gateway and all the recorded histories' rules for landslides and 
 | The backlog torture's full source has k = 96 for 120, and waits two hours longer (not listed) | The old scenario is refused, since its window does not fit the flash |
 | `drone/test_late_votes` draws its histories differently (not listed) | The earlier draws were played again. They break no rule, and fail only the demand for enough late seals, with 5 for 6. Its test of an erased backlog passes in both orders of steps |
 | The fuzzer pads a bent report's readings; `test_page_guards` and `test_page_repairs` count bytes | They follow the format. The seeds and results are the same |
-| The recorded histories' C6 lets a held reading be erased, and C14 owes no seal for an erased reading whose source then lost its flash (not listed) | Those are the contract's words. D34's new excuse applies only with gateways, which no old history has |
-| The recorded histories draw their payloads' lengths and marks differently (not listed) | The shares of each length are the same, but **an old seed now offers other readings, to other motes** |
+| [The recorded histories' rules](recorded-landslides.md): C6 and C47 let a held reading be erased, and C14 owes no seal for an erased reading whose source then lost its flash | Those are the contract's words, and C6 still demands one of the two proofs |
+| Their D34 with gateways, and D24 and D32 after a landslide | The new excuses apply to no old history. But D24 and D32 then judge no flight after a burial |
+| Their H2 counts no mote as a sure voter if a landslide took the reading's source before it was known to be held (not listed) | Nobody outside can tell who voted then. The monitor still checks such readings in simulations |
+| The recorded histories draw their payloads' lengths and marks differently | The shares of each length are the same, but **an old seed now offers other readings, to other motes** |
 | `audit/test_thin_runs`: a random 52 of 300 motes must decode, for 40. `test_thin_monitor`: a blind set of up to 13, for 10 | Both limits are **looser**, and are derived from the lean shares' rule. The run finds a blind set of 11, so the old limit fails. The quorum's promise is the same, but a drone must meet more motes before it decodes |
 | `uplink` is not among a plain torture seed's faults | The old seeds keep their scenarios |
 
@@ -45,6 +47,7 @@ Two tests of a gateway and all the recorded histories' rules for landslides and 
 | `test_hints` counts the contenders for the very first round as one start | Those come three hours before any fault. Every later start counts as before, and only a contender that was never decided is left out of the joins |
 | [Two premises](premises.md): `test_processor`, whose other scenario later went to 20 ms, and `test_flying_as_planned` | Each only shows that its test has something to find. The assertions on the product are the same |
 | The teams' rig reads notices of ranges | Stricter, since more readings are known to be sealed |
+| `known/test_gateways_that_take_turns` is marked as S40 | A new test of a new open bug, which was first listed as a limit of the design |
 | `support/ram_tables` | The limit is the same. Every message that is being sent now counts, and bytes that two tables share count once |
 | `checks/daemons.py`, the one rig for real daemons | Each user keeps its patience, its kills and its order of booting. A daemon that exits is still an error. The upgrade check now reads the logs of all starts, which is stricter |
 | `micro/linking.py` and `micro/renaming.py` | The limits on heap and bytecode are the same, and replays must still match CPython's run of the unlinked source. Every file is still checked and compiled whole. **The limits now apply to the linked files,** so they hold only for a board that is built by this linker |
