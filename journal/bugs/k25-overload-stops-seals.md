@@ -17,17 +17,20 @@ Over 44 hours each then sealed 100 to 240. The real daemons sealed 115 to 239 an
 **What that left.** At 3,000 an hour, pending readings had taken their whole part before pages were far ahead, and nothing sealed for four hours.
 
 **The second fix** states the rule exactly. Pending readings and the pages' excess share one room, and the usual load fits for as long as the two together stay within it. So a source now refuses when that room has less than four segments left.
-The rule holds for a window after the eight turns. It used to hold only while turns were overloaded, and the refusals themselves ended that. Each such pause let in 60 more readings a mote.
+The rule used to hold only while turns were overloaded, and the refusals themselves ended that. Each such pause let in 60 more readings a mote. So it now also holds while the source by itself refuses more than k readings an hour.
+
+It first held for a whole window after the eight turns. But an upload to every mote can bring those about on a busy machine, and the next upload then waited for that window. A row that is retried is no refusal, so the rule now lapses for it.
 
 | sealed in the worst hour, where k = 100 | 1,200 offered | 3,000 offered |
 | --- | --: | --: |
 | the exact rule, but only in overloaded turns | 0 | |
 | for a window, with no margin | 0, in the hour before the first pages left the window | 71 |
-| **with four segments of margin, and old readings to fill the page** | 100 | 100, over 30 hours |
+| for a window, with four segments of margin, and old readings to fill the page | 100 | 100, over 30 hours |
+| **the same, but only while the overload or its refusals last** | at least 100 | at least 100, over 14 hours |
 
 **A wrong guess.** The [late seal](../late-seal.md) was expected to end this. It plays no part, since these rounds can seal, and so no reading is ever held.
 
-Once [faster rounds](../rounds-follow-the-load.md) left half of the spare room alone, the worst hour had 180 seals at 400 an hour, and 100 at 9,000.
+Once [faster rounds](../rounds-follow-the-load.md) left half of the spare room alone, the rule for a window sealed 180 in the worst hour at 400 an hour, and 100 at 9,000. Those two loads were not played with the last rule.
 
 ## A neck lifted what it could not serve (S27)
 **How it showed.** One mote joined two files of 26, over links that deliver 60%. It owes 300 seals an hour.

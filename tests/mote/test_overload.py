@@ -7,9 +7,33 @@ import pytest
 
 from frostline.csv_files import write_rows
 from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
+from frostline.mote.ports import Refused
+from frostline.mote.store.store import Store
 from tests.support.known import known_bug, promised
 from tests.support.mote.schedules import traffic
+from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import play_mesh
+
+
+@pytest.mark.parametrize(
+    ("hourly", "will_retry", "goes_on"), [(600, True, False), (20, False, False), (600, False, True)]
+)
+def test_a_crowded_source_refuses_only_while_the_overload_lasts(monkeypatch, hourly, will_retry, goes_on):
+    """An upload that retries its row, or a usual sensor, must not be kept out for a window."""
+    host = MoteHost()
+    source = host.mote.source
+    for _ in range(300):
+        host.offer(b"\1" * 64)
+    monkeypatch.setattr(Store, "spare_bytes", lambda *_: 0)
+    for _ in range(8):
+        source.note_load(True, True)
+    with pytest.raises(Refused):
+        source.accept(b"\2" * 64, 0.0, will_retry)
+    for _ in range(hourly // 2):
+        host.wait(HOUR_S / hourly)
+        source.note_refusal(b"\2" * 64, "no room", 0.0, will_retry)
+    source.note_load(False, False)
+    assert source.crowds_pages() == goes_on
 
 
 @pytest.mark.long

@@ -36,7 +36,8 @@ from frostline.mote.time.stamps import Stamper
 CHOSEN_MAX = 960  # readings for one round. Half of them fill any page
 _UNSPENT_MAX = 128
 _DRAWS_MAX = 8  # of a boot's first number
-_HEAVY_TURNS = 8  # that are overloaded too, which no upload brings about
+_HEAVY_TURNS = 8  # that are overloaded too
+_FLOOD_COUNTED_S = 10 * 60  # at least, over which refusals are counted
 _MARGIN_SEGMENTS = 4  # since room is taken, and pages are shown to be old, a segment at a time
 _YOUNG, _WAITING, _STORED = range(3)  # the kinds of pending reading, in the order of their claims to a round
 _URGENT_S_MIN = 1.6 * HOUR_S  # a reading this young goes in every round that can seal,
@@ -76,6 +77,9 @@ class Source:
         self._unanswered_s = self._clock.monotonic_s
         self._decided_s = -inf  # of the last round that had its readings
         self._heavy_turns, self._heavy_s = 0, 0.0  # with no whole window between two, and the last of them
+        self._is_long_overloaded = False
+        self._refused, self._refused_since_s = 0, self._clock.monotonic_s  # readings that were not retried
+        self._is_flooded = False  # it has lately refused more than the whole survey's k
         self._recall_sent()
         succeeds(self._held.refresh, tries=1)
         store.erasure.before_drop = self.late.tell_of
@@ -167,8 +171,8 @@ class Source:
         store, segment_bytes = self._store, self._store.room.segment_bytes
         must_stay = self.pending_count - max(self.fetched_count, self._readings.held_count)
         has_many = must_stay * READING_FOOTPRINT > READING_SEGMENTS_MIN * segment_bytes
-        is_long = self._heavy_turns == _HEAVY_TURNS
-        return is_long and has_many and store.spare_bytes(must_stay) < _MARGIN_SEGMENTS * segment_bytes
+        is_short = self._is_long_overloaded and has_many
+        return is_short and store.spare_bytes(must_stay) < _MARGIN_SEGMENTS * segment_bytes
 
     def note_refusal(self, payload: bytes, reason: str, ago_s: float, will_retry: bool) -> None:
         """Record the refusal of a reading that was offered up to `ago_s` ago, durably if the flash allows."""
@@ -176,6 +180,7 @@ class Source:
 
     def _note_counted(self, refusals: int) -> None:
         if refusals:
+            self._refused += refusals
             self._has_refused, self._unspent = True, min(self._unspent + refusals, _UNSPENT_MAX)
 
     def is_pending(self, reading: str) -> bool:
@@ -382,6 +387,11 @@ class Source:
             self._heavy_turns = 0
         if is_overloaded and is_heavy:
             self._heavy_turns, self._heavy_s = min(self._heavy_turns + 1, _HEAVY_TURNS), now_s
+        # Its own refusals can end the mesh's overload, so they count too. An upload that waits adds none.
+        if (counted_s := now_s - self._refused_since_s) >= _FLOOD_COUNTED_S:
+            self._is_flooded = self._refused * HOUR_S > self._config.readings_per_hour * counted_s
+            self._refused, self._refused_since_s = 0, now_s
+        self._is_long_overloaded = self._heavy_turns == _HEAVY_TURNS and (is_overloaded or self._is_flooded)
 
     def expect_company(self, motes: int) -> None:
         self._spreading.expect(motes)
