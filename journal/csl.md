@@ -10,7 +10,7 @@ With about all of [the board's effects](../benchmarks/radio.md#the-board) patche
 | choice | in place of | why |
 | --- | --- | --- |
 | every step is an appointment, 1/64 s after the last, with the radio off between | staying on while the processor works | 2 ms of listening costs as much as four samples. With the radio off, [14 ms cost nothing](cliffs.md) |
-| all on channel 0 | a channel for each receiver | links differ by channel, and one estimate cannot serve several. With 3 dB between channels `rendezvous` spent 334, and 144 on one channel |
+| all on channel 0, until [links learnt their channels](channels.md) | a channel for each receiver | links differ by channel, and one estimate cannot serve several. With 3 dB between channels `rendezvous` spent 334, and 144 on one channel |
 | each pair keeps time | one time for the mesh | [it is cheaper](keeping-time.md), and needs no round to succeed |
 | the radio's own acknowledgement, and the reply as a new call | the reply in the acknowledgement | the radio must have an acknowledgement's bytes before the call comes |
 | parts that share a `Station` | one object of 98 methods over nine levels of inheritance | each can be tested alone, in `tests/mote/csl/` |
