@@ -18,6 +18,13 @@ Where reading could not decide, the old test was played on the new code. The fir
 
 Two tests of a gateway and all the recorded histories' rules for landslides and the office were also removed, by accident, in b1485038 and 041ffc9b. Their author restored them three minutes later, and a comparison found them whole.
 
+## Steps back
+These tests passed at 656035e9, and are now expected to fail. Their seeds, faults and limits are the same, and each has its row among the known issues.
+
+| test | bug |
+| --- | --- |
+| `test_hints`: a region whose clocks jumped rejoins | S47. One link stays out of step. The promises are still checked in that run |
+
 ## Rightly changed
 | test or rule | verdict |
 | --- | --- |
