@@ -38,7 +38,7 @@ On 300 motes at k = 800 in flicker, where that happens often:
 | --- | --: | --: |
 | a relay that is short of frames stops the wish | 101 | 190 |
 | it looks again each minute, and a held-up page outlives the next round's start | 413 | 0 |
-| the wish always goes up, and a relay that waits asks again after five minutes | 0 | not run |
+| the wish always goes up, and a relay that waits asks again after five minutes | 0 | 0, with channels, as on a fourth basin |
 
 The second row's loss had two causes, which a dump of the gateway's ancestors showed. The motes above the starved relay had dropped the page, never having been asked for it. And a parent that had given a child up never sent again, since that child had nothing more to say.
 
