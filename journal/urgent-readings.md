@@ -47,6 +47,7 @@ A mote that is called in its sleep has heard no neighbour's rate of sampling, an
 | 25 motes, 48 of them, on eight channels | 13 to 16 | 1.7 | 2.5 |
 | 3,000 motes at k = 800, 4 of them, on one channel | 1 | 13.0 | 13.1 |
 | 2 of them, on eight channels, before the last mend above | 12 | | 13.1 and 18.8 |
+| the same two, after it | 12 | | 15.2 |
 | the event, with every reading marked | 12 to 14 | 2.4 | 6.8 |
 
 In that event, with the leader buried in its first hour, the oldest row lost was 0.4 to 2.7 minutes old on six new seeds, and after four hours 0.2 to 2.8 on four. On real daemons, after four hours, it was 1.0.
@@ -64,4 +65,5 @@ One sensor that marks a reading every minute makes everybody's seals sooner, and
 
 ## Left open
 - While urgent readings keep coming, the period is 160 s and a turn takes about 50, so half take over 2.4 minutes to seal. A few turns in an event take over two minutes, and under 1% of its readings then wait 5 to 7. A burial just then would cost rows older than five minutes. To seal all in three would take 33 turns an hour, and relays have frames for about 25.
+- Among 3,000 motes on eight channels such a turn took 14 minutes, which is just over three crossings. So its source started a second that was not needed. That costs a turn, and no reading.
 - A mote that reboots forgets that it wanted a turn. Its reading still goes first in the next.
