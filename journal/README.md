@@ -13,6 +13,7 @@ Read these first, in this order.
 | [How does a flash hold a month?](month-store.md) | 64 segments, in logs that only grow. | One ring with an index in RAM stopped at 185 hours, and had grown six ways to evict. |
 | [Which round seals?](choosing-the-round.md) | [Small pages](page-round.md), whose votes are sets and outlive their tree. | The old round had 101 rules, of which [three were surely needed](what-each-rule-is-worth.md). The new one [missed most of its targets](pages-judged.md) on sites that it had not seen. |
 | [How does the radio sleep?](csl.md) | Every step is an appointment, and [each pair of motes keeps its own time](keeping-time.md). | [A cheaper link layer](rendezvous.md) needed replies within 192 µs. One time for the whole mesh cost 38% more. |
+| [Which channel does a link use?](channels.md) | The best of eight, which its motes find by probes. | An overloaded mesh seals a quarter more, but the busiest motes spend no less. |
 | [Who dates a loss?](dating-by-visits.md) | Only the drone's visits. | Every rule that believed a mote's clock was fooled by some history. |
 | [When is an hour complete?](dated-verdicts.md) | As of a flight's take-off, which stays true. | A verdict on the last flight alone was voided by any blackout or upgrade. |
 | [How does a drone know its own visits?](visit-names.md) | Each visit has a name, which the mote keeps. | Known by their times, two teams' visits could pass for each other. |
@@ -94,6 +95,7 @@ Of designs that have been replaced:
 
 ### The radio that sleeps
 - [A link layer that a real board can run](csl.md)
+- [Each link on its best channel](channels.md)
 - [What an exchange costs](cheap-exchanges.md)
 - [Time for each pair, or for the whole mesh](keeping-time.md)
 - [A radio with what a real board adds](board.md)
