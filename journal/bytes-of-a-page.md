@@ -69,6 +69,9 @@ The last three mends hold only where turns can overlap, which at 3,000 motes is 
 | at random instants, basin 1 | 3,450 | 4,420 to 4,660 with bolder relays, offered 4,800 and 6,200 |
 | all at once, tighter basins | just under 2,800 | not played |
 
+**With the real channels,** one run of three hours was decoded and checked. On basin 22, offered 3,400 all at once, it sealed 2,258, 3,067 and 3,285 in its three hours, and **87.7% were in time.** No page failed, and a random 514 motes decoded.
+That is little more than on one channel. Pages were still cut to 4 to 7 batches, the first hour also pays for measuring the channels, and calls in vain rose from 2.7 to about 4 for each mote and turn. The energy at k = 800 was not measured with channels here.
+
 **What binds.** On one channel it is the frames of a few relays at the basin's narrows, and a fork among them first. With ideal channels hardly a page is cut at 4,800, and three other limits meet:
 
 - **Turns.** A turn's heirs are named when its page closes, which takes four minutes. That allows 14 or 15 turns an hour, and one in twenty is lost to a slow gathering.
@@ -77,7 +80,7 @@ The last three mends hold only where turns can overlap, which at 3,000 motes is 
 
 A page that stalls for one period is lost, since its motes then vote for the next. That is why bolder relays lose.
 
-**One leader cannot carry 6,000.** It would need every turn on time and every page 95% full, with nothing left to make up for a failed page. When it was offered 6,200, pages were 85% full and the mesh sealed about 4,500. Expect this round to end near 4,000 by the rule, and near 8,000 with records of 28 bytes.
+**One leader cannot carry 6,000.** It would need every turn on time and every page 95% full, with nothing left to make up for a failed page. When it was offered 6,200, pages were 85% full and the mesh sealed about 4,500. By the rule this round is now near 3,000. With channels as good as the ideal ones it might reach 4,000, and twice that with records of 28 bytes.
 A new round should spread more readings for each flood, on several trees at once. More turns do not help: their control takes the frames that the pages need.
 
 ## What lost
