@@ -1,6 +1,6 @@
 # The third reading of changed tests
 
-This reading covers every change to a test, a checker or a rig since 656035e9. Its reader wrote none of those changes, and its verdicts are model-labelled.
+This reading covers every change to a test, a checker or a rig from 656035e9 to c5ebb2e1. Its reader wrote none of those changes, and its verdicts are model-labelled.
 Tests were compared function by function, so that moves and the marks `slow`, `long` and `tour` drop out. Tests and rules that are new since then were also read commit by commit, for what was eased after it first landed.
 Where reading could not decide, the old test was played on the new code. The first six restorations below are the reader's own, and have had no second reader.
 
@@ -24,6 +24,7 @@ These tests passed at 656035e9, and are now expected to fail. Their seeds, fault
 | test | bug |
 | --- | --- |
 | `test_hints`: a region whose clocks jumped rejoins | S47. One link stays out of step. The promises are still checked in that run |
+| `test_sleeping_mesh`: two halves meet across one link | S48. Three of 138 readings are late, which **breaks promise 7.** The other promises and the later waits are still asserted. The mark would also hide a worse breach of promise 7 outside hours 7 to 9.4 |
 
 ## Rightly changed
 | test or rule | verdict |
