@@ -9,3 +9,4 @@
 | `audit/test_thin_runs.py`, two tests of a sound run | a random 52 of 300 must decode, where 40 had to. `inspect` reads 55 motes, whose shares have 22 slices and 4 sums | the rule is now 520 for a quorum of 920, and this run's is 92 |
 | `audit/test_thin_monitor.py::test_a_sound_run_passes...` | the largest blind set lies from 7 to 13, where it lay from 6 to 10 | its shares have 22 slices, whose bound is 9, and a seal there may lack four votes |
 | `mote/test_overload.py::test_a_loaded_neck...` | seed 4 now passes and has lost its mark. Seed 7 is new, and is expected to fail | S27 stays. Of seeds 1 to 7, two seal too little |
+| `mote/test_buffers.py`, the run with loss | it is now two runs. The first is as before, but need not fill the RAM. It now seals 225 of its 450, so it is expected to fail as S49. In the second relays are made to afford a full page, which must fill it, and not all readings need seal | with channels its relays cut the page short, so it weighed 29,796 bytes and failed its own check that the page was full. The limit of 64 KB holds in both. **Not yet checked by anyone else** |

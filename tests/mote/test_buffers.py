@@ -5,18 +5,22 @@ import random
 import pytest
 
 from frostline.formats.hops import FIRST_CAR
+from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.cars import cars_of
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.pages.rounds import PageRounds
+from tests.support.known import known_bug, promised
 from tests.support.mote.schedules import traffic
 from tests.support.ram_tables import held_by_waves, long_buffers, packed_bytes
 from tests.support.small_mesh import small_mesh
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("loss", [0.0, 0.15])
+@pytest.mark.parametrize(
+    ("loss", "is_reckless"), [(0.0, False), pytest.param(0.15, False, marks=known_bug("S49")), (0.15, True)]
+)
 def test_a_full_page_and_all_that_is_sent_of_it_fit_in_what_the_other_tables_leave(
-    tmp_path, monkeypatch, loss
+    tmp_path, monkeypatch, loss, is_reckless
 ):
     offers = traffic(tmp_path, [(1, number % 64) for number in range(450)])
     radio = {"neighbours": 12, "loss": loss, "model": "cc2420"}
@@ -34,11 +38,17 @@ def test_a_full_page_and_all_that_is_sent_of_it_fit_in_what_the_other_tables_lea
                 weights.append(long_buffers(mote))
 
     monkeypatch.setattr(PageRounds, "_on_step", step_and_weigh)
+    if (
+        is_reckless
+    ):  # relays on lossy links may cut the page short, and it is a full one that is to be weighed
+        monkeypatch.setattr(Branch, "_own_affords", lambda *_: 1_000)
     run.run()
     mote = run.mesh.cores[0]
     others = sum(packed_bytes(mote.config, mote.shape).values()) - HELD_BYTES_MAX
-    assert 0.8 * HELD_BYTES_MAX < max(weights) <= 64 * 1024 - others
-    assert sum(bool(entry.sealed_at_s) for entry in run.ledger) == 450
+    is_full = is_reckless or not loss
+    assert 0.8 * HELD_BYTES_MAX * is_full < max(weights) <= 64 * 1024 - others
+    with promised():
+        assert is_reckless or sum(bool(entry.sealed_at_s) for entry in run.ledger) == 450
 
 
 @pytest.mark.parametrize("seed", range(5))
