@@ -62,3 +62,11 @@ These tests passed at 656035e9, and are now expected to fail. Their seeds, fault
 | `make test` and `make test-long` | Their marks still part all tests between them. `make test` alone has fewer |
 | `store/test_marks` also draws urgent salts; `store/test_held` allows a history with no block of pages; `test_months` takes more lines; the tutorial's test is in two parts (none listed) | The same assertions |
 | `device/test_drawn_times`, `audit/test_rules`, and stand-ins with new arguments | Stricter, or they follow a signature |
+
+## After that reading
+Another reader judged the last changes, and the restorations above.
+
+- The split of `test_buffers` for S49 was weaker, since its lossy run no longer had to fill the RAM or seal anything. It must now seal the 225 that it does, and the old floor is among the assertions that are expected to fail. S49 is a step back.
+- The office's memory is checked for growth, but its former ceiling of 6,000 bytes has no successor yet.
+- K25's cases are as strict. Loads of about four to nine times k are not played under its new rule.
+- The other restorations are as strict, or rightly changed.

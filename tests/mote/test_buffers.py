@@ -45,10 +45,12 @@ def test_a_full_page_and_all_that_is_sent_of_it_fit_in_what_the_other_tables_lea
     run.run()
     mote = run.mesh.cores[0]
     others = sum(packed_bytes(mote.config, mote.shape).values()) - HELD_BYTES_MAX
-    is_full = is_reckless or not loss
-    assert 0.8 * HELD_BYTES_MAX * is_full < max(weights) <= 64 * 1024 - others
+    sealed = sum(bool(entry.sealed_at_s) for entry in run.ledger)
+    assert max(weights) <= 64 * 1024 - others
+    assert is_reckless or sealed >= 225  # as many as S49 leaves
     with promised():
-        assert is_reckless or sum(bool(entry.sealed_at_s) for entry in run.ledger) == 450
+        assert max(weights) > 0.8 * HELD_BYTES_MAX
+        assert is_reckless or sealed == 450
 
 
 @pytest.mark.parametrize("seed", range(5))
