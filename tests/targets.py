@@ -47,12 +47,14 @@ def _deal_longest_first(items: list[pytest.Item], workers: int) -> None:
     which they often share a costly fixture."""
     long = sorted((item for item in items if item.get_closest_marker("long")), key=_rank)
     slow = [item for item in items if not item.get_closest_marker("long")]
-    each = -(-len(slow) // workers)
-    items[:] = [
-        item
-        for first in reversed(range(workers))
-        for item in long[first::workers] + slow[first * each : (first + 1) * each]
-    ]
+    dealt: list[pytest.Item] = []
+    for left in range(workers, 0, -1):
+        size = (len(items) - len(dealt)) // left  # as pytest-xdist cuts them
+        own = long[left - 1 :: workers]
+        filling = max(size - len(own), 0)
+        dealt += own + slow[:filling]
+        del slow[:filling]
+    items[:] = dealt + slow
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:
