@@ -22,7 +22,7 @@ from dataclasses import replace
 from math import dist, inf
 from pathlib import Path
 from random import Random
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import click
 
@@ -173,16 +173,16 @@ def season(case: Case) -> ResolvedScenario:
     traffic: dict[int, list[Offer]] = {}
     for offer in sorted(_offers(case, min(hours, case.buried_at) * HOUR_S)):
         traffic.setdefault(int(offer.at_s // HOUR_S), []).append(offer)
-    if case.motes >= _LARGE_MOTES:  # as the promises have it
-        settings = {
-            "chosen_quorum": case.quorum or case.motes * 920 // 3_000,
-            "record_bytes": case.record_bytes,
-        }
-        return replace(light, readings_per_hour=case.k, traffic=traffic, **settings)
-    settings = {"flash_bytes": _FLASH_BYTES, "record_bytes": case.record_bytes, "may_grow": True}
-    holders = min(case.motes // 3, DEFAULT_HOLDERS)
-    settings |= {"chosen_quorum": case.quorum or case.motes // 2, "holders": holders}
+    settings = site_settings(case.motes, case.record_bytes, case.quorum)
     return replace(light, readings_per_hour=case.k, traffic=traffic, **settings)
+
+
+def site_settings(motes: int, record_bytes: int, quorum: int | None) -> dict[str, Any]:
+    """The fields of a scenario that suit a site of this size."""
+    if motes >= _LARGE_MOTES:  # as the promises have it
+        return {"chosen_quorum": quorum or motes * 920 // 3_000, "record_bytes": record_bytes}
+    settings = {"flash_bytes": _FLASH_BYTES, "record_bytes": record_bytes, "may_grow": True}
+    return settings | {"chosen_quorum": quorum or motes // 2, "holders": min(motes // 3, DEFAULT_HOLDERS)}
 
 
 def _offers(case: Case, end_s: float) -> Iterator[Offer]:

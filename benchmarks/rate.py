@@ -1,0 +1,179 @@
+"""Does a mesh carry a rate? Each run is played on a reference basin, flown over at its end, and checked.
+
+    .venv/bin/python -m benchmarks.rate 3000:3000:64 3000:6000:28 --seeds 31-33
+
+A case is MOTES:READINGS_AN_HOUR:RECORD_BYTES. All loggers read at the same instant, ten busy sources give a
+twentieth of the readings, and payloads are random. The quorum is 920 in 3,000, or half of a site of under
+1,000 motes, which also has 4 MB of flash. A survey that `survey new` refuses is played all the same.
+
+A rate *holds* if 99% of the readings seal within 90 minutes and no promise is breached. Those of the last 90
+minutes are not owed, so the usual 13.5 hours judge 12. The energy and the seals an hour leave out the first
+hour, in which the motes boot. With `--bury`, 40% of the motes are destroyed just before the flight.
+"""
+
+import tempfile
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from statistics import fmean
+from typing import NamedTuple
+
+import click
+
+from benchmarks.paces import site_settings
+from benchmarks.uneven_traffic import loggers_at_once
+from frostline.audit.check import check_run
+from frostline.audit.record import read_record
+from frostline.audit.sweep import sweep
+from frostline.cli.main import main
+from frostline.cli.options import jobs_option
+from frostline.compiled import restart_compiled
+from frostline.csv_files import rows_of
+from frostline.formats.survey import Survey
+from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.settings import is_accepted
+from frostline.sim.scenario.resolve import resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
+from frostline.sim.simulator import Simulator
+
+_IN_TIME_HOURS = 1.5  # promise 7
+_IN_TIME_SHARE = 0.99
+_BURIED_SHARE = 0.4
+_HEADINGS = (
+    *("case", "seed", "hours", "survey", "in 90 min", "minutes for 99%", "sealed an hour"),
+    *("radio, mJ: mean, busiest 1%", "random motes that decode", "breaches", "holds"),
+)
+
+
+class Case(NamedTuple):
+    """One run."""
+
+    name: str
+    seed: int
+    hours: float = 13.5
+    radio: str = "board"
+    grade: str = "rough"
+    quorum: int | None = None
+    is_buried: bool = False
+
+
+class Result(NamedTuple):
+    """What one run has shown. `needed` is the most motes that any of the checker's random orders took."""
+
+    case: Case
+    is_accepted: bool
+    in_time: float
+    p99_minutes: float
+    sealed_hourly: float
+    energy_mj: tuple[float, float]
+    needed: int
+    breaches: list[str]
+
+    @property
+    def holds(self) -> bool:
+        return self.in_time >= _IN_TIME_SHARE and not self.breaches
+
+    def cells(self) -> list[str]:
+        return [
+            *(self.case.name, str(self.case.seed), f"{self.case.hours:g}"),
+            "accepted" if self.is_accepted else "refused",
+            *(f"{self.in_time:.2%}", f"{self.p99_minutes:.0f}", f"{self.sealed_hourly:,.0f}"),
+            "{:.0f}, {:.0f}".format(*self.energy_mj),
+            *(f"{self.needed:,}", "; ".join(self.breaches[:2]) or "none", "yes" if self.holds else "no"),
+        ]
+
+
+@click.command(help=__doc__)
+@click.argument("cases", nargs=-1, required=True)
+@click.option("--seeds", default="1", metavar="FIRST-LAST")
+@click.option("--hours", default=13.5)
+@click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="board")
+@click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
+@click.option("--quorum", type=int, help="In place of the usual one.")
+@click.option("--bury", is_flag=True, help="Destroy 40% of the motes just before the flight.")
+@click.option("--protocol", default=DEFAULT_PROTOCOL)
+@click.option("--keep", type=Path, help="Leave the runs in this folder.")
+@jobs_option
+def rate(
+    cases: Sequence[str],
+    seeds: str,
+    hours: float,
+    radio: str,
+    grade: str,
+    quorum: int | None,
+    bury: bool,
+    protocol: str,
+    keep: Path | None,
+    jobs: int | None,
+) -> None:
+    numbers = range(int(seeds.split("-")[0]), int(seeds.split("-")[-1]) + 1)
+    runs = [Case(name, seed, hours, radio, grade, quorum, bury) for name in cases for seed in numbers]
+    click.echo(f"| {' | '.join(_HEADINGS)} |\n{'| --: ' * len(_HEADINGS)}|")
+    for result in sweep(partial(_play_somewhere, protocol, keep), runs, jobs):
+        click.echo(f"| {' | '.join(result.cells())} |")
+
+
+def season(case: Case) -> ResolvedScenario:
+    motes, k, record_bytes = map(int, case.name.split(":"))
+    burial = {"at": case.hours - 0.002, "kind": "destroy", "fraction": _BURIED_SHARE}
+    table = {
+        "name": "rate",
+        "seed": case.seed,
+        "hours": case.hours,
+        "readings_per_hour": 1,
+        "basin": {"motes": motes, "shape": "reference"},
+        "radio": {"shadowing": case.grade},
+        "fault": [burial] * case.is_buried,
+        "flight": [{"at": case.hours - 0.001}],
+    }
+    return replace(
+        resolve_scenario(table).on_radio(case.radio),
+        readings_per_hour=k,
+        traffic=loggers_at_once(motes, k, record_bytes, case.hours, case.seed),
+        **site_settings(motes, record_bytes, case.quorum),
+    )
+
+
+def _play_somewhere(protocol: str, keep: Path | None, case: Case) -> Result:
+    with tempfile.TemporaryDirectory() as name:
+        return play(case, keep / f"{case.name}-{case.seed}" if keep else Path(name), protocol)
+
+
+def play(case: Case, run: Path, protocol: str = DEFAULT_PROTOCOL) -> Result:
+    survey = _simulate(case, run, protocol)
+    findings, ledger = check_run(run), read_record(run).ledger
+    waits = sorted(row.sealed_at - row.at for row in ledger if row.at <= case.hours - _IN_TIME_HOURS)
+    spent_mj: Counter[str] = Counter()
+    for row in rows_of(run / "radio.csv"):
+        spent_mj[row["mote"]] += float(row["energy_mj"]) * (int(row["hour"]) >= 1) / (case.hours - 1)
+    return Result(
+        case,
+        is_accepted(survey),
+        sum(wait <= _IN_TIME_HOURS for wait in waits) / len(waits),
+        60 * waits[len(waits) * 99 // 100],
+        sum(1 < row.sealed_at <= case.hours for row in ledger) / (case.hours - 1),
+        (fmean(spent_mj.values()), fmean(mj for _, mj in spent_mj.most_common(max(len(spent_mj) // 100, 1)))),
+        int(findings["2"].figures.get("needed_random", 0)),
+        [breach for finding in findings.values() for breach in finding.breaches],
+    )
+
+
+def _simulate(case: Case, run: Path, protocol: str) -> Survey:
+    """Play the case, and return its survey. The motes' memory is then free for the checker."""
+    simulator = Simulator(season(case), run, protocol)
+
+    def say(hour: float) -> None:
+        if int(hour) > len(said):
+            said.append(hour)
+            click.echo(f"{case.name}, seed {case.seed}: hour {hour:.0f}", err=True)
+
+    said: list[float] = []
+    simulator.run(on_progress=say)
+    return simulator.survey
+
+
+if __name__ == "__main__":
+    restart_compiled()
+    main(rate)
