@@ -16,7 +16,7 @@ Much of that served no board. The formats have the drone's half of each message,
 | `micropython.const` in the source | | | not tried. It does only the second of those, only within a file, and CPython and mypyc would need a stand-in |
 | the drone's halves in files of their own | | | not tried. It would part each message's packing from its parsing |
 | bytecode mapped from ROM, as on a real board | | | not tried. The test would then measure less than it does |
-| all files joined into one module | | | not tried. By a count of modules and imports it might save 50 KB |
+| all files joined into one module | | | not built: see below |
 
 Both rows are of 656035e9's mote, from `python -m micro size` and from the heap in use after `frostline.mote.mote` is loaded.
 
@@ -31,6 +31,21 @@ Held readings, gateways and urgent readings took 35 KB of that back at once. So 
 
 The first step gained far less than a count of bytes had promised. MicroPython's table of names grows by doubling, and only the second step got under a doubling. It will be crossed again at about 2,550 names, which costs 28 KB at once.
 The price is that a traceback from a board names a private function by a number. `python -m micro show` prints the linked file.
+
+## One table of globals
+The slack was used up again, with a new round about to be written. A dump of the heap showed 169 modules with 2,158 entries in their dictionaries, of which 870 were imports, and 61 KB of names.
+
+One large module would save the imports, but was not built. All of it would have to be loaded before any ran, so the records that loading needs for 1,846 functions would be left as holes, and the store could no longer be loaded alone.
+`micro/joining.py` keeps the files apart instead. Each global has one number in all files, and a file that has been loaded moves its globals to the table of built-in names, which every file sees.
+Files, globals and attributes are looked up in different places, so they share the same numbers, and a number is kept once.
+
+| 34f8e37f's mote | heap for the code | distinct names | least heap for the owner's trace |
+| --- | --: | --: | --: |
+| linked | 515 KB | 2,435 | 688 KB |
+| **joined** | **468 KB** | **1,809** | **635 KB** |
+
+The next doubling of the table of names is now 740 names away, and a new global costs no name while there are more attributes than globals, or the reverse.
+Tests put the source's names back into a traceback, and `python -m micro explain` does so for the small host.
 
 ## Why it is safe
 `micro/linking.py` goes by names alone. It keeps every method called `parse` if any `parse` is mentioned, so it keeps too much, and needs no knowledge of types.

@@ -39,7 +39,14 @@ def size() -> None:
 @click.argument("file", type=click.Choice(sources.needed()), metavar="FILE")
 def show(file: str) -> None:
     """Print a FILE of the mote, such as mote/source.py, as it is linked for the small host."""
-    click.echo(sources.linked_files()[Path("frostline", file)])
+    mote = sources.linked_modules()
+    click.echo(mote.texts[mote.files[sources.module_of(file)]])
+
+
+@main.command()
+def explain() -> None:
+    """Put the source's names into a traceback from the small host, which is read from the input."""
+    click.echo(sources.linked_modules().explained(sys.stdin.read()), nl=False)
 
 
 @main.command()

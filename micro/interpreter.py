@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from micro.sources import HERE, image
+from micro.sources import HERE, image, linked_modules
 
 HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/porting.md)
 WHOLE_HEAP_KB = 720  # a whole mote does not yet fit that
@@ -29,9 +29,12 @@ def under_micropython(script: Path, *arguments: str | Path, heap_kb: int = HEAP_
     if not (micropython := program()):
         raise Failed(MISSING)
     with TemporaryDirectory() as folder:
-        build(Path(folder), *_with_neighbours(script, arguments))
+        build(Path(folder), *(programs := _with_neighbours(script, arguments)))
         command = [micropython, "-X", f"heapsize={heap_kb}K", script, *arguments]
-        return _output_of(command, {"MICROPYPATH": f":{folder}"})
+        try:
+            return _output_of(command, {"MICROPYPATH": f":{folder}"})
+        except Failed as error:
+            raise Failed(linked_modules(*programs).explained(str(error))) from None
 
 
 def under_cpython(script: Path, *arguments: str | Path) -> str:

@@ -20,10 +20,6 @@ def shorten_names(trees: list[ast.Module], programs: list[ast.Module]) -> None:
             _shorten_parameters(function, keywords | in_strings)
 
     attributes = {node.attr for node in nodes if isinstance(node, ast.Attribute) and not _is_own(node)}
-    imported = {node.name for node in nodes if isinstance(node, ast.alias)}
-    for tree in trees:
-        _shorten_globals(tree, in_strings | attributes | imported)
-
     # A member that is reached other than through `self` may be of any class.
     fixed = in_strings | attributes
     linked = [node for tree in trees for node in tree.body if isinstance(node, ast.ClassDef)]
@@ -89,23 +85,6 @@ def _shorten_members(family: list[ast.ClassDef], fixed: set[str]) -> None:
         use.attr = short.get(use.attr, use.attr)
     for method in methods:
         method.name = short.get(method.name, method.name)
-
-
-def _shorten_globals(tree: ast.Module, fixed: set[str]) -> None:
-    """Its private functions and variables. One that is also bound anywhere else in the file is left."""
-    tops: list[ast.AST] = [one for one in tree.body if isinstance(one, ast.FunctionDef)]
-    tops += [one.targets[0] for one in tree.body if isinstance(one, ast.Assign)]
-    names = [node for node in ast.walk(tree) if isinstance(node, ast.Name)]
-    stored = {node.id for node in names if not isinstance(node.ctx, ast.Load) and node not in tops}
-    others = (node for node in ast.walk(tree) if node not in tops)
-    stored |= {getattr(node, key, "") for node in others for key in ("name", "asname", "arg")}
-    defined = {getattr(one, "name", None) or getattr(one, "id", "") for one in tops}
-    short = _short_names(defined - stored - fixed, "_g")
-    for node in names:
-        node.id = short.get(node.id, node.id)
-    for one in tops:
-        if isinstance(one, ast.FunctionDef):
-            one.name = short.get(one.name, one.name)
 
 
 def _short_names(names: set[str], prefix: str) -> dict[str, str]:

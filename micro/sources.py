@@ -9,6 +9,7 @@ from tempfile import TemporaryDirectory
 
 import mpy_cross
 
+from micro.joining import Joined, joined
 from micro.linking import linked
 
 HERE = Path(__file__).parent
@@ -63,32 +64,39 @@ def bytecode(name: str, source: str) -> bytes:
         return output.read_bytes()
 
 
-@cache
-def linked_files(*programs: Path) -> dict[Path, str]:
-    """The files of a board, with all that the small host and these programs can reach."""
-    own = {Path("frostline", name): PACKAGE / name for name in (*needed(), *_OTHERS)}
+def _unlinked() -> dict[Path, Path]:
+    """The small host and the library, which are compiled as they stand."""
     whole = {path.relative_to(HERE.parent): path for path in HERE.glob("host/*.py")}
-    whole |= {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
-    modules = {name: module_of(str(name.relative_to("frostline"))) for name in own if name not in whole}
-    texts = linked(
-        {module: own[name].read_text() for name, module in modules.items()},
-        constants_of=modules.values(),
-        users=[path.read_text() for path in (*whole.values(), *programs)],
-    )
-    sources = {name: texts[module] for name, module in modules.items()}
-    return sources | {name: path.read_text() for name, path in whole.items()}
+    return whole | {path.relative_to(LIBRARY): path for path in LIBRARY.rglob("*.py")}
+
+
+def _own() -> dict[str, str]:
+    """The files that are linked, by module."""
+    whole = _unlinked()
+    return {module_of(name): name for name in (*needed(), *_OTHERS) if Path("frostline", name) not in whole}
+
+
+@cache
+def linked_modules(*programs: Path) -> Joined:
+    """The mote's files, with all that the small host and these programs can reach."""
+    users = [path.read_text() for path in (*_unlinked().values(), *programs)]
+    sources = {module: (PACKAGE / name).read_text() for module, name in _own().items()}
+    return joined(linked(sources, constants_of=sources, users=users), users)
 
 
 def image(*programs: Path) -> dict[Path, bytes]:
-    """Those files, compiled."""
-    files = linked_files(*programs)
+    """The files of a board, compiled."""
+    mote = linked_modules(*programs)
+    files = {name: path.read_text() for name, path in _unlinked().items()}
+    files |= {Path("frostline", name): mote.fronts[module] for module, name in _own().items()}
+    files |= {Path(file): text for file, text in mote.texts.items()}
     return {name.with_suffix(".mpy"): bytecode(str(name), source) for name, source in files.items()}
 
 
 def sizes() -> dict[str, int]:
     """The bytes of each file of `needed()` on a board."""
-    compiled = image()
-    return {name: len(compiled[Path("frostline", name).with_suffix(".mpy")]) for name in needed()}
+    compiled, files = image(), linked_modules().files
+    return {name: len(compiled[Path(f"{files[module_of(name)]}.mpy")]) for name in needed()}
 
 
 def faults(name: str) -> list[str]:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from micro.joining import joined
 from micro.linking import linked
 
 LIBRARY = '''
@@ -50,7 +51,9 @@ def test_only_names_that_nothing_else_can_use_are_shortened():
     (text,) = linked({"private": PRIVATE}, [], [program]).values()
     exec(f"{text}\n{program}", names := {})
     assert names["answer"] == (16, 3)
-    assert [word for word in ("_START", "_double", "_hidden", "_total", "first") if word in text] == []
+    assert [word for word in ("_hidden", "_total", "first") if word in text] == []
+    (text,) = joined({"private": text}, [program]).texts.values()
+    assert [word for word in ("_START", "_double") if word in text] == []
 
 
 def test_a_name_that_is_passed_on_by_another_file_stays_in_both():
