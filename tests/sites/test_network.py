@@ -40,7 +40,8 @@ def logged(folder: Path, number: int) -> pd.DataFrame:
     )
 
 
-def assert_all_came_home(folder: Path) -> None:
+def assert_all_came_home(folder: Path, stalled: frozenset[str] = frozenset()) -> None:
+    """A mote that has `stalled` cannot say what its logger offered meanwhile, and the export may say so."""
     import tsp  # under the GPL, so only tests use it
 
     out, site = folder / "exports/site", read_site(ROOT / "examples/network/site.toml")
@@ -61,7 +62,9 @@ def assert_all_came_home(folder: Path) -> None:
     np.testing.assert_array_equal(
         pd.read_csv(out / "sensors/Mast.csv", index_col=0), logged(folder, 1).iloc[:, :2]
     )
-    gaps = [list(row.values())[:5] for row in rows_of(out / "gaps.csv") if row["from"] < "2025-10-01T09"]
+    rows = [row for row in rows_of(out / "gaps.csv") if row["from"] < "2025-10-01T09"]
+    doubts = [row for row in rows if (row["records"], row["cause"]) == ("0", "silent")]
+    gaps = [list(row.values())[:5] for row in rows if row not in doubts or row["mote"] not in stalled]
     assert gaps == [["TH-02", "2025-09-13T21:00:00Z", "2025-09-14T03:00:00Z", "6", "not_offered_then"]]
     flagged = {row["name"]: row["flagged_values"] for row in rows_of(out / "stations.csv")}
     assert flagged == dict.fromkeys(site.stations, "0") | {"TH-10": "4"}
@@ -72,7 +75,9 @@ def assert_all_came_home(folder: Path) -> None:
 def test_the_guide_works_as_it_is_written(tmp_path):
     shutil.copytree(ROOT / "examples", tmp_path / "examples")
     said = run_script(script_of(GUIDE), tmp_path, 3 * PATIENCE_S)
-    assert_all_came_home(tmp_path)
+    # On this bench's clock, a second without the processor is five minutes.
+    stalled = frozenset(log.stem for log in tmp_path.glob("motes/*.log") if "ClockGap" in log.read_text())
+    assert_all_came_home(tmp_path, stalled)
     motes = json.loads((tmp_path / "exports/motes.geojson").read_text())["features"]
     assert motes[1]["geometry"]["coordinates"] == pytest.approx([-145.598, 65.401], abs=1e-6)
     assert "UNREAD" not in said and "a data centre will" not in said

@@ -1,5 +1,6 @@
 """Held readings and late seals on real daemons, and with the real drone."""
 
+import re
 from random import Random
 
 import pytest
@@ -17,6 +18,10 @@ NINE = "--motes", 9, "--readings-per-hour", 9, "--window-hours", 168, "--quorum"
 SURVIVORS, BURIED = range(5), range(5, 9)
 
 pytestmark = pytest.mark.long
+
+
+def seals_heard_by(bench: Bench, mote: int) -> set[str]:
+    return set(re.findall(r"RoundEnded: round (\d+), outcome SEALED", bench.log(mote)))
 
 
 @pytest.mark.parametrize("sleeps", [False, True], ids=["udp", "coprocessor"])
@@ -41,8 +46,13 @@ def test_a_reading_is_held_after_a_landslide_and_seals_after_the_roll_call(tmp_p
         bench.kill(0)
         bench.start(0)
         assert (sensor.fate(held), sensor.status()["held"]) == ("pending", 1)
+        earlier = seals_heard_by(bench, 0)
         frostline("fly", *flight, "--roll-call")
         assert sensor.wait(held, PATIENCE_S) == "sealed"
+        # If the source led that round, it is for some seconds the only mote that knows of the seal.
+        wait_until(lambda: seals_heard_by(bench, 0) - earlier, "the source has logged the seal")
+        seals = seals_heard_by(bench, 0) - earlier
+        wait_until(lambda: all(seals <= seals_heard_by(bench, mote) for mote in (2, 3, 4)), "all have heard")
         bench.kill(0, 1)
         frostline("fly", *flight)
     frostline("export", tmp_path / "drone" / "archive.sqlite", "--out", tmp_path / "out")
