@@ -27,6 +27,8 @@ class BoardMeter:
         self._earliest_order_s = -math.inf
         self._sent_until_s = -math.inf
         self._may_ack = False
+        self.processor_s = 0.0  # for which its processor has held orders back, since this meter was made
+        self.flash_s = 0.0  # and its flash
         self._open_hour()
 
     def saved(self) -> SavedBoard:
@@ -47,12 +49,16 @@ class BoardMeter:
 
     def told_result(self, now_s: float) -> None:
         self._earliest_order_s = now_s + self._reply_s
+        self.processor_s += self._reply_s
 
     def used_flash(self, writes: int, erases: int) -> None:
-        self._earliest_order_s += writes * self._write_s + erases * self._erase_s
+        seconds = writes * self._write_s + erases * self._erase_s
+        self._earliest_order_s += seconds
+        self.flash_s += seconds
 
     def computed(self, seconds: float) -> None:
         self._earliest_order_s += seconds
+        self.processor_s += seconds
 
     def took_order(self, now_s: float, allows_ack: bool) -> None:
         """An order allows one acknowledgement at most. Any frame before it has ended, or was cut short."""
