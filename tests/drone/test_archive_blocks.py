@@ -18,6 +18,7 @@ from frostline.drone.numbered import Numbered, condensed, proof_by
 from frostline.errors import UserError
 from frostline.formats.health import Battery, Vitals
 from frostline.formats.survey import HOUR_S
+from frostline.formats.windows import Windows
 from tests.support.commands import frostline
 from tests.support.drone.archives import SURVEY, add_flight, close_early, reading, season, spoil, stored, told
 from tests.support.watch.watching import Watched
@@ -169,7 +170,7 @@ def test_a_run_longer_than_any_hole_is_still_one_boot():
 
 
 def test_condensed_reports_give_the_account_that_all_do():
-    rng, left_out, basis = random.Random(1), 0, Basis(500, None, {}, range(40))
+    rng, left_out, basis = random.Random(1), 0, Basis(Windows(500), None, {}, range(40))
     for _ in range(300):
         reports, counts, at_s = [], [0] * 12, 0
         for flight in range(40):
@@ -181,7 +182,7 @@ def test_condensed_reports_give_the_account_that_all_do():
         summary = Summary()
         for _, some in groupby(reports, lambda row: row.flight // 7):
             summary = summary.after(Readings(), some, basis)
-        ground, whole = _Ground(500, None, (), inf), Summary(reports=tuple(reports))
+        ground, whole = _Ground(Windows(500), None, (), inf), Summary(reports=tuple(reports))
         assert _account_of(summary, (), (), (), ground) == _account_of(whole, (), (), (), ground)
         left_out += len(reports) - len(summary.reports)
     assert left_out > 3_000

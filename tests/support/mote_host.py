@@ -21,6 +21,7 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import reading_id
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import TimeSync, in_pieces
+from frostline.formats.windows import Windows
 from frostline.mote.mote import Mote
 from frostline.mote.notices import id_in
 from frostline.mote.openings import LATEST
@@ -49,6 +50,10 @@ class _OneKey(NamedTuple):
     config: MoteConfig
     start_unix_s: float | None = None
     clock_speed: float = 1
+
+    @property
+    def windows(self) -> Windows:
+        return Windows(self.config.window_s)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.config, name)

@@ -234,7 +234,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     waves = rounds._WAVES_MAX + 1  # an owner may not yet have let go of its last
     peers = PEERS_MAX if config.link_layer == DEFAULT_SLEEPING else NEIGHBOURS_MAX
     transfers = 2 * peers
-    kinds = 23  # of registers (mote/store/registers.py)
+    kinds = 24  # of registers (mote/store/registers.py)
     listed = {
         "Chip.free": SmallTable(SEGMENTS, 6),
         "Chip.worn": SmallTable(SEGMENTS, 1),

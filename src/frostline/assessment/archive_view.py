@@ -90,7 +90,7 @@ class ArchiveView:
         self.fetched_s: dict[str, float] = {}  # of those
         self.late = late_motes(archive)
         stamps_s = []
-        rosters = archive.rosters()
+        self.state = rosters = archive.rosters()
         self.is_old = rosters is not None and rosters.staleness.is_old
         for mote in self.reading_counts:
             found = _latest_and_pending(archive, mote, metadata, self.landings_s)
@@ -187,7 +187,7 @@ def newly_met(archive: Archive, accounts: Mapping[int, Account]) -> set[int]:
     """The motes that are `behind` only because the drone first met them less than a window ago."""
     if not archive.chain().unwatched_s:  # the testbed's motes are `current` from their first hour
         return set()
-    summaries, window_s, found = archive.summaries(), archive.window_s(), set()
+    summaries, window_s, found = archive.summaries(), archive.windows().longest_s, set()
     for row in archive.motes():
         if row.state == "behind" and (
             reports := summaries[row.mote].reports if row.mote in summaries else ()

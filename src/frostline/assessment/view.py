@@ -18,6 +18,7 @@ from frostline.assessment.site_view import SiteView
 from frostline.assessment.states import Fate, FateCount, Waiting, tally
 from frostline.assessment.stations import StationStatus
 from frostline.assessment.wording import find_name
+from frostline.drone.change_progress import ChangeProgress
 from frostline.drone.coverage import CoverChain, name_spans
 from frostline.drone.next_flight import NextFlight, next_flight
 from frostline.drone.verdicts import Verdict
@@ -119,7 +120,9 @@ class View:
         self.thresholds = thresholds
         self.name = survey.name if survey else archive.name if archive else ""
         self.hour = max(hour, mesh.record.hours if mesh else 0, archive.hour if archive else 0)
-        self.survey = survey
+        state = archive.state if archive else None
+        self.survey = state.as_changed(survey) if survey and state else survey
+        self.change = ChangeProgress.of(survey, state) if survey else None
         self.office = None
         if office and survey:  # an archive alone does not know what time it is
             accounted, unused = (archive.found_gone, archive.unused) if archive else ({}, set[int]())

@@ -17,6 +17,7 @@ from frostline.assessment.sealing import stalled_motes
 from frostline.csv_files import append_rows, as_text
 from frostline.drone.archive import ARCHIVE, Archive
 from frostline.drone.archive.sources import accounts_of, doubts_by_hour, source_lines
+from frostline.drone.change_progress import ChangeProgress
 from frostline.drone.coverage import in_hours, name_spans
 from frostline.drone.flight import Flight, FlightResult, FlightSetup
 from frostline.drone.next_flight import NextFlight, next_flight
@@ -72,7 +73,8 @@ def facts_of(
     flight: Flight, outcome: FlightResult, archive: Archive, survey: Survey, now_s: float
 ) -> dict[str, Any]:
     """The facts that `fly` reports of a flight, apart from those that depend on the link."""
-    roster = flight.rosters.members.standing
+    roster, change = flight.rosters.members.standing, ChangeProgress.of(survey, flight.rosters)
+    survey = flight.rosters.as_changed(survey)
     states = Counter(visit.state for visit in flight.visits.values())
     accounts, judged = accounts_of(archive), archive.judged()
     doubts = doubts_by_hour(accounts, len(judged))
@@ -99,6 +101,7 @@ def facts_of(
         "motes_pulled": sum(visit.useful > 0 for visit in flight.visits.values()),
         "quorum": survey.quorum,
         "next_flight": next_flight(survey, archive.chain(), now_s, archive.damaged_hours())._asdict(),
+        "change": change and change._asdict(),
         "not_sealing": stalled_motes(archive, late_motes(archive)),
         "overloaded": sorted(flight.overloaded),
         "awaited": outcome.awaited,
@@ -171,6 +174,8 @@ def lines_of(
         yield f"motes {new_ids} were new to the drone, and join at the next roll call; fly another"
     if facts["briefed"] == 0:
         yield "no mote was in reach to be told; the next flight will tell them"
+    if change := facts.get("change"):
+        yield from ChangeProgress(**change).lines(lambda motes: some_motes(motes, geography))
     yield f"archive: {Path(facts['folder']) / ARCHIVE}"
     yield from facts["damage"]
     if facts["is_dated"]:

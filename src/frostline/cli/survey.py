@@ -1,6 +1,7 @@
 """The commands that make a survey for real devices."""
 
 import time
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -37,7 +38,7 @@ _rate_option = click.option(
 
 @click.group()
 def survey() -> None:
-    """Make a survey for real devices, or change its rate.
+    """Make a survey for real devices, or change its rate or its window.
 
     For example: frostline survey new glacier --boreholes 12 --every 10min --visited monthly
     """
@@ -236,47 +237,94 @@ def _create(
 @survey.command()
 @click.argument("survey_file", metavar="SURVEY", type=Path)
 @sampling_options
+@visited_option
 @_rate_option
-def change(survey_file: Path, readings_per_hour: int | None, **given: Any) -> None:
-    """Let a running survey take readings more often, or longer ones. Its quorum and its window stay.
+@click.option("--window-hours", type=_POSITIVE, metavar="H", help="In place of --visited: a longer window.")
+@click.option("--quorum", hidden=True)
+@click.option("--holders", hidden=True)
+@click.option("--flash-bytes", hidden=True)
+def change(survey_file: Path, readings_per_hour: int | None, window_hours: int | None, **given: Any) -> None:
+    """Let a running survey take more readings or longer ones, or be visited less often.
 
-    Describe all that it is to log from now on. A lower rate needs no change.
+    The next flight hands the change to the motes, and none restarts. Describe all that the survey is to log
+    from now on, or only how often it is to be visited. No setting can be lowered again.
 
-    For example: frostline survey change glacier --thermistors 5 --every 5min
+    \b
+    Examples:
+      frostline survey change glacier --site glacier/site.toml
+      frostline survey change glacier --thermistors 5 --every 5min
+      frostline survey change glacier --visited 2months
     """
     from frostline.device.files import write_private
     from frostline.device.ledger import sole_provisioner
     from frostline.device.provision import SURVEY_FILE
+    from frostline.drone.resizing import resized, sizing_of
     from frostline.formats.survey_file import pack_survey, read_survey
-    from frostline.plan.sampling import describe_shortfalls, describe_size, quickened
+    from frostline.formats.visit import Sizing
+    from frostline.plan.sampling import describe_shortfalls, describe_size
 
     path = survey_file / SURVEY_FILE if survey_file.is_dir() else survey_file
     words = Words.take(given)
+    if fixed := next((name for name in given if given[name] is not None), None):
+        raise UserError(
+            f"--{fixed.replace('_', '-')} cannot change, since what the motes have sealed and stored rests on"
+            " it; leave it out, or begin a new survey"
+        )
     read_survey(path)  # before anything is written beside it
     with sole_provisioner(path.resolve().parent):
-        before = read_survey(path)
-        if not before.depths_m:
-            words.require_a_length(before.record_bytes)
-        if before.added and words.every and not words.boreholes:
+        filed = read_survey(path)
+        before, hours = _as_flown(path, filed), words.window_hours(window_hours)
+        if window_hours and window_hours < before.window_hours:
             raise UserError(
-                f"motes have been added to the first {before.deployed:,}, so give --boreholes, which is"
-                " how many will log"
+                f"the window is {before.window_hours:,} hours, and cannot be shortened, since flights count"
+                " on it; leave --window-hours out, and fly as often as you like"
             )
-        sampling = words.sampling(before.motes, readings_per_hour, before.depths_m, before.record_bytes)
-        after = quickened(before, sampling.k, sampling.record_bytes)
-        if after != before:
+        sampling = _sampling_for(before, words._replace(visited=None), readings_per_hour, bool(hours))
+        after = resized(before, Sizing(hours or 0, sampling.k, sampling.record_bytes))
+        if sizing_of(after) != sizing_of(filed):
             write_private(path.resolve(), pack_survey(after))
     click.echo("\n".join([*describe_size(after), *describe_shortfalls(after, sampling)]))
-    if readings_per_hour and not words.boreholes:
-        at_one = sampling._replace(busiest_mote_per_hour=readings_per_hour)
+    if (readings_per_hour or not any(words._replace(visited=None))) and not words.boreholes:
+        at_one = sampling._replace(busiest_mote_per_hour=sampling.readings_per_hour)
         for line in set(describe_shortfalls(after, at_one)) - set(describe_shortfalls(after, sampling)):
             click.echo(
                 f"That is if all motes log alike; if not, give --boreholes. If one logs it all: {line}"
             )
     caution_about(after)
+    if sizing_of(after) == sizing_of(filed):
+        click.echo(
+            f"That is enough for {sampling.k:,} of {sampling.record_bytes} bytes, so nothing was changed."
+        )
+        return
     click.echo(
-        f"That is enough for {sampling.k:,} of {sampling.record_bytes} bytes, so nothing was changed."
-        if after == before
-        else f"Run `frostline provision {path} --again --out DIR`. Give each mote its new mote.toml, keep its"
-        " flash, and restart it, in any order. Then set the loggers."
+        f"Give the drone the new {path.name}. Its next flight hands the change to each mote that it meets,"
+        " and no mote restarts. Until `frostline status` says that all have it, log no more than before, and"
+        " keep to the date that it gives for the next flight."
     )
+
+
+def _as_flown(path: Path, filed: Survey) -> Survey:
+    """The survey with the changes that flights have carried, since its file may be an old one."""
+    from frostline.drone.archive import open_archive
+    from frostline.drone.whereabouts import find_archive
+
+    with suppress(UserError), open_archive(find_archive(path.parent, filed)) as archive:
+        if archive.is_of(filed) and (state := archive.rosters()):
+            return state.sizings.applied_to(filed)
+    return filed  # the archive may be with the drone, which then puts the changes together
+
+
+def _sampling_for(survey: Survey, words: Words, k: int | None, has_a_window: bool) -> "Sampling":
+    """What the survey is to log. If only the window is given, that is what it is sized for."""
+    if not (k or words.every or words.site_file):
+        if not (has_a_window or words.thermistors or words.record_bytes or words.boreholes):
+            raise UserError("say what is to change, with --site, --every, --readings-per-hour or --visited")
+        k = survey.readings_per_hour if has_a_window and not words.thermistors else None
+    if not survey.depths_m:
+        words.require_a_length(survey.record_bytes)
+    if survey.added and words.every and not words.boreholes:
+        raise UserError(
+            f"motes have been added to the first {survey.deployed:,}, so give --boreholes, which is"
+            " how many will log"
+        )
+    return words.sampling(survey.motes, k, survey.depths_m, survey.record_bytes)

@@ -235,7 +235,7 @@ class Collector:
         The pages tell what has sealed since.
         """
         visited_s = self._starts.visited_s.get(client.mote, -inf)
-        is_recent = visited_s >= self._at_s - self._survey.window_s and client.was_told_time
+        is_recent = visited_s >= self._at_s - self._survey.windows.at(self._at_s) and client.was_told_time
         if not is_recent or client.freshness.marks & DOUBTS_NOTICE:
             return False
         return 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX

@@ -20,6 +20,7 @@ from frostline.drone.coverage import Cover, date_of, whole_hour_s
 from frostline.drone.encounters import Encounters, Meet, in_turn
 from frostline.drone.messengers import messengers
 from frostline.drone.next_flight import leaves_nothing, unfetched_since_s
+from frostline.drone.resizing import sizing_of
 from frostline.drone.state import SurveyState
 from frostline.drone.state.survey_state import RollCall
 from frostline.drone.state.visit_names import VisitName
@@ -135,7 +136,9 @@ class Flight:
     def __init__(
         self, setup: FlightSetup, link: RadioLink, archive: Archive, paused: PausedFlight | None = None
     ) -> None:
-        survey = setup.survey
+        if setup.survey.first_window_hours:
+            setup.rosters.sizings.note_made(sizing_of(setup.survey))
+        survey = setup.rosters.as_changed(setup.survey)
         if survey.protocol not in protocol_names():
             raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
         take_off_s = _take_off_s(paused, archive) if paused else None
@@ -473,6 +476,9 @@ class Flight:
         if cover.since_s < inf and certain_s < inf:
             self.rosters.deadline.note_certain(self.number, certain_s, decoder.certain_frontier)
         awaited = self._note_fetched(cover)
+        if is_upheld:
+            promised = self.rosters.windows(self._survey.windows.first_s)
+            self.rosters.sizings.note_windows(promised, self.rosters.counted_motes(), self._link.now_s())
         self.rosters.members.note_landing()
         self.rosters.devices.note_landing()
         self._save(self.rosters)

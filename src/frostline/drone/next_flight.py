@@ -49,7 +49,7 @@ class HoldingTime(NamedTuple):
             return f"{promise} {caution}"
         return (
             f"{promise} Their flash has room for about {_days(self.flash_hours)}, which is not promised."
-            " For longer spells of bad weather, lengthen the window before the survey begins."
+            " For longer spells of bad weather, lengthen the window."
         )
 
 
@@ -98,7 +98,7 @@ def next_flight(
     unfetched_s = unfetched_since_s(survey, flights, damaged_hours or {})
     if flights.covers:  # motes are emptied after the take-off, from which the window is counted
         unfetched_s = min(unfetched_s, max(cover.at_s for cover in flights.covers))
-    due_s = min(unfetched_s + survey.window_s, latest_s)
+    due_s = min(unfetched_s + survey.windows.after(unfetched_s), latest_s)
     due_utc = None
     if survey.start_unix_s is not None:
         due = datetime.fromtimestamp(survey.start_unix_s + due_s / survey.clock_speed, UTC)

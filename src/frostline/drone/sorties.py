@@ -102,11 +102,12 @@ def last_sortie_due(archive: Archive, survey: Survey, paused: Paused) -> NextFli
     The motes that are yet to be met go on erasing, so the flight's deadline holds for every sortie.
     """
     latest_s = paused.flight.at_s + _longest_hours(survey) * HOUR_S
+    survey = state.as_changed(survey) if (state := archive.rosters()) else survey
     return next_flight(survey, archive.chain(), paused.landed_s, archive.damaged_hours(), latest_s)
 
 
 def _longest_hours(survey: Survey) -> int:
-    return min(_LONGEST_HOURS, survey.window_hours)
+    return min(_LONGEST_HOURS, int(survey.windows.first_s) // HOUR_S)
 
 
 def place_in(paused: Paused, sortie: Sortie, roll_call: bool) -> Sortie:

@@ -66,7 +66,7 @@ def judge_hours(
 
 
 def hours_in_window(survey: Survey, now_s: float) -> range:
-    return range(max(0, floor((now_s - survey.window_s) / HOUR_S)), floor(now_s / HOUR_S) + 1)
+    return range(max(0, floor((now_s - survey.windows.at(now_s)) / HOUR_S)), floor(now_s / HOUR_S) + 1)
 
 
 def window_start_s(survey: Survey, now_s: float) -> int:

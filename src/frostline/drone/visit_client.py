@@ -16,6 +16,7 @@ from frostline.drone.clock_check import AGREES_WITHIN_S, ClockCheck
 from frostline.drone.clock_errors import Correction
 from frostline.drone.clock_history import sortie_at
 from frostline.drone.coverage import SURELY_LATER_S, date_of
+from frostline.drone.resizing import is_signed, signed, sizing_of
 from frostline.drone.rival_boards import Kind, Moment, Sighting
 from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
@@ -39,6 +40,7 @@ from frostline.formats.visit import (
     Request,
 )
 from frostline.mote.link.neighbours import NEIGHBOURS_MAX
+from frostline.mote.resizing import sizing_in
 from frostline.mote.roster import digest_of, parts_of
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import NO_TIME_S
@@ -49,6 +51,7 @@ _BAD_REPLIES_MAX = 3
 _TRIES_FOR_ANOTHER = 4  # board, which is seldom there, and is sought again while it answers calls
 _PROMPT_S = 20  # an opening that takes longer may leave the mote's readings more than a minute out
 _WHICH_KEY = KeyGrant(0, 0, 0, b"")  # epoch 0 is new to no mote, so it only tells its newest
+_WHICH_SIZING = visit.Sizing(0, 0, 0)  # which no mote takes
 
 # A process flies one sortie. By these a mote tells its openings from recordings, whatever its clock shows.
 _SORTIE = secrets.token_bytes(visit.NONCE_PART_BYTES)
@@ -285,7 +288,7 @@ class VisitClient:
         self._challenge = self.report.challenge
 
     def synchronise(self) -> Dialogue[None]:
-        """Hand over the standing roster if the mote lacks it, any change of key, and the time."""
+        """Hand over the standing roster if the mote lacks it, any change of key or sizing, and the time."""
         context = self._context
         rosters = self._context.rosters
         is_believed = not rosters.is_shut_out(self.mote)
@@ -350,6 +353,8 @@ class VisitClient:
             rosters.clocks.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         if not is_recorded:
             return
+        if not is_another and self.mote not in rosters.members.retired:
+            yield from self._hand_sizing()
         if has_missed_a_visit := is_replaced or self._lacks_a_saved_visit(self.freshness.visited_s):
             self._note_replaced()
         self.voids_last_visit = is_new or has_missed_a_visit or is_twin or is_another
@@ -611,6 +616,26 @@ class VisitClient:
         is_due = its_version < rosters.members.standing.version and not rosters.staleness.is_old
         for part in parts_of(rosters.members.standing) if is_due else ():
             yield from self._ask(part, Data)
+
+    def _hand_sizing(self) -> Dialogue[None]:
+        """If the survey has been changed, send its newest sizing, and record which the mote then has.
+
+        A drone that knows of no change learns of it here, since only the master key can have signed it.
+        """
+        context, sizings = self._context, self._context.rosters.sizings
+        is_resized = self.freshness.marks & visit.IS_RESIZED
+        if not is_resized and sizings.note_mote(self.mote, None):
+            context.keep_news(True)
+        if not (is_resized or sizings.made_sizings):
+            return
+        for _ in range(2):  # again if the mote has shown a change that is news
+            survey = sizings.applied_to(context.survey)
+            offered = signed(survey, sizing_of(survey)) if sizings.made_sizings else _WHICH_SIZING
+            told = sizing_in((yield from self._ask(offered, Data)).raw)
+            if sizings.note_mote(self.mote, told if told and is_signed(survey, told) else None):
+                context.keep_news(True)
+            if sizings.applied_to(survey) == survey or told == offered:
+                return
 
     def _hand_key(self, epoch: int) -> Dialogue[bool]:
         """Send the key of this epoch, and return whether the mote has it.

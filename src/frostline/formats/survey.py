@@ -30,6 +30,7 @@ from frostline.formats.stripes import (
     stripe_quorum,
     stripes_for,
 )
+from frostline.formats.windows import Lengthening, Windows
 
 __all__ = [
     "BLOCK_BYTES", "DEFAULT_HOLDERS", "DEFAULT_WINDOW_HOURS", "DIRECT", "FLASH_BYTES", "FRAMES_PER_HOUR",
@@ -70,6 +71,8 @@ class Survey:
     flash_bytes: int = FLASH_BYTES  # of each mote
     record_bytes: int = PAYLOAD_BYTES  # of the mean payload without its trailing zeros, for sizing the flash
     is_former: bool = False  # a release up to 0.3.0 made it. Its stripes stay, and `shape` is that release's
+    first_window_hours: int | None = None  # that motes are provisioned with, once `survey change` has run
+    lengthenings: tuple[Lengthening, ...] = ()  # of that window. The archive has them, and no file
 
     @property
     def hour_0_unix_s(self) -> int | None:
@@ -82,7 +85,12 @@ class Survey:
 
     @property
     def window_s(self) -> int:
+        """The window that the motes are sized for. After a change, `windows` has what is promised."""
         return self.window_hours * HOUR_S
+
+    @property
+    def windows(self) -> Windows:
+        return Windows((self.first_window_hours or self.window_hours) * HOUR_S, self.lengthenings)
 
     @property
     def quorum(self) -> int:

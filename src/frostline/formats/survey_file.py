@@ -60,7 +60,7 @@ def _parse(values: dict[str, Any]) -> Survey:
     master_key = bytes.fromhex(msgspec.convert(values.get("master_key", ""), str))
     implied = {"is_former": True} if values.get("format") in FORMER_FORMATS else {}
     values = values | implied
-    survey = msgspec.convert(values | {"master_key": master_key}, Survey)
+    survey = msgspec.convert(values | {"master_key": master_key, "lengthenings": ()}, Survey)
     if not 1 <= survey.deployed <= SOURCES_MAX or survey.readings_per_hour < 1:
         raise ValueError(f"deployed must be from 1 to {SOURCES_MAX}, and readings_per_hour at least 1")
     if not survey.deployed <= survey.motes <= ids_max(survey.deployed):
@@ -82,7 +82,8 @@ def _parse(values: dict[str, Any]) -> Survey:
     if values.get("mac") != _mac_of(survey, implied):
         raise ValueError(
             "it does not match its mac, so it was edited, is damaged or is of an older release. The motes'"
-            " settings, such as quorum and window_hours, cannot change; put the file back as it was"
+            " settings, such as quorum and window_hours, cannot change by an edit; put the file back as it"
+            " was, and see `frostline survey change`"
         )
     return survey
 
@@ -104,6 +105,7 @@ def _constants(survey: Survey) -> dict[str, object]:
         **({"added": survey.added} if survey.added else {}),
         "readings_per_hour": survey.readings_per_hour,
         "window_hours": survey.window_hours,
+        **({} if survey.first_window_hours is None else {"first_window_hours": survey.first_window_hours}),
         **({} if survey.link_layer == DIRECT else {"link_layer": survey.link_layer}),
         "quorum": survey.quorum,
         "holders": survey.holders,

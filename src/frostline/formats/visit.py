@@ -184,6 +184,24 @@ WHICH_BOARD = b"\x02"
 MARK_BYTES = 4
 
 
+@named("window_hours readings_per_hour record_bytes signature", bytes)
+class Sizing(NamedTuple):
+    """The settings that `survey change` may raise. As a request, it hands them to a mote, and the reply is
+    `Data`: the sizing that the mote has on its flash, packed likewise, or nothing if it has none.
+
+    The signature is under the master key, so any drone can tell that it is the survey's own.
+    """
+
+    window_hours: int
+    readings_per_hour: int
+    record_bytes: int
+    signature: bytes = b""
+
+    def covers(self, other: "Sizing") -> bool:
+        """Whether none of its settings is lower than the other's."""
+        return self[0] >= other[0] and self[1] >= other[1] and self[2] >= other[2]
+
+
 @named("requests", bytes)
 class JointRequest(NamedTuple):
     """Several short requests in one frame. The reply is `Data`: the first of their replies, as many as fit in
@@ -215,6 +233,7 @@ Request = Union[
     ArchivedNotice,
     BoardRequest,
     JointRequest,
+    Sizing,
 ]
 
 
@@ -247,6 +266,7 @@ HAS_COPIES = 32  # of other motes' shares
 HAS_UNSAVED_VISIT = 64  # its flash has not taken the time of the last visit
 HAS_STEPPED = 128  # since it was last set, its clock has surely gone wrong, though it may be right again
 WAS_OVERLOADED = 256  # within the window, its mesh was offered more readings than it could seal in time
+IS_RESIZED = 512  # it has a `Sizing` on its flash
 
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks next_salt visit_name", bytes)

@@ -182,6 +182,15 @@ class KeyChanged(NamedTuple):
     is_late: bool
 
 
+@named("window_hours readings_per_hour record_bytes")
+class Resized(NamedTuple):
+    """The drone has raised the mote's settings to these."""
+
+    window_hours: int
+    readings_per_hour: int
+    record_bytes: int
+
+
 @named("is_retry")
 class RepairStarted(NamedTuple):
     """The mote has begun to compare its codewords with its neighbours'."""
@@ -224,6 +233,7 @@ MoteEvent = Union[
     RepairStarted,
     RepairEnded,
     VisitRefused,
+    Resized,
 ]
 
 

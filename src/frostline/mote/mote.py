@@ -10,6 +10,7 @@ state.py       its clock, keys and other small values there
 refill/        copies of its neighbours' shares, of pages that it lacks
 roster.py      which motes a seal counts
 keys.py        changes of the mesh key
+resizing.py    changes of the rate and the window
 twins.py       another device under its id
 visit.py       answering the drone
 gateway.py     a mote that also takes every page, for the office
@@ -25,7 +26,8 @@ from frostline.formats import call, frames
 from frostline.formats.config import MoteConfig
 from frostline.formats.limits import HOUR_S
 from frostline.formats.malformed import Malformed
-from frostline.mote.events import ClockGap, Telemetry
+from frostline.formats.visit import REQUESTS, Sizing
+from frostline.mote.events import ClockGap, Resized, Telemetry
 from frostline.mote.keys import MeshKeys
 from frostline.mote.link.budget import TxBudget
 from frostline.mote.link.discovery import Discovery
@@ -37,6 +39,7 @@ from frostline.mote.link.transceiver import Transceiver
 from frostline.mote.link_layers.table import LINK_LAYERS
 from frostline.mote.ports import Flash
 from frostline.mote.refill.asking import Refill
+from frostline.mote.resizing import raised, sizing_in
 from frostline.mote.retry import succeeds
 from frostline.mote.roster import RosterStore
 from frostline.mote.roster_gossip import RosterGossip
@@ -45,6 +48,7 @@ from frostline.mote.rounds import Round, RoundParts
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.source import Source
 from frostline.mote.state import SHORT_OUTAGE_S, State
+from frostline.mote.store.registers import SIZING
 from frostline.mote.time.clock import HEARTBEAT_S
 from frostline.mote.time.timers import STEP_S, Timers
 from frostline.mote.twins import Twins
@@ -71,11 +75,16 @@ class Mote:
     def __init__(
         self, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = ""
     ) -> None:
-        self.config = config
+        self._protocol = protocol
         self.shape = shape = shape_of(config)
         self.telemetry = telemetry = Telemetry()
         self.events = telemetry.events
         self.state = state = State(config, flash, room_of(config, protocol), clock_s, telemetry)
+        provisioned = config  # which is all that a seal's arithmetic uses
+        if sizing := sizing_in(state.store.registers.get(SIZING)):
+            config = raised(config, shape, sizing)
+            state.store.resize(room_of(config, protocol))
+        self.config = config
         self.clock = state.clock
         self.wake_at_s = 0.0
         self._timers = timers = Timers(state.clock)
@@ -84,7 +93,7 @@ class Mote:
 
         budget = TxBudget(state, shape.backbone_frames(config.stripe_readings_per_hour), telemetry)
         budget.recall()
-        self.roster = roster = RosterStore(config, state, telemetry)
+        self.roster = roster = RosterStore(provisioned, state, telemetry)
         neighbours = NeighbourTable(config.mote)
         context = LinkContext(config, rng, budget, neighbours, state.is_first_boot, roster.lists, roster.size)
         self._layer = layer = LINK_LAYERS[config.link_layer](context)
@@ -127,6 +136,7 @@ class Mote:
         }
         self._view = MoteView(state, roster, source, keys, radio, gossip.take_part, telemetry)
         self._visit_server = VisitServer(config.own_key, self._view, rng, state.clock.visited_s)
+        self._visit_server.take_sizing = self._take_sizing
         self._boot(rng, clock_s)
 
     def _round_of(self, protocol: str, parts: RoundParts) -> Round:
@@ -323,6 +333,26 @@ class Mote:
             self._refill.start(_REFILL_AFTER_S)
         else:
             self._discovery.say_hello(2)  # which changes its neighbours over
+
+    def _take_sizing(self, sizing: Sizing) -> bytes:
+        """Go on with this sizing, unless it would lower a setting. Return the one that the flash has."""
+        store, packed = self.state.store, REQUESTS.pack(sizing)
+        saved = store.registers.get(SIZING)
+        if packed != saved and sizing_in(packed) and sizing.covers(sizing_in(saved) or Sizing(1, 1, 1, b"")):
+            self.config = config = raised(self.config, self.shape, sizing)
+            room = room_of(config, self._protocol)
+            store.ages.advance(self.state.now_s)
+            store.ages.keep_old(room.kept_s)
+            store.resize(room)
+            self.radio.budget.backbone_frames = self.shape.backbone_frames(config.stripe_readings_per_hour)
+            self.source.resize(config)
+            self.rounds.resize(config)
+            with suppress(OSError):  # the next visit tries again
+                store.save_marks()
+                store.registers.put(SIZING, packed)
+                self.telemetry.report(Resized(*sizing[:3]))
+                store.registers.copy_again()
+        return store.registers.get(SIZING)
 
     def _heartbeat(self) -> None:
         self._timers.after(HEARTBEAT_S, self._heartbeat)

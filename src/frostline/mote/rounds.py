@@ -101,6 +101,9 @@ class Round:
     def on_key_change(self) -> None:
         """The mesh key has changed, so whatever was heard under the old one may be forged."""
 
+    def resize(self, config: MoteConfig) -> None:
+        """The drone has raised the rate, the records' length or the window. Other motes may lack that."""
+
     def is_in_round(self) -> bool:
         """Whether a round is under way here, for the daemon's status."""
         return False

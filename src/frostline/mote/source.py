@@ -54,7 +54,7 @@ class Source:
         self._held = HeldReadings(state.store, state.pages, self._mark, self._tell_sealed)
         self.next_number = self._draw_number(rng)
         self.stamps = Stamper(state.clock, config.window_s)
-        self._config = config
+        self.resize(config)
         self._state = state
         self._store = store = state.store
         self._readings = store.readings
@@ -64,7 +64,6 @@ class Source:
         self._has_refused = False  # since the last reading
         self._unspent = 0  # refusals. Each leaves room for an old reading, or a full source would stay so
         self._refusals = Refusals(state, telemetry)
-        self._usual = TokenBucket(config.readings_per_hour, config.readings_per_hour / HOUR_S)
         self._spreading = Spreading(store, config.quorum, config.stripes)
         self._sent_until = self._spreading.until  # the pending before this have been in a round
         self._counted_until = self._readings.stream.end  # and those from here on are yet to earn their room
@@ -84,6 +83,11 @@ class Source:
         succeeds(self._held.refresh, tries=1)
         store.erasure.before_drop = self.late.tell_of
         self.late.tell_more()
+
+    def resize(self, config: MoteConfig) -> None:
+        self._config = config
+        self._usual = TokenBucket(config.readings_per_hour, config.readings_per_hour / HOUR_S)
+        self.stamps.window_s = config.window_s
 
     def _draw_number(self, rng: Random) -> int:
         for _ in range(_DRAWS_MAX):

@@ -31,6 +31,7 @@ from frostline.mote.roster import RosterStore
 from frostline.mote.source import Source
 from frostline.mote.state import State
 from frostline.mote.store.readings import MINUTE_BYTES
+from frostline.mote.store.registers import SIZING
 from frostline.mote.store.store import NoRoom
 from frostline.mote.store.stream import Entry
 from frostline.mote.time.clock import LAST_S, ClockSample
@@ -170,6 +171,7 @@ class MoteView:
             + visit.HAS_UNSAVED_VISIT * self._has_unsaved_visit
             + visit.HAS_STEPPED * self._had_stepped
             + visit.WAS_OVERLOADED * state.was_overloaded(state.store.room.kept_s)
+            + visit.IS_RESIZED * bool(state.store.registers.get(SIZING))
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
             next_salt=numbers.salt_of(source.next_number, False),

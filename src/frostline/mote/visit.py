@@ -128,6 +128,7 @@ class VisitServer:
         self._challenge = b""  # for the reply to the last opening
         self._mark = b""  # of this boot: the start of a challenge that has been used
         self.answer_for_board: Callable[[bytes], bytes] = lambda _: b""  # only a real device has one
+        self.take_sizing: Callable[[visit.Sizing], bytes] = lambda _: b""
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
         """The frames that answer this one. Raises `Malformed` if it deserves none."""
@@ -200,6 +201,8 @@ class VisitServer:
             return [pack_spells(view.refusals())]
         if isinstance(request, visit.BoardRequest):
             return self._board(request.eui64)
+        if isinstance(request, visit.Sizing):
+            return [self.take_sizing(request)]
         if isinstance(request, visit.HealthRequest):
             return [view.health()]
         if isinstance(request, visit.LinksRequest):

@@ -4,7 +4,7 @@ The settings follow from those. journal/small-sites.md has the reasons.
 """
 
 from collections.abc import Iterator
-from dataclasses import astuple, replace
+from dataclasses import replace
 from math import ceil
 from statistics import fmean
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from typing import NamedTuple
 from frostline.errors import UserError
 from frostline.formats.config import MoteConfig
 from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX, HOUR_S
-from frostline.formats.survey import DEFAULT_WINDOW_HOURS, Survey, quorum_of
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, Survey
 from frostline.mote.seal_bound import most_silent
 from frostline.mote.settings import (
     is_accepted,
@@ -150,42 +150,19 @@ def _name_hours(hours: int) -> str:
     return f"{hours:,} hours{f' ({hours // 24:,} days)' if hours > 72 else ''}"
 
 
-def quickened(survey: Survey, k: int, record_bytes: int) -> Survey:
-    """A running survey, for at least so many readings an hour of at least that length.
-
-    All that a seal, a verdict or a deadline rests on stays, so motes and files of either rate work together.
-    """
-    k, record_bytes = max(k, survey.readings_per_hour), max(record_bytes, survey.record_bytes)
-    if (k, record_bytes) == (survey.readings_per_hour, survey.record_bytes):
-        return survey
-    if survey.is_former:  # its motes work out their batches from k
-        raise UserError(
-            "the rate of a survey that an earlier release made cannot be raised; begin a new survey"
-        )
-    longer = replace(survey, record_bytes=record_bytes, shape=astuple(shape_of(survey.config_of(0))))
-    if k > (most := most_readings_per_hour(longer)):
-        fits = survey.window_hours <= longest_window_hours(replace(longer, readings_per_hour=most + 1))
-        limit = (
-            f"seal only {most:,} in time" if fits else f"hold only {most:,} for {survey.window_hours:,} hours"
-        )
-        raise UserError(
-            f"that makes {k:,} readings an hour of {record_bytes} bytes, and these motes can {limit};"
-            " log less, or begin a new survey"
-        )
-    quorum = None if survey.quorum == quorum_of(k) else survey.quorum
-    return replace(longer, readings_per_hour=k, chosen_quorum=quorum)
-
-
 def describe_size(survey: Survey) -> list[str]:
-    """For a person: what it is sized for, the flash to buy, and how far its rate may rise."""
+    """For a person: what it is sized for, the flash to buy, and how far its rate or its window may grow."""
     hours, most = survey.window_hours, most_readings_per_hour(survey)
     lines = [
         f"It is sized for {survey.readings_per_hour:,} readings an hour of {survey.record_bytes} bytes, and a"
         f" visit at least every {_name_hours(hours)}."
         f" Each mote needs {name_bytes(survey.flash_bytes)} of flash."
     ]
-    if most > survey.readings_per_hour:
-        lines[0] += f" `frostline survey change` can later raise the rate to {most:,} an hour."
+    ways = [f"raise the rate to {most:,} an hour"] * (most > survey.readings_per_hour)
+    if (longest := longest_window_hours(survey)) > hours:
+        ways.append(f"lengthen the window to {_name_hours(longest)}")
+    if ways and not survey.is_former:
+        lines[0] += f" `frostline survey change` can later {', or '.join(ways)}."
     return lines
 
 

@@ -21,8 +21,12 @@ _MARGIN_S = HOUR_S + 480
 
 
 def config_in(survey: Survey, mote: int) -> MoteConfig:
-    """As `Survey.config_of`. In a former survey it has the shape that upgraded motes have taken."""
-    return reshaped(survey.config_of(mote)) if survey.is_former else survey.config_of(mote)
+    """What a mote is provisioned with. In a former survey it has the shape that upgraded motes have taken.
+
+    It has the first window, since a mote must prepare its flash for a longer one (mote/store/ages.py).
+    """
+    config = replace(survey.config_of(mote), window_s=int(survey.windows.first_s))
+    return reshaped(config) if survey.is_former else config
 
 
 def reshaped(config: MoteConfig) -> MoteConfig:

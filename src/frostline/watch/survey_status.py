@@ -1,7 +1,8 @@
 """What `status` and `report` say of a real survey, which is known only by its drone's archive."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,7 @@ def status_facts(view: View) -> dict[str, Any]:
         "motes": dict(archive.visits) if archive else {},
         "to_replace": {one.mote: one.defect and one.defect.value for one in view.to_replace},
         "next_flight": view.next_flight._asdict() if view.next_flight else None,
+        "change": view.change and view.change._asdict(),
         "risks": {risk.kind: risk.headline for risk in answer_of(view).risks},
         "troubles": list(troubles(view)),
         "remarks": list(remarks(view)),
@@ -61,6 +63,8 @@ def overview(view: View) -> Iterator[str]:
     else:
         yield f"{view.name} at {when(view.hour)}: no flight yet, so nothing is known of its motes"
     yield from office_lines(view)
+    if view.change:
+        yield from view.change.lines(partial(_some_motes, view))
     if view.next_flight:
         yield f"next flight: {'now, since nothing seals' if view.stoppage else view.next_flight.describe()}"
 
@@ -84,6 +88,11 @@ def remarks(view: View) -> Iterator[str]:
 def write_report(view: View, path: Path) -> None:
     lines = {one.__name__: list(one(view)) for one in (overview, troubles, remarks)}
     write_page(path, "survey.html", view=view, answer=answer_of(view), **lines)
+
+
+def _some_motes(view: View, motes: Sequence[int]) -> str:
+    more = f" and {len(motes) - _NAMED_MAX:,} more" if len(motes) > _NAMED_MAX else ""
+    return ", ".join(map(view.geography.label, motes[:_NAMED_MAX])) + more
 
 
 def _tally(counts: Counter[Any]) -> str:

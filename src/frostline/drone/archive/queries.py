@@ -151,7 +151,7 @@ class Queries(Record):
 
     @remembered("flights", "landings", "rosters")
     def _flights(self) -> Flights:
-        return Flights(self.dates(), self.landings_s(), self.window_s())
+        return Flights(self.dates(), self.landings_s(), self.windows())
 
     @remembered("rosters")
     def _errors(self) -> dict[int, ClockErrors]:
@@ -262,12 +262,12 @@ class Queries(Record):
         finished = {one.flight for one in flights if one.finished}
         fetched_s = {one.flight: self._flights().fetched_by_s(one.flight) for one in flights}
         basis = Basis(
-            self.window_s(), self.numbered_s(), self.landings_s(), finished, self._after_damage(), fetched_s
+            self.windows(), self.numbered_s(), self.landings_s(), finished, self._after_damage(), fetched_s
         )
         totals, summaries = [self.tables.totals(table) for table in SERIES], {}
         for mote in self.sources():
             one, its_totals = kept.get(mote, KeptSummary()), tuple(some.get(mote, 0) for some in totals)
-            if one.basis != self._basis_of(mote, one) or one.summary.longest_s > basis.window_s:
+            if one.basis != self._basis_of(mote, one) or one.summary.longest_s > basis.windows.longest_s:
                 one = KeptSummary()
             summaries[mote] = one.summary
             if one.totals != its_totals:

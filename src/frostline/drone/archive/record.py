@@ -36,6 +36,7 @@ from frostline.formats.health import Link
 from frostline.formats.page_log import PAGE_NAME_BYTES
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import FLASH_BYTES, HOUR_S, Survey, mac
+from frostline.formats.windows import Windows
 from frostline.geo.geography import UNKNOWN, Geography
 
 _Self = TypeVar("_Self", bound="Record")
@@ -215,8 +216,13 @@ class Record:
         """
         return self._rosters().facts.flash_bytes or FLASH_BYTES
 
-    def window_s(self) -> float:
-        """The survey's window in seconds, or inf if it is unknown.
+    @remembered()
+    def windows(self) -> Windows:
+        """The windows that the motes have been promised to keep."""
+        return self._rosters().windows(self._first_window_s())
+
+    def _first_window_s(self) -> float:
+        """The survey's first window in seconds, or inf if it is unknown.
 
         An earlier release noted only where a flight's window began, once that was after hour 0.
         """
@@ -320,7 +326,7 @@ class Record:
 
     def was_first_flight_late(self) -> bool:
         """Whether some of the `early_hours` had left the window by the time of the first flight."""
-        return any(last * HOUR_S >= self.window_s() for _, last in self.early_hours())
+        return any(last * HOUR_S >= self.windows().first_s for _, last in self.early_hours())
 
     def unwatched_hours(self) -> int:
         return sum(one.is_early for one in self.judged())

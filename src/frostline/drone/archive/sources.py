@@ -39,6 +39,7 @@ from frostline.drone.state import SurveyState
 from frostline.drone.state.devices import Spell
 from frostline.formats.dates import Calendar
 from frostline.formats.survey import HOUR_S
+from frostline.formats.windows import Windows
 
 _NAMED_MAX = 8
 # Each may have cost a reading at some unknown time. A mote that is frozen sees a gap of its clock.
@@ -101,7 +102,7 @@ class HourDoubts(NamedTuple):
 class _Ground(NamedTuple):
     """The facts about the archive that every source's account needs."""
 
-    window_s: float
+    windows: Windows
     numbered_s: float | None
     damaged_s: Sequence[tuple[int, float, float]]  # as in `Archive`, up to when the flights before had landed
     landed_s: float  # the last flight
@@ -120,7 +121,7 @@ def accounts_of(archive: Queries) -> dict[int, Account]:
         (flight, from_s, min(until_s, max(landings_s.get(flight - 1, 0), from_s + HOUR_S)))
         for flight, from_s, until_s in archive.damaged_times_s()
     ]
-    ground = _Ground(archive.window_s(), archive.numbered_s(), damaged_s, max(landings_s.values(), default=0))
+    ground = _Ground(archive.windows(), archive.numbered_s(), damaged_s, max(landings_s.values(), default=0))
     ground = ground._replace(
         slow=rosters.clocks.history.doubts(rosters.clocks.in_the_air_s, only_of_the_dated=True)
     )
@@ -210,7 +211,7 @@ def _first_s(summary: Summary, dated: Sequence[HealthRow]) -> float:
     return max(summary.first_s if summary.first_s < booted_s - RIGHT_TO_S else booted_s, 0)
 
 
-def _vouched_from_s(interval: Interval, window_s: float) -> float:
+def _vouched_from_s(interval: Interval, windows: Windows) -> float:
     """The time since which the visit at the interval's end has taken all that the source accepted."""
     if not (report := interval.report):
         return inf
@@ -219,6 +220,7 @@ def _vouched_from_s(interval: Interval, window_s: float) -> float:
     if interval.new(*_FAULTS):
         return report.heard_s
     booted_s = report.booted_s + interval.gain_s * bool(interval.before)
+    window_s = windows.at(report.heard_s)
     return max(report.heard_s - window_s, interval.from_s if interval.is_one_boot else booted_s)
 
 
@@ -226,7 +228,7 @@ def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:
     """The result of `_vouched_from_s`, made later if the flight at the interval's end may have had a slow
     clock.
     """
-    from_s = _vouched_from_s(interval, ground.window_s)
+    from_s = _vouched_from_s(interval, ground.windows)
     if not (report := interval.report) or (from_s <= interval.from_s and interval.is_one_boot):
         return from_s
     return from_s + _lag_s(report.heard_s, ground)
@@ -247,7 +249,7 @@ def _lost_to_damage(
     """
     for flight, *stamps_s in ground.damaged_s:
         report = next((row._replace(is_bridged=False) for row in dated if row.flight >= flight), None)
-        given_again_s = _vouched_from_s(Interval(None, report), ground.window_s)
+        given_again_s = _vouched_from_s(Interval(None, report), ground.windows)
         for first_s, last_s in without([(stamps_s[0], stamps_s[1])], whole):
             leads_s = [
                 0,

@@ -16,6 +16,7 @@ from frostline.drone.decode import Recovered
 from frostline.drone.numbered import Numbered, condensed, numbered
 from frostline.formats.probe import own_time_s
 from frostline.formats.survey import HOUR_S
+from frostline.formats.windows import Windows
 
 VERSION = 5  # of what a summary holds. One of another is made again
 _EVENTS = "damage_found", "flash_errors", "clock_gaps", "readings_refused"
@@ -54,7 +55,7 @@ class Discharge(NamedTuple):
 class Basis(NamedTuple):
     """What summaries rest on, besides their sources' rows and the corrections of their times."""
 
-    window_s: float
+    windows: Windows
     numbered_s: float | None
     landings_s: Mapping[int, float]  # by flight
     finished: Container[int]  # flights
@@ -133,7 +134,7 @@ def _is_uneventful(before: HealthRow, report: HealthRow, basis: Basis) -> bool:
         before.is_dated
         and report.is_dated
         and report.flight in basis.finished
-        and report.heard_s - basis.window_s <= before.heard_s
+        and report.heard_s <= before.heard_s + basis.windows.after(before.heard_s)
         and report.continues(before)
         and not any(before.flight < flight <= report.flight for flight in basis.breaks)
         and all(getattr(report.vitals, event) == getattr(before.vitals, event) for event in _EVENTS)

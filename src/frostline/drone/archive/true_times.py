@@ -27,6 +27,7 @@ from frostline.drone.clock_check import AGREES_WITHIN_S, allowed_s
 from frostline.drone.clock_errors import ClockErrors, Correction
 from frostline.drone.decode import Recovered
 from frostline.formats.reading import SALTS, is_marked_in_doubt, salt_of
+from frostline.formats.windows import Windows
 
 VISIT_S_MAX = 300  # a reading may be taken so long after a visit opens, and still be fetched by that visit
 _BOOT_SALTS = 1 << 17  # salts that are nearer than this are of one boot, but for a chance of 2⁻¹⁸
@@ -39,7 +40,7 @@ class Flights(NamedTuple):
 
     dates: Dates
     landings_s: Mapping[int, float]
-    window_s: float
+    windows: Windows
 
     def fetched_by_s(self, flight: int) -> float:
         """When all the flight's readings had come. Visits after its last report may have brought some."""
@@ -47,7 +48,7 @@ class Flights(NamedTuple):
 
     def follows_closely(self, flight: int, found_s: float) -> bool:
         """Whether the flight is within a window of `found_s`, or is the first flight after that window."""
-        return all(one.at_s <= found_s + self.window_s for one in self.dates.covers[:flight][-1:])
+        return all(one.at_s <= found_s + self.windows.longest_s for one in self.dates.covers[:flight][-1:])
 
 
 class Visit(NamedTuple):
@@ -112,13 +113,14 @@ class Period(NamedTuple):
         within_s = AGREES_WITHIN_S if self.leads_s else self.drift_s
         return any(abs(gained_s - lead_s) <= within_s for lead_s in (0, *self.leads_s))
 
-    def late_until_s(self, window_s: float, landed_s: float, at_s: float) -> float:
+    def late_until_s(self, windows: Windows, landed_s: float, at_s: float) -> float:
         """The latest stamp that a reading of this period may have, if a later flight brings it.
 
         That happens where the visit at its end did not get all: the source was wiped, say, and the reading
         came from other motes.
         """
-        is_short = self.until.at_s - self.since.at_s <= window_s
+        window_s = windows.longest_s
+        is_short = self.until.at_s - self.since.at_s <= windows.after(self.since.at_s)
         if is_short and self._is_one_boot_without("damage_found", "flash_errors"):
             return -inf
         lead_s = max([0, *self.leads_s])
@@ -215,7 +217,7 @@ class TrueTimes:
 
     def _places_to_judge(self, stamped: Readings) -> Sequence[int]:
         """The indexes of the readings that may be in doubt. Leaving out the others only saves time."""
-        errors, window_s = self._errors, self._flights.window_s
+        errors, window_s = self._errors, self._flights.windows.longest_s
         if errors.has_conclusions:
             return range(len(stamped.at_s))
         places = set(stamped.marked_places())
@@ -235,7 +237,7 @@ class TrueTimes:
 
     def _are_over(self, stamped: Readings) -> Iterator[bool]:
         """For each jump of the clock, yield whether it was put right long before any of these readings."""
-        dates, window_s, first = self._flights.dates, self._flights.window_s, min(stamped.flight)
+        dates, window_s, first = self._flights.dates, self._flights.windows.longest_s, min(stamped.flight)
         for _, found_s, lead_s in self._errors.jumps:
             is_dated = not dates.may_be_wrong(found_s) and dates.flights_at(found_s)[0] < first
             is_dated &= not self._flights.follows_closely(first, found_s + VISIT_S_MAX)
@@ -248,7 +250,7 @@ class TrueTimes:
     @cached_property
     def _may_be_late(self) -> list[bool]:
         """For each period, whether a flight after its end may bring readings that were taken in it."""
-        return [one.late_until_s(self._flights.window_s, 0, inf) > -inf for one in self._periods]
+        return [one.late_until_s(self._flights.windows, 0, inf) > -inf for one in self._periods]
 
     def _judged(self, reading: Recovered, flight: int) -> Recovered:
         errors, stamp_s, salt = self._errors, reading.at_s, salt_of(reading.reading)
@@ -272,7 +274,7 @@ class TrueTimes:
         """The periods in which a reading may have been taken, if it has this time and this flight
         brought it.
         """
-        window_s, landed_s = self._flights.window_s, self._landed_s(flight)
+        windows, landed_s = self._flights.windows, self._landed_s(flight)
         if flight not in self._candidates:
             self._candidates[flight] = [
                 one
@@ -289,7 +291,7 @@ class TrueTimes:
                 found += [one] * (at_s > one.since.at_s + AGREES_WITHIN_S or not found)
             elif (
                 flight <= one.until.flight
-                or at_s <= one.late_until_s(window_s, landed_s, at_s)
+                or at_s <= one.late_until_s(windows, landed_s, at_s)
                 or self._may_have_any_stamp(one, flight)
             ):
                 found.append(one)

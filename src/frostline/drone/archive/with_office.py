@@ -195,7 +195,7 @@ class WithOffice(Archive):
         landings_s, are_earlier = self.landings_s(), _are_earlier(added, flown, len(self.flights()))
         earlier = added.at([place for place, is_earlier in enumerate(are_earlier) if is_earlier])
         later = added.at([place for place, is_earlier in enumerate(are_earlier) if not is_earlier])
-        basis = Basis(self.window_s(), self.numbered_s(), landings_s, ())
+        basis = Basis(self.windows(), self.numbered_s(), landings_s, ())
         summary = flown.after(earlier, (), basis) if earlier.reading else flown
         if summary is None:  # its numbers fall among those that the summary has left out
             every = _joined(self.flown.columns_of(mote), earlier)

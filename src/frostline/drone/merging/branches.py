@@ -25,7 +25,7 @@ from frostline.drone.archive.tables import Row
 from frostline.drone.coverage import SURELY_LATER_S, date_of
 from frostline.drone.state import SurveyState
 from frostline.drone.state.clocks import Clocks
-from frostline.drone.state.devices import Boards, Devices
+from frostline.drone.state.devices import Boards
 from frostline.drone.state.staleness import MissedVisits, visit_that_gave
 from frostline.drone.state.stored import flattened
 from frostline.drone.state.team_clocks import TeamClocks, may_be_after_parting
@@ -527,14 +527,16 @@ def _renumbered(branch: Branch, record: SurveyState, numbers: Mapping[FlightKey,
 def _pool(merged: SurveyState, kept: Sequence[tuple[Branch, SurveyState]], clocks: TeamClocks) -> None:
     """Pool all that the teams have observed."""
 
-    def last_to_meet(mote: int) -> Devices:
+    def last_to_meet(mote: int) -> SurveyState:
         _, last = max(kept, key=lambda pair: clocks.likely_s(pair[1].clocks, pair[0].heard_s.get(mote, -inf)))
-        return last.devices
+        return last
 
     records, met = [record for _, record in kept], sorted({mote for one, _ in kept for mote in one.heard_s})
     merged.members.merge([one.members for one in records])
     merged.clocks.merge([one.clocks for one in records])
-    merged.devices.merge([one.devices for one in records], {mote: last_to_meet(mote) for mote in met})
+    lasts = {mote: last_to_meet(mote) for mote in met}
+    merged.devices.merge([one.devices for one in records], {mote: lasts[mote].devices for mote in met})
+    merged.sizings.merge([one.sizings for one in records], {mote: lasts[mote].sizings for mote in met})
     merged.staleness.merge([one.staleness for one in records])
     merged.deadline.merge([one.deadline for one in records])
     merged.facts.merge([one.facts for one in records])

@@ -11,6 +11,7 @@ The archive stores it as one record. It has these subjects, each with its own in
 | `staleness` | the signs that this archive lacks a flight which the motes know of |
 | `deadline` | how much the flights have fetched, from which the next flight's deadline follows |
 | `facts` | the survey's settings, for whoever reads an archive without the survey's file |
+| `sizings` | the changes of the rate and the window, and which motes have them |
 
 Any module may read a subject's fields, but only the subject's own methods change them. `survey_state` has the
 changes that touch several subjects at once, such as a roll call or a recovery. `stored` gives the record its

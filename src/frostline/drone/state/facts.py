@@ -13,7 +13,7 @@ class Facts(Struct):
     A size is 0 if only an earlier release has flown. In a merge, the highest value of each stands.
     """
 
-    window_s: int = 0
+    window_s: int = 0  # the first. sizings.py has any longer one
     quorum: int = 0
     flash_bytes: int = 0
     deployed: int = 0
@@ -21,7 +21,7 @@ class Facts(Struct):
     numbered_s: int | None = None  # readings from this time on have numbers (numbered.py)
 
     def note_survey(self, survey: Survey) -> None:
-        self.window_s, self.deployed = survey.window_s, survey.deployed
+        self.window_s, self.deployed = int(survey.windows.first_s), survey.deployed
         self.quorum, self.flash_bytes = survey.quorum, survey.flash_bytes
 
     def note_mended_layout(self) -> None:

@@ -14,6 +14,7 @@ from frostline.drone.state.devices import Devices
 from frostline.drone.state.facts import Facts
 from frostline.drone.state.keys import Keys
 from frostline.drone.state.members import Members
+from frostline.drone.state.sizings import Sizings
 from frostline.drone.state.staleness import Staleness
 from frostline.drone.state.survey_state import SurveyState
 
@@ -37,7 +38,7 @@ def unflattened(_: type, stored: object) -> SurveyState:
     fields = msgspec.convert(stored, dict[str, Any])
     if "unnamed_visits_s" not in fields:
         fields = fields | _unnamed_visits(msgspec.convert(fields, _VisitsByTime, str_keys=True))
-    kinds = tuple[Members, Keys, Clocks, Devices, Staleness, Deadline, Facts]
+    kinds = tuple[Members, Keys, Clocks, Devices, Staleness, Deadline, Facts, Sizings]
     return SurveyState(*msgspec.convert([fields] * len(SurveyState.__slots__), kinds, str_keys=True))
 
 

@@ -15,12 +15,14 @@ from frostline.drone.state.devices import Devices
 from frostline.drone.state.facts import Facts
 from frostline.drone.state.keys import LEAP, RANDOM_BITS, Keys
 from frostline.drone.state.members import Members
+from frostline.drone.state.sizings import Sizings
 from frostline.drone.state.staleness import EPOCH_MAX, Staleness, visit_that_gave
 from frostline.drone.state.visit_names import VisitName
 from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.formats.visit import FreshnessReport, KeyReport
+from frostline.formats.windows import Windows
 from frostline.mote.time.clock import LAST_S
 
 # A recovery's key counts one for each such time on the drone's clock. Ten years use under half of the counts.
@@ -39,7 +41,7 @@ class RollCall(NamedTuple):
 class SurveyState:
     """All that the drone must remember between flights. The stored form is in stored.py."""
 
-    __slots__ = "clocks", "deadline", "devices", "facts", "keys", "members", "staleness"
+    __slots__ = "clocks", "deadline", "devices", "facts", "keys", "members", "sizings", "staleness"
 
     def __init__(
         self,
@@ -50,6 +52,7 @@ class SurveyState:
         staleness: Staleness | None = None,
         deadline: Deadline | None = None,
         facts: Facts | None = None,
+        sizings: Sizings | None = None,
     ) -> None:
         self.members = members
         self.keys = keys or Keys()
@@ -58,14 +61,16 @@ class SurveyState:
         self.staleness = staleness or Staleness()
         self.deadline = deadline or Deadline()
         self.facts = facts or Facts()
+        self.sizings = sizings or Sizings()
 
     @classmethod
     def at_deployment(cls, deployed: int) -> "SurveyState":
         return cls(Members(Roster.everyone(deployed)))
 
     @property
-    def subjects(self) -> tuple[Members, Keys, Clocks, Devices, Staleness, Deadline, Facts]:
-        return self.members, self.keys, self.clocks, self.devices, self.staleness, self.deadline, self.facts
+    def subjects(self) -> tuple[Members, Keys, Clocks, Devices, Staleness, Deadline, Facts, Sizings]:
+        first = self.members, self.keys, self.clocks, self.devices
+        return *first, self.staleness, self.deadline, self.facts, self.sizings
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, SurveyState) and self.subjects == other.subjects
@@ -82,7 +87,7 @@ class SurveyState:
         """Move recorded times that lie after `now_s` back, since an earlier flight's clock may have been
         ahead.
         """
-        for subject in self.members, self.clocks, self.devices, self.staleness, self.deadline:
+        for subject in self.members, self.clocks, self.devices, self.staleness, self.deadline, self.sizings:
             subject.bring_back_to(now_s)
 
     # Retirements and roll calls
@@ -176,6 +181,32 @@ class SurveyState:
     def vouches_from_s(self, mote: int) -> float:
         """The earliest time for which the mote can count towards a quorum, whatever it holds."""
         return max(self.members.doubted_until_s(mote), self.devices.replaced_s.get(mote, 0))
+
+    # Changes of the survey
+
+    def counted_motes(self) -> set[int]:
+        """The motes that are not retired, and are on a roster that may still seal."""
+        rosters = self.members.standing, *(one.roster for one in self.members.open)
+        ids = range(8 * max(len(one.members) for one in rosters))
+        return {mote for mote in ids if any(mote in one for one in rosters)} - self.members.retired
+
+    def windows(self, first_s: float) -> Windows:
+        """The windows that are promised, in a survey that began with one of `first_s`."""
+        if not self.sizings.lengthenings:
+            return Windows(first_s)
+        shortest_s, latest_s = (
+            self.sizings.shortest_window_s(self.counted_motes()),
+            self.clocks.slow_clocks.latest_s,
+        )
+        kept = (one for one in sorted(self.sizings.lengthenings) if one.window_s <= shortest_s)
+        return Windows(first_s, tuple(one._replace(at_s=date_of(latest_s(one.at_s))) for one in kept))
+
+    def as_changed(self, survey: Survey) -> Survey:
+        """The survey with all its changes, whichever its file has, and with the windows that are promised."""
+        if not self.sizings.made_sizings:
+            return survey
+        survey = self.sizings.applied_to(replace(survey, lengthenings=()))
+        return replace(survey, lengthenings=self.windows(survey.windows.first_s).lengthenings)
 
     # The deadline
 

@@ -58,8 +58,7 @@ def usual_period_s(config: "MoteConfig", shape: "BatchShape") -> int:
 
 class Context:
     def __init__(self, parts: "RoundParts", period_s: int) -> None:
-        self.config = config = parts.config
-        self.shape = shape = parts.shape
+        self.shape = parts.shape
         self.rng = parts.rng
         self.timers = parts.timers
         self.radio = parts.radio
@@ -69,11 +68,16 @@ class Context:
         self.telemetry = parts.telemetry
         self.give_up_id = parts.give_up_id
         self.standstill = Standstill(parts.state.clock, parts.radio.budget)
-        self.page_readings = page_readings(config, shape)
+        self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
+        self.resize(parts, period_s)
+
+    def resize(self, parts: "RoundParts", period_s: int) -> None:
+        """Work out all that follows from the settings. The drone may raise those, even in mid-round."""
+        self.config = config = parts.config
+        self.page_readings = page_readings(config, self.shape)
         self.page_weight = self.page_readings * usual_weight(config.record_bytes)  # of its cargo, in bytes
         self.period_s = period_s
         self.is_heavy = config.readings_per_hour > HEAVY_READINGS_PER_HOUR
-        self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
         hurried_s = max(self.period_s * _HURRIED_PERCENT // USUAL_PERCENT, _HURRIED_MIN_S)
         self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind
         self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin

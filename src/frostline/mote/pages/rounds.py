@@ -90,6 +90,10 @@ class PageRounds(Round):
     def period_s(config: MoteConfig, shape: BatchShape) -> int:
         return usual_period_s(config, shape)
 
+    def resize(self, config: MoteConfig) -> None:
+        self._parts.config = config
+        self._mote.resize(self._parts, self.period_s(config, self._parts.shape))
+
     def is_in_round(self) -> bool:
         return bool(self._branches)
 

@@ -105,8 +105,23 @@ class Ages:
         if true_s <= LAST_S and not 0 <= self._visited_s - true_s < _HEARSAY_S:
             self.note_visit(true_s, true_s + _HEARSAY_S, hardware_s)
 
+    def resize(self, room: Room) -> None:
+        self._room = room
+
+    def keep_old(self, kept_s: int) -> None:
+        """Before the window grows to `kept_s`, see that the pages which have left it stay old.
+
+        Proofs of a greater age were dropped as needless, so such pages might fill the flash for all of the
+        new window. A visit from before that window stands for those proofs.
+        """
+        if kept_s > self._room.kept_s and (old := len(self.old())):
+            ago_s, pages = kept_s + HOUR_S, self._pages.segments[old].number + 1
+            first = _Visit(self._visited_s - ago_s, 0, self.now_s - ago_s, pages)
+            self._visits = [first] + [one for one in self._visits if one.pages > pages][1 - _VISITS_MAX :]
+
     def note_fresh(self, readings: int) -> None:
-        self._pages.note = (self._pages.note + self._room.earned_bytes(readings)) % _EARNED_WRAPS | _IS_EARNED
+        earned = readings * self._room.hour_count // self._room.readings_per_hour
+        self._pages.note = (self._pages.note + earned) % _EARNED_WRAPS | _IS_EARNED
 
     # Ages
 
@@ -142,7 +157,7 @@ class Ages:
 
     def _counted_s(self, earned: int, later: int) -> int:
         between = (later - earned + _EARNED_WRAPS // 2) % _EARNED_WRAPS - _EARNED_WRAPS // 2
-        return max(between, 0) * HOUR_S // self._room.hour_bytes
+        return max(between, 0) * HOUR_S // self._room.hour_count
 
     def old(self) -> list[Segment]:
         """The segments of pages that are from before the window, oldest first.

@@ -57,7 +57,8 @@ class Room:
 
         # That batch has a reading. To allow for an empty one is slack, which the longest windows give up.
         self.least_hour_bytes = hour_bytes(filled_bytes - filled_bytes // batch_readings)
-        self.hour_bytes = hour_bytes(filled_bytes)
+        # Ages are counted in the second, which a longer window leaves as it is.
+        self.hour_bytes = self.hour_count = hour_bytes(filled_bytes)
         self._timely_hour_bytes = sums_bytes + (heads + 1) * RECORD_HEAD_BYTES * ten_hours_pages // 10
         if self._hours_at(self.hour_bytes) < window_s // HOUR_S:
             self.hour_bytes = self.least_hour_bytes

@@ -254,6 +254,10 @@ class Store:
         self.ages.note_visit(earliest_s, latest_s, hardware_s)
         self.save_marks()
 
+    def resize(self, room: Room) -> None:
+        self.room = room
+        self.ages.resize(room)
+
     def hear_of_visit(self, true_s: int, hardware_s: int, now_s: int) -> None:
         """Record the round's news that the drone has just met another mote, at `true_s`."""
         self.ages.advance(now_s)

@@ -24,7 +24,7 @@ class Stamper:
 
     def __init__(self, clock: Clock, window_s: int) -> None:
         self._clock = clock
-        self._window_s = window_s
+        self.window_s = window_s
         self._run: _Run | None = None
 
     def stamp(self, salt: int, ago_s: float, is_in_doubt: bool) -> tuple[int, float]:
@@ -69,4 +69,4 @@ class Stamper:
         if run.setting == self._clock.setting:
             return True
         run.found_ended = run.found_ended or self._clock.timestamp()
-        return self._clock.age_s(run.found_ended) <= self._window_s
+        return self._clock.age_s(run.found_ended) <= self.window_s

@@ -1,0 +1,39 @@
+"""The window that is promised at each time, in a survey whose window has been lengthened.
+
+A longer window brings back nothing that the motes were free to erase. So from the moment when the last mote
+has it, the window's start stands still, and the window grows by an hour in each hour until it is full.
+"""
+
+from typing import NamedTuple
+
+
+class Lengthening(NamedTuple):
+    """By `at_s` every mote had been given a window of `window_s`, in place of one of `before_s`."""
+
+    window_s: int
+    at_s: int
+    before_s: int
+
+    @property
+    def since_s(self) -> int:
+        """What sealed from this time on is kept for the longer window."""
+        return self.at_s - self.before_s
+
+
+class Windows(NamedTuple):
+    """`first_s` is the window that motes are provisioned with."""
+
+    first_s: float
+    lengthenings: tuple[Lengthening, ...] = ()
+
+    @property
+    def longest_s(self) -> float:
+        return max([self.first_s, *(one.window_s for one in self.lengthenings)])
+
+    def at(self, now_s: float) -> float:
+        """The window of a flight that takes off at this time."""
+        return max([self.first_s, *(min(one.window_s, now_s - one.since_s) for one in self.lengthenings)])
+
+    def after(self, sealed_s: float) -> float:
+        """For how long the motes keep what sealed at this time."""
+        return max([self.first_s, *(one.window_s for one in self.lengthenings if one.since_s <= sealed_s)])
