@@ -8,7 +8,8 @@ import threading
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import IO
+from signal import SIGCONT, SIGKILL
+from typing import IO, Any
 
 from checks.program import PATIENCE_S, wait_until
 from frostline.device.sensor import NoDaemon, NoReply, Sensor
@@ -53,11 +54,16 @@ class Daemons:
         """Of all its starts."""
         return self.log_path(mote).read_text()
 
+    def process_options(self, mote: int) -> dict[str, Any]:
+        """What else `subprocess.Popen` is to be given, such as an environment."""
+        return {}
+
     def launch(self, motes: Iterable[int]) -> None:
         """Each logs through a pipe, so that a daemon whose writes to files are made to fail still logs."""
         for mote in motes:
             words = list(map(str, self._command_of(mote)))
-            daemon = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            options = self.process_options(mote)
+            daemon = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **options)
             log = self.log_path(mote).open("ab", buffering=0)
             self.running[mote] = daemon
             self._copiers[mote] = threading.Thread(target=_copy, args=(daemon.stdout, log), daemon=True)
@@ -88,11 +94,14 @@ class Daemons:
             self.running[mote].send_signal(number)
 
     def kill(self, motes: Sequence[int]) -> None:
-        """All are killed before any is waited for, so that they die together."""
+        self.end(motes, SIGKILL)
+
+    def end(self, motes: Sequence[int], number: int) -> None:
+        """All are sent that signal before any is waited for, so that they die together, paused or not."""
+        self.signal(motes, number)
+        self.signal(motes, SIGCONT)
         for mote in motes:
-            self.running[mote].kill()
-        for mote in motes:
-            self.running.pop(mote).wait()
+            self.running.pop(mote).wait(self._patience_s)
             self._finish_log(mote)
 
     def _finish_log(self, mote: int) -> None:

@@ -2,21 +2,20 @@
 
 import itertools
 import json
-import os
 import re
 import signal
 import subprocess
-import sys
 import threading
 import time
 import tomllib
 import traceback
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from checks.history.board import Board, eui64_of
+from checks.history.daemons import BoardDaemons
 from checks.history.record import DEPTHS_M, EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
-from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
+from checks.history.relays import Air, Lines, emulator_hour
 from checks.program import PROGRAM, call, wait_until, write_table
 
 SPARES = 3  # motes that may be added
@@ -51,12 +50,13 @@ class Bench(ExitStack):
         self.boards, self.threads = [], []
         self.air = self.lines = self.emulator = None
         self._lock, self._hour, self._serials = threading.RLock(), 0.0, itertools.count(1)
-        self._shim = root / "shim.so"
+        self.shim = root / "shim.so"
         self._record = self.enter_context((root / EVENTS_FILE).open("a", buffering=1))
+        self.daemons = self.enter_context(closing(BoardDaemons(self, self.radio)))
 
     def set_up(self):
         options, source = self.options, Path(__file__).with_name("shim.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-O1", source, "-o", self._shim, "-ldl"], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-O1", source, "-o", self.shim, "-ldl"], check=True)
         motes = range(options.motes + SPARES)
         if options.coprocessor:
             self.lines = self.enter_context(closing(Lines(motes, self.root)))
@@ -210,38 +210,27 @@ class Bench(ExitStack):
             self.emulator = self.spawn(*words, stdout=log, stderr=log)
         wait_until(lambda: self.hour() > before, "the emulator runs", 30)
 
-    def shimmed(self, board, is_twin=False):
-        shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
-        return os.environ | shim
-
-    def launch(self, board, is_twin=False):
-        words = "mote", board.folder, "--radio", self.with_eui64(self.radio(board.mote), board)
-        with board.log.open("a") as log:
-            if board.mote < self.options.micro:
-                words = "-m", "checks.history.micro_mote", board.folder, self.root / f"line{board.mote}.sock"
-                return self.spawn(*words, program=sys.executable, cwd=Path(__file__).parents[2], stderr=log)
-            return self.spawn(*words, *board.options, stderr=log, env=self.shimmed(board, is_twin))
+    @contextmanager
+    def beside(self, copy):
+        """Runs the daemon of a copy of a board on that board's radio, until the block ends."""
+        with closing(BoardDaemons(self, self.radio, is_twin=True)) as daemons:
+            daemons.boot(copy)
+            yield
 
     def start(self, *boards):
         began = self.now()
+        self.daemons.boot(*boards)
         for board in boards:
-            board.process = self.launch(board)
-        for board in boards:
-            wait_until(
-                lambda one=board: one.process.poll() is not None or one.answers(), "a daemon answers", 60
-            )
+            self.daemons.await_boot(board)
             self.note("start", began, mote=board.mote, status=board.process.poll())
 
     def kill(self, *boards, how=signal.SIGKILL):
         began = self.now()
-        running = [(board, board.process) for board in boards if board.process]
-        waits = {board: _waits_of(process) for board, process in running}
-        for board, process in running:
+        waits = {board: _waits_of(board.process) for board in boards if board.process}
+        for board in waits:
+            if (status := board.process.poll()) is not None:
+                self.note("died", mote=board.mote, status=status)
             board.process = None
-            if process.poll() is not None:
-                self.note("died", mote=board.mote, status=process.returncode)
-            process.send_signal(how)
-            process.send_signal(signal.SIGCONT)
-        for board, process in running:
-            process.wait(60)
+        self.daemons.end([board.mote for board in waits], how)
+        for board in waits:
             self.note("kill", began, mote=board.mote, how=int(how), **waits[board])

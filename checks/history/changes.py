@@ -69,7 +69,10 @@ def _settings_with_addresses(bench):
 def _cut_short(bench, board, rng):
     for _ in range(rng.randint(1, 2)):
         board.fail_disk(POWER, write := rng.randint(1, _WRITES))
-        status = bench.launch(board).wait(60)
+        bench.daemons.boot(board)
+        process, board.process = board.process, None
+        status = process.wait(60)
+        bench.daemons.kill([board.mote])
         is_midway = (board.folder / "upgrade.img").exists()
         bench.note(
             "cut short",

@@ -8,6 +8,7 @@ import threading
 from contextlib import ExitStack, closing
 
 from checks.bench.air import DRONE
+from checks.history.daemons import BoardDaemons
 from checks.history.record import FRAMES_FILE, rows_of
 from checks.history.relays import Air
 from checks.program import PROGRAM, attempt, wait_until
@@ -170,9 +171,9 @@ def _fly_over(bench, copies, folder):
             run("radios", bench.survey, "--socket", line, "--loss", 0)
             wait_until(line.exists, "an emulator listens", 30)
             radios, wait_s = dict.fromkeys((*motes, DRONE), f"socket:{line}"), _WAIT_ON_LINES_S
+        daemons = stack.enter_context(closing(BoardDaemons(bench, radios.get)))
+        daemons.boot(*copies)
         for copy in copies:
-            run("mote", copy.folder, "--radio", bench.with_eui64(radios[copy.mote], copy))
-        for copy in copies:
-            wait_until(copy.answers, "a copy answers", 60)
+            daemons.await_boot(copy)
         words = "--radio", radios[DRONE], "--out", folder / "drone", "--wait", wait_s
         run("fly", folder / "survey.toml", *words).wait(_PATIENCE_S)

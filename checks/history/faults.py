@@ -201,18 +201,15 @@ class Faults:
         began, settings = self._bench.now(), rng.choice(["mote.toml", "*.toml"])
         copy = boards[0].copy_to(self._bench.new_path("copy"), settings)
         copy.radio_serial += 1
-        process = self._bench.launch(copy, is_twin=True)
-        time.sleep(_STRANGER_S)
-        troubles, reply = copy.ask(do="status").get("troubles", []), copy.ask(do="submit", payload="00")
-        process.kill()
-        process.wait()
+        with self._bench.beside(copy):
+            time.sleep(_STRANGER_S)
+            troubles, reply = copy.ask(do="status").get("troubles", []), copy.ask(do="submit", payload="00")
         self._bench.note("stranger", began, mote=copy.mote, said=" ".join(troubles), reply=reply)
 
     def twin(self, boards, hours, rng):
         """As `copy`, but the radio has the same address, so both run side by side as the mote."""
-        process = self._bench.launch(boards[0].copy_to(self._bench.new_path("twin"), "*.toml"), is_twin=True)
-        self._bench.sleep(hours + 3)
-        process.kill()
+        with self._bench.beside(boards[0].copy_to(self._bench.new_path("twin"), "*.toml")):
+            self._bench.sleep(hours + 3)
 
     def move(self, boards, hours, rng):
         """Its flash is tried in a spare board, and then put back."""

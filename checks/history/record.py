@@ -23,7 +23,7 @@ DEPTHS_M = 0, 1.5  # of a survey that has gateways
 class Record:
     events: list
     frames: dict  # by mote: the real time of each frame to its neighbours
-    logs: dict  # by the file's name
+    logs: dict  # by the file's path in the record. A mote's own has only its name
 
     def of(self, kind):
         return [event for event in self.events if event["kind"] == kind]
@@ -50,7 +50,8 @@ def read_record(root):
     frames = defaultdict(list)
     for at, mote in FRAME.iter_unpack(raw[: len(raw) - len(raw) % FRAME.size]):
         frames[mote].append(at)
-    logs = {path.name: path.read_text() for path in (*root.glob("*/*.log"), *root.glob("*.log"))}
+    paths = *root.glob("*/*.log"), *root.glob("*.log")
+    logs = {str(path.relative_to(root)).removeprefix("motes/"): path.read_text() for path in paths}
     return Record(events, frames, logs)
 
 
