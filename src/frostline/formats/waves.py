@@ -17,6 +17,7 @@ NONCE_BYTES: Final = 5  # so that a match by chance among a mote's waves is rare
 TAG_BYTES: Final = 4  # with a nonce, so that no recorded offer of ten years fits another page
 CERTAIN: Final = 127  # as a chance
 TWINS_MAX: Final = 3  # that a message names. Most doubled ids are of motes that have just rebooted
+_ANNEX_SHIFT: Final = 12  # the flags from this bit on tell of an annex
 _LATE_IN_WAVE_BYTES: Final = 8  # a longer outcome of a list is left out of waves, which must stay short
 
 
@@ -89,11 +90,13 @@ class Forecast:
         self.is_strained = 0  # relays are short of frames, so sources should seldom do that
         self.period_s = 0  # that a heavy load has set, or 0 for the usual one (mote/pages/pace.py)
         self.whole = 0  # about so many pieces were as long as the page
+        self.annex = 0  # for a round that builds on this one (mote/rounds.py), and unused by the default
 
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
         flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6
         flags |= self.is_asked << 7 | self.is_strained << 8 | bool(self.period_s) << 9
+        flags |= self.annex << _ANNEX_SHIFT
         fields = [flags, self.reach, self.fresh, self.old, self.load, self.wear, self.whole]
         return pack_integers(fields + _if_any(self.period_s))
 
@@ -108,7 +111,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
     forecast.is_early, forecast.is_sudden = flags >> 5 & 1, flags >> 6 & 1
     forecast.is_asked, forecast.is_strained = flags >> 7 & 1, flags >> 8 & 1
     forecast.period_s = sum(reader.integers(flags >> 9 & 1))
-    forecast.whole = whole
+    forecast.whole, forecast.annex = whole, flags >> _ANNEX_SHIFT
     return forecast
 
 
@@ -237,12 +240,14 @@ class Report:
         self.groups: list[tuple[int, int]] = []  # each with its members in the branch (census.py)
         self.claim = b""  # the highest of the branch's sources, if any has one (late.py)
         self.lacking = b""  # for each page of the round's list, the branch's voters so far that lack it
+        self.annex = b""  # as in a forecast
         self.parts = b""  # marks.py
         self.cargo: list[bytes] = []  # cargo.py
 
     def pack(self) -> bytes:
         flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
         flags |= self.gateway << 5 | bool(self.claim) << 7 | bool(self.lacking) << 8
+        flags |= bool(self.annex) << _ANNEX_SHIFT
         fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
         if self.sums:
             sums = self.sums if self.sums[SUDDEN] else self.sums[:SUDDEN]
@@ -250,6 +255,7 @@ class Report:
             fields += [self.affords, len(self.groups) << 4 | counts] + sums + self.candidates
             fields += _if_any(self.visited_s) + _flat(self.groups)
         late = self.claim + (self.lacking and _with_length(self.lacking))
+        late += self.annex and _with_length(self.annex)
         return self.name + self.nonce + pack_integers(fields) + late + self.parts + pack_cargo(self.cargo)
 
 
@@ -268,6 +274,7 @@ def parse_report(raw: bytes) -> Report:
         report.groups = reader.pairs(counts >> 4 & REPORTED_MAX)
     report.claim = reader.take(CLAIM_BYTES * (flags >> 7 & 1))
     report.lacking = reader.counts() if flags >> 8 & 1 else b""
+    report.annex = reader.take(sum(reader.integers(flags >> _ANNEX_SHIFT & 1)))
     report.parts = reader.take(parts_bytes)
     report.cargo = parse_cargo(reader.rest)
     return report

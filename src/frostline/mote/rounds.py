@@ -10,6 +10,9 @@ the flash and the link layers work with any round that keeps to these rules:
 - Its frames begin with bytes that formats/frames.py does not use. Those of formats/hops.py will do, and a
   link layer that sleeps hands a burst of their cars over whole, in `LinkLayer.train`.
 
+A round may also subclass the default one. The methods that begin with `_new_` then make its own parts, and
+a forecast and a report each have an `annex` for what else it has to say.
+
 `frostline torture --aimed` knows only the default round's messages. All other commands play any round.
 """
 

@@ -112,6 +112,11 @@ class TxBudget:
             return max(self._spent, _BUDGET) if self._store.is_on_another_board else self._spent
         return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
 
+    def freed_within(self, seconds: int) -> int:
+        """The frames that cease to count within so many seconds."""
+        until = self._slot - _SLOTS + seconds // _SLOT_S
+        return sum([frames for slot, frames in self._slots if slot <= until]) if self.spent() else 0
+
     def frames_left(self) -> int:
         return max(_BUDGET - self.spent(), 0)
 

@@ -143,7 +143,7 @@ class Branch:
         mote, own, sums = self._mote, self._mote.config.mote, self._own_sums
         sums[MOTES] = 1
         self._own_claim = self._stakes.late.claim(self.wave)
-        self.cargo = self._stakes.offer_readings(self.wave, sums)
+        self.cargo = self._own_cargo()
         self._is_source = self._stakes.has_readings_in(self.wave.name) or bool(self._own_claim)
         can_vote, vote = self._stakes.could_vote(self.wave), self._vote()
         # Its twin may not know yet, and must not be counted until it does.
@@ -160,9 +160,16 @@ class Branch:
             self._reports = 1  # its acknowledgement has said as much as the first
         layer.ack_note = note
         self._courier.ways.take_forecast(self.wave.forecast)
-        self.flood.start(self.wave, self._last_peers, self.owed_before(self))
+        self.flood.start(self.wave, self._last_peers, self._foreseen_frames())
         self.flood.note_joined(self.parent)
         self.step()
+
+    def _own_cargo(self) -> list[bytes]:
+        return self._stakes.offer_readings(self.wave, self._own_sums)
+
+    def _foreseen_frames(self) -> int:
+        """Those that count towards its toll in the flood, besides those that it has spent."""
+        return self.owed_before(self)
 
     def _vote(self) -> int:
         """The mote's marks, or 0. Its exceptions are counted before any vote of its own can be seen."""
@@ -430,8 +437,11 @@ class Branch:
         for other in self._children:
             if other.id == neighbour:
                 other.note_replaced()
-        self._children.append(Child(self._mote, self._courier, neighbour, nonce, self.step))
+        self._children.append(self._new_child(neighbour, nonce))
         return self._children[-1]
+
+    def _new_child(self, neighbour: int, nonce: bytes) -> Child:
+        return Child(self._mote, self._courier, neighbour, nonce, self.step)
 
     def take_unknown(self, sender: int, nonce: bytes) -> None:
         """With no nonce, that neighbour knows none at all."""

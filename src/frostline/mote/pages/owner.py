@@ -168,7 +168,7 @@ class Owner:
             if mote.now_s() > branch.joined_s + 2 * mote.crossing_s and self._may_repeat(branch):
                 self.flood()
             return
-        closing = Closing(mote, branch, tally, self._stakes.failures > 0, self._period_s)
+        closing = self._new_closing(branch, tally)
         if is_all and short > 0 and self._forecast.can_seal and not (closing.can_seal or is_late):
             is_all = False  # since it cannot spare even so few
             if not is_still:
@@ -194,6 +194,9 @@ class Owner:
         else:
             self._tell(Outcome(self.name, int(closing.can_seal), 0), 0, tally, 0)
         branch.step()
+
+    def _new_closing(self, branch: Branch, tally: Tally) -> Closing:
+        return Closing(self._mote, branch, tally, self._stakes.failures > 0, self._period_s)
 
     def _has_found_more(self, closing: Closing, tally: Tally) -> bool:
         """Than its wave foretold. Sources have kept back what is stored, and newcomers may not stay."""

@@ -402,11 +402,16 @@ class PageRounds(Round):
             return
         reason = StartReason.ITS_TURN if timetable.is_heir else StartReason.ELECTED
         reason = StartReason.OWN_READINGS if is_asked else reason
-        own = mote.config.mote
-        self._owner = Owner(mote, self._stakes, timetable, lambda wave: self._join(wave, own), is_asked)
+        self._owner = self._new_owner(is_asked)
         timetable.start()  # in case the flash fails
         self._owner.flood()
         mote.telemetry.report(RoundStarted(number_of(self._owner.name), reason))
+
+    def _new_owner(self, is_asked: bool) -> Owner:
+        return Owner(self._mote, self._stakes, self._timetable, self._join_own, is_asked)
+
+    def _join_own(self, wave: Wave) -> Branch:
+        return self._join(wave, self._mote.config.mote)
 
     def _join(self, wave: Wave, parent: int) -> Branch:
         """Join `wave` below `parent`, and return the mote's new branch.
@@ -437,12 +442,15 @@ class PageRounds(Round):
             )
         if self._mote.radio.says_hellos:  # the round's own frames measure no link
             self._parts.say_hello(1 + _HELLOS_FOR_A_STRANGER * self._may_be_split())
-        branch = Branch(
-            self._mote, self._courier, self._stakes, self._timetable, wave, parent, peers, self._on_step
-        )
+        branch = self._new_branch(wave, parent, peers)
         branch.owed_before = self._owed_before
         self._branches.append(branch)
         return branch
+
+    def _new_branch(self, wave: Wave, parent: int, peers: list[int]) -> Branch:
+        return Branch(
+            self._mote, self._courier, self._stakes, self._timetable, wave, parent, peers, self._on_step
+        )
 
     def _owed_before(self, branch: Branch) -> int:
         return sum([one.owed_frames() for one in self._branches if one.wave.turn < branch.wave.turn])
