@@ -4,7 +4,7 @@ import os
 import sys
 from pathlib import Path
 
-from checks.daemons import Daemons
+from checks.daemon_rig import DaemonRig
 from checks.history.relays import TWIN_TOS
 from checks.program import wait_until
 
@@ -12,7 +12,7 @@ _PATIENCE_S = 60
 _CHECKOUT = Path(__file__).parents[2]
 
 
-class BoardDaemons(Daemons):
+class BoardDaemons(DaemonRig):
     """The daemons of some boards of a `Bench`, no two with one id. `radio_of` names each mote's radio."""
 
     def __init__(self, bench, radio_of, is_twin=False):
@@ -32,7 +32,10 @@ class BoardDaemons(Daemons):
 
     def is_up(self, mote):
         """One that has exited is not waited for. The record has its status."""
-        return self.running[mote].poll() is not None or self._boards[mote].answers()
+        return self.running[mote].poll() is not None or self.answers(mote)
+
+    def answers(self, mote):
+        return self._boards[mote].answers()
 
     def log_path(self, mote):
         return self._boards[mote].log
