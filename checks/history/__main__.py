@@ -55,6 +55,7 @@ _SETTINGS = [
         0,
         "What `survey change` makes k, a quarter of the way through the faults. With 0, it stays.",
     ),
+    ("later-window", 0, "What it makes the window then."),
     ("earlier", "", "The program of an earlier release, which begins the survey and is then upgraded."),
     ("earlier-hours", 14.0, "Of kills, pauses and cuts under that release."),
     ("landslides", "", f"How each of a series ends: {','.join(landslide.ENDS)}."),
@@ -81,6 +82,7 @@ def parse():
     parser.add_argument(
         "--in-order", action="store_true", help="Faults and flights take their kinds in turn."
     )
+    parser.add_argument("--by-restart", action="store_true", help="Motes get --later-k from new folders.")
     parser.add_argument("--tend", action="store_true", help="Check the archive and renew one export, often.")
     parser.add_argument("--control", action="store_true", help="No faults, and plain flights.")
     parser.add_argument("--out", help="A new folder for the record. By default one is made in runs/.")

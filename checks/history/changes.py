@@ -1,4 +1,4 @@
-"""What changes a whole survey once, under load: a higher rate, and an upgrade from an earlier release."""
+"""What changes a whole survey once, under load: its settings, and an upgrade from an earlier release."""
 
 import random
 import shutil
@@ -10,11 +10,27 @@ from checks.program import PROGRAM, call, wait_until
 _WRITES = 64  # that it takes at least to rewrite a flash
 
 
-def raise_the_rate(bench, faults, hour):
-    """As docs/drone.md says: each mote restarts with new settings, and then the sensors speed up."""
+def change_the_settings(bench, faults, drone, hour, end):
+    """As docs/drone.md says: the sensors speed up only once every mote has the new settings."""
     bench.sleep_until(hour)
+    options = bench.options
+    k, window = options.later_k or options.k, options.later_window or options.window
+    with drone.lock:
+        began = bench.now()
+        call("survey", "change", bench.survey.parent, "--readings-per-hour", k, "--window-hours", window)
+        bench.note("change", began, k=k, window=window)
+    if options.by_restart:
+        _restart_with_new_settings(bench, faults)
+    while not (options.by_restart or drone.has_changed_all):
+        if bench.hour() > end:
+            return
+        bench.sleep(0.1)
+    bench.k = k
+    bench.note("rate", k=k)
+
+
+def _restart_with_new_settings(bench, faults):
     rng, new = random.Random(f"{bench.options.seed} rate"), bench.new_path("settings")
-    call("survey", "change", bench.survey.parent, "--readings-per-hour", bench.options.later_k)
     call("provision", bench.survey.parent, "--again", "--out", new)
     for board in faults.living():
         with faults.holding("term", [board]):
@@ -22,8 +38,6 @@ def raise_the_rate(bench, faults, hour):
             shutil.copy(new / str(board.mote) / "mote.toml", board.folder)
             bench.start(board)
         bench.sleep(rng.uniform(0, 0.6))
-    bench.k = bench.options.later_k
-    bench.note("rate", k=bench.k)
 
 
 def upgrade(bench, faults, drone):

@@ -27,6 +27,7 @@ class Drone:
         self.lock = threading.RLock()  # there is one drone
         self.keyless = set()  # the motes that `fly` has asked the operator's word for
         self.is_told_to_recover = False  # by the last flight's error
+        self.has_changed_all = False  # a flight has said that every mote has the new settings
         self.last_export = None  # its folder's name
 
     def reach(self, over, delivery=1.0):
@@ -67,6 +68,8 @@ class Drone:
         facts = json.loads(output) if output.startswith("{") and output.endswith("\n") else None
         rows = rows_of(self.folder / "visits.csv") if facts and "motes" in facts else []
         self.keyless.update((facts or {}).get("owed_key", ()))
+        if change := (facts or {}).get("change"):
+            self.has_changed_all |= not change["motes_without"]
         self.is_told_to_recover = "--recover" in errors
         bench.note(
             "flight",

@@ -12,7 +12,7 @@ from types import SimpleNamespace
 
 from checks.history.record import FLASH_BYTES
 
-_IF_NOT_RECORDED = {"flash_bytes": FLASH_BYTES, "all_urgent": 0, "uplink_bytes": 0}
+_IF_NOT_RECORDED = {"flash_bytes": FLASH_BYTES, "all_urgent": 0, "uplink_bytes": 0, "by_restart": False}
 
 
 @dataclass
@@ -51,6 +51,11 @@ class Flight(SimpleNamespace):
         is_whole = self.has_landed and not self.mishap and "--sortie" not in self.options
         return is_whole and self.facts["is_dated"] and self.delivery == 1
 
+    @property
+    def change(self):
+        """What it says of a change of the survey's settings, if there has been one."""
+        return self.facts.get("change") if self.has_landed else None
+
     def state_of(self, mote):
         return self.visits.get(str(mote), "silent")
 
@@ -81,6 +86,7 @@ class History:
         self._of_a_mote = {}  # events, by kind and mote
         self._follow_the_readings()
         self._follow_the_archive()
+        self._lengthenings = list(self._follow_the_window())
 
     def at(self, kind, mote, since=-inf, until=inf):
         """The events of that kind at that mote which overlap this span of real time."""
@@ -125,6 +131,26 @@ class History:
 
     def k_at(self, hour):
         return max([self.survey.k, *(event["k"] for event in self.of["rate"] if event["h0"] <= hour)])
+
+    def window_at(self, hour):
+        """How far back the promises then reach. After a change it grows by an hour in each hour."""
+        grown = (min(window, hour - (flight.h1 - before)) for flight, before, window in self._lengthenings)
+        return max([self.survey.window, *grown])
+
+    def window_after(self, hour):
+        """For how long the motes may have promised to keep what sealed at that hour."""
+        longer = (window for flight, before, window in self._lengthenings if flight.h0 - before <= hour)
+        return max([self.survey.window, *longer])
+
+    def window_told_by(self, flight):
+        return max([self.survey.window, *(to for one, _, to in self._lengthenings if one.t0 <= flight.t0)])
+
+    def _follow_the_window(self):
+        """Each flight that first promised a longer window, with the old window and the new."""
+        before = self.survey.window
+        for flight in self.launched:
+            if flight.change and flight.change["promised_window_hours"] > before:
+                yield flight, before, (before := flight.change["promised_window_hours"])
 
     def is_overloaded(self):
         hourly = Counter(floor(event["h0"]) for event in self.of["submit"])

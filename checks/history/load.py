@@ -5,7 +5,7 @@ from contextlib import suppress
 from threading import Event
 
 from checks.history.bench import Bench
-from checks.history.changes import raise_the_rate, upgrade
+from checks.history.changes import change_the_settings, upgrade
 from checks.history.drone import Drone, probe
 from checks.history.faults import Faults
 from checks.history.flights import Flights
@@ -40,8 +40,9 @@ def play(root, options):
             upgrade(bench, faults, drone)
 
         end, changes_at = bench.hour() + options.hours, bench.hour() + options.hours / 4
+        changes = options.later_k or options.later_window
         for thread in (
-            *([bench.go(raise_the_rate, bench, faults, changes_at)] if options.later_k else []),
+            *([bench.go(change_the_settings, bench, faults, drone, changes_at, end)] if changes else []),
             *([bench.go(Landslides(bench, drone, faults).play)] if options.landslides else []),
             *([bench.go(office.fail_until, end)] if office else []),
             bench.go(faults.strike_until, end),

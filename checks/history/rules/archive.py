@@ -118,9 +118,9 @@ def a_current_quorum_completes(history):
         if not flight.has_landed or flight.facts["motes"]["current"] < survey.quorum:
             continue
         at, before = flight.facts["at"], flight.before
-        owed = set(range(max(floor(at - survey.window), 0), floor(at) + 1)) - _fresh(flight)
+        owed = set(range(max(floor(at - history.window_at(at)), 0), floor(at) + 1)) - _fresh(flight)
         yield "C8 a current quorum makes the window complete", not owed, f"{flight.where}: not {sorted(owed)}"
-        if before and before.has_landed and at - before.facts["at"] < survey.window:
+        if before and before.has_landed and at - before.facts["at"] < history.window_at(at):
             current = [int(mote) for mote, state in flight.visits.items() if state == "current"]
             found = sorted(_found_wiped(history, mote, flight) for mote in current)
             since = found[survey.quorum - 1] if len(found) >= survey.quorum else -inf

@@ -10,16 +10,18 @@ _CALL_THE_ROLL = {"--roll-call", "--new-key"}
 
 def a_deadline_is_true(history):
     """A mote may erase a reading a window after its seal. So that bounds the deadline, if it is not home."""
-    window, home = history.survey.window, history.flights[-1].rows if history.flights else {}
+    home = history.flights[-1].rows if history.flights else {}
     for flight in filter(lambda flight: flight.has_landed, history.flights):
         due = flight.facts["next_flight"]["due_at"]
         for one in history.sealed_before(flight.t1):
+            window = min(history.window_after(one.sealed_h), history.window_told_by(flight))
             is_at_stake = one.id not in flight.rows and one.sealed_h + window > flight.h1
             if is_at_stake and (one.id in home or _is_held(history, one, flight)):
                 text = f"{flight.where} says hour {due}, and lacks {one.id}, sealed by {one.sealed_h}"
                 yield "D24 a deadline is true", due <= one.sealed_h + window + _TENTH, text
         if history.met_all(flight):
-            is_put_off = due >= flight.facts["at"] + window - _TENTH or _awaits_a_flash(history, flight)
+            owed = flight.facts["at"] + history.window_told_by(flight) - _TENTH
+            is_put_off = due >= owed or _awaits_a_flash(history, flight)
             yield "D24 a flight over all puts the deadline off", is_put_off, f"{flight.where} says hour {due}"
 
 
@@ -40,7 +42,7 @@ def hours_between_flights_are_complete(history):
         before = flight.before
         if not before or not history.met_all(before) or not history.met_all(flight):
             continue
-        if flight.h1 - before.h0 > history.survey.window or _may_be_off_the_roster(history, flight):
+        if flight.h1 - before.h0 > history.window_at(flight.h0) or _may_be_off_the_roster(history, flight):
             continue
         faults = [
             fault for fault in history.of["fault"] if before.t0 < fault["t1"] and fault["t0"] < flight.t1

@@ -36,7 +36,7 @@ def its_voters_decode_it(history):
     for what, began, ended, hour, motes, rows in meetings if not history.is_overloaded() else ():
         found = {row["reading"] for row in rows}
         for one in _held(history):
-            if one.held_t < began and one.h0 > hour - history.survey.window:
+            if one.held_t < began and one.h0 > hour - history.window_at(hour):
                 sure = sum(_has_its_share(history, mote, one, ended) for mote in motes)
                 text = f"{what} at hour {hour:.2f} lacks {one.id} of {one.h0}, with {sure} voters"
                 if sure >= history.survey.quorum:
@@ -110,7 +110,7 @@ def a_held_reading_seals(history):
         due = healed + max(6, 2 * (healed - one.h0))
         if (one.sealed_t < inf or pending > due) and not history.at("loss", one.mote, one.t0):
             name = "H5 a held reading seals" + ", after it was erased" * history.is_erased(one)
-            is_in_time = pending <= due or one.h0 + history.survey.window < due
+            is_in_time = pending <= due or one.h0 < due - history.window_at(due)
             yield name, is_in_time, f"{one.id} of hour {one.h0} is pending at {pending}"
 
 

@@ -18,7 +18,7 @@ def any_quorum_decodes(history):
         sinces = sorted(_counts_since(history, mote, taken_t) for mote in probe["visited"])
         if len(sinces) >= survey.quorum:
             for one in history.sealed_before(probe["t0"]):
-                if one.h0 > max(sinces[survey.quorum - 1], taken_h - survey.window):
+                if one.h0 > max(sinces[survey.quorum - 1], taken_h - history.window_at(taken_h)):
                     yield "C2 any quorum decodes", one.id in found, f"motes {where} lack {one.id} of {one.h0}"
 
 
@@ -27,8 +27,9 @@ def pending_readings_outlive_their_source(history):
     survey, owed, lost = history.survey, 0, []
     for probe in history.of["probe"] if not history.is_overloaded() and not survey.columns else ():
         found, motes = {row["reading"] for row in probe["readings"]}, probe["visited"]
+        taken_h = probe["taken"][1]
         for one in history.readings.values() if len(motes) >= survey.quorum else ():
-            is_due = probe["taken"][1] - survey.window < one.h0 and one.h1 + 3 < probe["h0"]
+            is_due = taken_h - history.window_at(taken_h) < one.h0 and one.h1 + 3 < probe["h0"]
             is_due &= one.sealed_t > probe["t1"] and one.mote not in motes
             if is_due and not any(
                 history.at("fault", mote, one.t0, probe["t1"]) for mote in (one.mote, *motes)
@@ -47,7 +48,7 @@ def a_current_quorum_gives_the_window(history):
     for flight in history.flights:
         if list(flight.visits.values()).count("current") >= history.survey.quorum:
             for one in history.sealed_before(flight.take_off_t):
-                if one.h0 > flight.facts["at"] - history.survey.window:
+                if one.h0 > flight.facts["at"] - history.window_at(flight.h0):
                     yield (
                         "B1 a current quorum gives the window",
                         one.id in flight.rows,
@@ -75,7 +76,7 @@ def _may_have_erased_undated(history, flight, mote):
     erased_until = taken[-fitting] if len(taken) > fitting else -inf
     visits = (one.h0 for one in history.flights if _is_a_calm_visit(history, one, mote))
     return erased_until > -inf and not any(
-        erased_until <= hour < flight.h0 - history.survey.window for hour in visits
+        erased_until <= hour < flight.h0 - history.window_after(flight.h0) for hour in visits
     )
 
 
@@ -121,7 +122,7 @@ def _standing(history, flight, mote):
     if was and flight.h0 - was[-1] < _UNDATED_HOURS:
         yield "C16 a pause or a cut leaves it current", is_current, f"{where}, current at hour {was[-1]}"
     dated = next((other.h1 for other in since if _is_a_calm_visit(history, other, mote)), inf)
-    if dated + history.survey.window + 1 < flight.h0:
+    if dated + history.window_after(dated) + 1 < flight.h0:
         yield "C16 current again in time", is_current, f"{where}, troubled until hour {history.hour_at(last)}"
 
 
@@ -136,7 +137,7 @@ def _counts_since(history, mote, until):
     for flight in history.flights:  # a mote that the drone calls current always counts
         is_current = flight.t1 <= until and flight.state_of(mote) == "current"
         if is_current and doubt < until and not history.at("loss", mote, flight.take_off_t, until):
-            since = min(since, flight.facts["at"] - history.survey.window)
+            since = min(since, flight.facts["at"] - history.window_at(flight.h0))
     return since
 
 

@@ -27,7 +27,7 @@ def a_source_gives_all_that_it_keeps(history):
             if (is_pending or not may_be_short) and not history.at("loss", one.mote, one.t0, flight.t1):
                 age = (
                     "from before the window"
-                    if one.h0 < flight.h0 - history.survey.window
+                    if one.h0 < flight.h0 - history.window_at(flight.h0)
                     else "of the window"
                 )
                 text = f"{flight.where}: {one.id} of hour {one.h0}"
@@ -131,7 +131,7 @@ def they_stand_beside_the_verdict(history):
                 text = f"{flight.where}: hour {hour} has {row[column]} {column}, and not {least}"
                 yield "D31 an hour shows its sources' troubles", int(row[column]) >= least, text
         if flight.has_landed and flight.facts["is_dated"]:
-            window = floor(flight.facts["at"] - history.survey.window) + 2, flight.facts["at"]
+            window = floor(flight.facts["at"] - history.window_at(flight.h0)) + 2, flight.facts["at"]
             if any(_touches(own, *window) for own in _stretches(flight, "refused").values()):
                 is_said = any(line.startswith("REFUSED") for line in flight.facts["remarks"])
                 yield "D31 a flight names the refusals of its window", is_said, flight.where
@@ -149,7 +149,7 @@ def a_sound_source_is_not_silent(history):
         for mote in map(int, flight.visits):
             if flight.is_clean and history.is_calm_visit(flight, mote):
                 if (before := visits.get(mote)) and _was_sound(history, mote, before, flight):
-                    sound[mote].append((max(before.h1, flight.h1 - history.survey.window), flight.h0))
+                    sound[mote].append((max(before.h1, flight.h1 - history.window_at(flight.h1)), flight.h0))
                 visits[mote] = flight
         yield from _not_silent(history, "D29 a sound source is not silent", flight, sound)
 
