@@ -1,0 +1,14 @@
+# The fourth reading
+
+This page judges every change to an existing test, checker or model since 34f8e37f, and cf10c71a before it. The reader wrote none of them, and none of the product.
+A test that was replaced must have been wrong, and its replacement must be as strict. New tests were read only where they replace an old one.
+
+## Rightly changed
+| commit | test or rule | verdict |
+| --- | --- | --- |
+| cf10c71a | `mote/test_buffers`, the run with loss | Stricter than what it replaced: it must seal 225 readings, and the floor of 80% of the buffer is back. Played again, it weighs 29,796 bytes. It is still an expected failure (S49) of a test that once passed, so that step back stands |
+| b14e9bb7 | `test_late_daemons`: the survivors hear of a seal before its source is killed | The old test was wrong. A source that leads the round and dies as it decides leaves no living mote that knows of the seal, and no promise says that the archive then calls the reading `sealed`. The last assertion is the same, and three survivors must now hear the outcome. That the value comes home at the very instant of a seal is left to the monitor and the recorded histories |
+| b14e9bb7 | `test_asleep`: one daemon must sound, for all six | The old test was wrong. A mote skips its sounding once the channels have proved alike, as on this bench, and 28 of 30 runs had such a mote. A mutant that sends no sweeps fails the new test. That each mote sounds where channels differ is now shown only in the simulator (`csl/test_channels`), since the emulator's channels cannot differ |
+| b14e9bb7 | `sites/test_network`: a mote that has stalled may have an empty `silent` gap | The old test was wrong, since a stalled daemon cannot vouch for that time. No value is excused, and no other mote. In a run on a busy machine none of the 13 motes was excused. The excuse rests on the daemon's own log, and is not tied to the time of the stall |
+| 4b7aa0e0 | `micro/test_linking` | The same five names must vanish. Two of them now go in a later step |
+| afad0d41 | `test_versions`, `test_archive_blocks`, `mote_host`, `ram_tables` | They follow the product. The RAM counts one more register |
