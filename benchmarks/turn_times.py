@@ -75,7 +75,7 @@ def look(simulator: Simulator, rounds: dict[bytes, Round], now_s: int) -> None:
         for branch in its.rounds._branches:
             parts = rounds.setdefault(branch.wave.name, {})
             part = parts.get(mote) or parts.setdefault(mote, Part(branch.parent, branch.wave.depth))
-            if "told" in part.done_s or branch.is_stopped:
+            if "told" in part.done_s or now_s > part.done_s.get("joined", now_s) + LAST_ROUND_S:
                 continue
             for phase in phases_done(branch, its.rounds._stakes.outcome_of(branch.wave.name) is not None):
                 if phase not in part.done_s:

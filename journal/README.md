@@ -73,6 +73,7 @@ Of designs that have been replaced:
 - [A page is counted under one roster](one-roster-for-a-page.md)
 - [A page is stored once, and seals later by votes alone](late-seal.md)
 - [The bytes and frames of a page](bytes-of-a-page.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Why small sites carried so little](small-sites-at-speed.md)
 - [Rounds that follow the load](rounds-follow-the-load.md)
 - [Urgent readings](urgent-readings.md)

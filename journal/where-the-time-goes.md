@@ -1,0 +1,57 @@
+# Where the time goes
+
+The main job is to seal a reading. This page times it at full size, beside the least that the hardware could need.
+`python -m benchmarks.turn_times --rate K` prints the figures. It plays 3,000 motes on rough ground and on the simulated board, and looks into each mote once a second.
+Real processes would time their host and not a mote, since they have only the ideal radio. The first hour is left out, and each run is one basin.
+
+## Before the work on the round
+These runs are of commit 34f8e37f: six rounds of basin 302 at k = 800, and 18 of basin 301 at k = 3,400, which is about all that it could carry.
+
+### How long it took, and the limit
+| | k = 800 | k = 3,400 | the limit |
+| --- | --: | --: | --: |
+| a round, until 90% of the motes have voted | 456 s | 484 s | 35 s, or 4 s on radios that never sleep |
+| the typical reading, from its offer to its seal | 23 min | 21 min | one round, if rounds were free |
+| the slowest 1% of readings | 39 min | 47 min | the contract allows 90 min |
+| frames in a mote's hour: mean, 99th percentile | 75, 437 | 363, 916 | the budget is 1,500 |
+
+The furthest mote is 34 hops from the leader, and a seal takes four crossings: the flood, the reports, the page and the votes.
+A hop takes 10 ms for a waking, a full frame, its acknowledgement and two reactions of a processor. A page is 290 frames, which is 1.25 s on its way up and again on its way down, if relays pass it on as it comes.
+That is 4 s in all. A mote that samples twice a second adds a quarter of a second to each of the 136 hops, which makes 35 s.
+
+### The phases
+Each cell has the seconds from the round's start until half of the motes, 90% and the last had finished. They are medians over the rounds.
+
+| the mote has | k = 800 | k = 3,400 | the slowest hop on the way to the last, at each rate |
+| --- | --: | --: | --: |
+| joined the tree | 39, 66, 86 | 62, 89, 116 | 4, 28 |
+| reported its readings | 61, 108, **244** | 86, 137, **262** | 68, 60 |
+| stored its share | 354, 444, **699** | 383, 465, 544 | 181, 58 |
+| voted | 366, 456, 700 | 398, 484, 576 | 18, 20 |
+| heard the outcome, if it needs to | 599, 738, 888 | 584, 606, 676 | 126, 81 |
+
+### What the motes did until 90% had voted
+All the work of those hours is laid to the rounds, so the first four rows are upper bounds. The processor's is the board's 2 ms for each result of the radio.
+
+| share of all motes' time | k = 800 | k = 3,400 |
+| --- | --: | --: |
+| sending | 0.021% | 0.020% |
+| listening | 0.057% | 0.044% |
+| computing | 0.019% | 0.013% |
+| on flash | 0.002% | 0.002% |
+| waiting for the page to close and come down | 65% | 61% |
+| waiting for the other votes | 16% | 17% |
+| waiting for the flood to come | 9% | 12% |
+| waiting for a neighbour to wake and take a message | 4% | 4% |
+| waiting for children's reports and votes | 4% | 4% |
+| waiting in the flood's pauses and calls | 2% | 2% |
+
+### Why the last were last
+All motes are alike, and no fault was played. The last were waiting for others, in two ways.
+
+- **Depth.** The tree is 44 to 48 hops deep, since it goes round tired relays. A usual hop takes 1 or 2 s, and 3 s with the page.
+- **One stalled hop.** The reports, the page and the outcome each end with a hop of one to three minutes. In the two slowest phases at k = 800, the parent mostly had nothing on the air meanwhile, and was waiting for a child. In at most a sixth of those hops was the sender short of frames.
+
+The page closes only when the last report has come, so that one hop holds up all 3,000 motes, and they go on sampling while it does.
+
+**So the motes mostly wait, and what must change is how they coordinate.** A round takes 13 times the limit. Its length sets both the number of pages in an hour and the energy of the samples.
