@@ -254,7 +254,7 @@ class Source:
             if one.position not in self._owed:
                 reading = OwnReading(now_s - self._age_s(one), one.position, is_urgent_in(one.record))
                 reading.is_fetched = self._readings.seems_fetched(one)
-                kinds[kind].append(reading)
+                kinds[max(kind, _WAITING * reading.is_fetched)].append(reading)
                 count, young = count + 1, young + (kind == _YOUNG)
                 if count > CHOSEN_MAX:
                     last = kinds[_STORED] or kinds[_WAITING] or kinds[_YOUNG]

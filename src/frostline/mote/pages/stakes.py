@@ -189,22 +189,21 @@ class Stakes:
         Fresh readings go first: the oldest of them, or the newest if not all can be in time. While nothing
         can seal, that is so only of those which no other mote has, and every such reading goes before any
         repeat, however fresh that is. Before all go the newest urgent ones, up to the mote's part of a page.
+        One that the drone has fetched is safe, so it goes after every fresh one, and never counts as one.
         """
         mote = self._mote
         chosen, left_out = self._chosen(forecast)
         held = self._held(forecast)
         since_s = mote.state.now_s - _FRESH_S
         fresh: list[OwnReading] = []
-        unstored: list[OwnReading] = []
+        second: list[OwnReading] = []  # which go after every fresh one, and before the old
         old: list[OwnReading] = []
         for one in [one for one in chosen if one.address not in held]:
-            if forecast.can_seal:
-                (fresh if one.created > since_s else old).append(one)
-            else:
-                (old if mote.source.is_stored(one) else fresh if one.created > since_s else unstored).append(
-                    one
-                )
-        sums[FRESH], sums[OLD] = len(fresh) + len(unstored), len(old)
+            is_young = one.created > since_s
+            is_old = not is_young if forecast.can_seal else mote.source.is_stored(one)
+            (old if is_old else fresh if is_young and not one.is_fetched else second).append(one)
+        fetched = len([one for one in second if one.is_fetched])
+        sums[FRESH], sums[OLD] = len(fresh) + len(second) - fetched, len(old) + fetched
         if 2 * len(fresh) > len(chosen):  # so those from the middle are fresh too
             sums[FRESH] += left_out
         most = max(mote.page_readings // mote.config.deployed, _URGENT_MIN)
@@ -225,9 +224,9 @@ class Stakes:
             old.reverse()
         ranked = [(_URGENT, one) for one in urgent]
         ranked += [(_NEWEST_FIRST if forecast.is_overloaded else _OLDEST_FIRST, one) for one in fresh]
-        if not forecast.can_seal:
-            unstored.reverse()
-            ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in self._admit(unstored, forecast.fresh)]
+        second.reverse()
+        if second or not forecast.can_seal:
+            ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in self._admit(second, forecast.fresh)]
         ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in self._admit(old, forecast.old)[: self._old_max]]
         return ranked[: max(OFFERED_MAX - len(held), _OFFERED_MIN)]
 
