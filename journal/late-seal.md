@@ -170,7 +170,7 @@ Channels came in that same run, so what the census gains by itself was not measu
 
 ## Top-ups are not built
 After a partition, a fog or a blackout, the motes that were away lack the pages, and are still on the roster. So no list can seal those pages, and their readings are sent and stored again, as before.
-A reading that its source has erased by then stays held, and comes home with the next flight. The first is what is left of S10, and the second is S30. A roll call ends in S30 too, if over a third of a quorum were down or wiped during the wait.
+A reading that its source has erased by then comes home with the next flight, and never seals. A roll call ends so too, if over a third of a quorum were down or wiped during the wait. [Top-ups were weighed again](no-top-ups.md), and would not end S10.
 
 The design had the leader rebuild such a page from its holders' shares, and serve it under its old name. It had not counted the RAM. Shares are so thin that no row can be solved by itself once motes are missing, so the leader must solve for all slices of all symbols at once.
 

@@ -15,7 +15,7 @@ These were weighed on paper. The third was later [built](#an-attempt).
 | let the backlog take the window's room | Fresh readings would then wait for a window, or sealed shares be erased |
 | take more rows of an upload | 672 rows need 58 KB, which the window is owed. Promise 6 says to refuse them aloud. [Short rows](m47-short-readings.md) now count for less |
 
-So the readings wait, as the promises require where a safe seal and a timely one cannot both be had.
+[Top-ups](../no-top-ups.md) would only move the limit. So the readings wait, as the promises require where a safe seal and a timely one cannot both be had.
 
 ## An attempt
 A backlog was let take any room that pages have free, and not only what the window spares (`Store.can_take_backlog`, `Closing._within_spare_room`). Nine cases of `tests/mote/test_room.py` were played.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from frostline.device.fates import Fates
 from frostline.drone.archive import open_archive
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
@@ -22,9 +23,9 @@ def fates(field: Field, readings) -> set[str | None]:
     return set(map(dict(field.hosts[SOURCE].notices).get, readings))
 
 
-def sealed_by_ranges(field: Field, readings) -> list[str]:
+def sealed_by_ranges(field: Field, readings, state: str = "sealed") -> list[str]:
     """A source has only the serials of readings that it has erased, so it reports their seals as ranges."""
-    ranges = [numbers.range_in(name) for name, fate in field.hosts[SOURCE].notices if fate == "sealed"]
+    ranges = [numbers.range_in(name) for name, fate in field.hosts[SOURCE].notices if fate == state]
     return [one for one in readings if any(numbers.serial_of(salt_of(one)) in some for some in ranges)]
 
 
@@ -75,6 +76,20 @@ def test_a_flight_that_meets_only_their_source_names_them_and_still_gives_its_no
     field.log(0.5)
     assert states(field, readings) == {None} and fates(field, [newest]) == {"fetched"}
     assert sum(one.readings for one in field.accounts()[SOURCE].holes) == len(readings)
+    assert not sealed_by_ranges(field, readings, "fetched")
     field.hold()
     field.fly("--trust-clock", route=[0, 2, 3, 4, 5])
     assert states(field, readings) == {"pending"} and not field.accounts()[SOURCE].holes
+    field.fly("--trust-clock", route=[SOURCE])
+    assert sealed_by_ranges(field, readings, "fetched") == readings
+
+
+def test_those_whose_page_the_far_side_of_a_partition_lacks_are_fetched_by_the_first_flight(field: Field):
+    readings, fates_file = held_and_erased(field), Fates(field.path.with_name("fates"))
+    field.start(*DEAD)
+    field.log(4, 0)
+    source = field.hosts[SOURCE].mote.source
+    assert source.held_count == len(readings) and not sealed_by_ranges(field, readings)
+    field.fly()
+    fates_file.add(field.hosts[SOURCE].notices)
+    assert set(map(fates_file.state_of, readings)) == {"fetched"} and not source.held_count

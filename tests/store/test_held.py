@@ -60,13 +60,30 @@ class Waiting(History):
         self.sealed.update(*(self.pages[name] for name in names))
         self.source.seal_pages(names)
 
+    def erased(self):
+        """By page: the readings that the source lists for the drone."""
+        by_number, listed, start = {number_of(one): one for one in self.held}, {}, 0
+        while True:
+            start, spans = self.source.held.erased(start)
+            for name, first, end in spans:
+                listed.setdefault(name, set()).update(map(by_number.get, range(first, end)))
+            if not start:
+                return listed
+
+    def give_the_drones_word(self, rng, share):
+        for name, readings in self.erased().items():
+            assert readings <= self.pages[name]
+            if rng.random() < share:
+                self.fetched |= readings
+                self.source.held.note_fetched([(at, at + 1) for at in map(number_of, readings)], 0)
+
     def check_notices(self):
         true = {"sealed": self.sealed, "held": self.held, "fetched": self.fetched}
         for reading, state in self.host.notices:
             if some := numbers.range_in(reading):
                 named = {one for one in self.accepted | self.held if number_of(one) in some}
-                assert named <= self.sealed
-                self.told["sealed"] |= named & self.told["held"]
+                assert named <= true[state] and state != "held"
+                self.told[state] |= named & self.told["held"]
             else:
                 assert reading in true[state]
                 self.told[state].add(reading)
@@ -120,6 +137,23 @@ def test_held_readings_are_erased_only_for_room_and_seal_all_the_same_after_a_bo
     assert history.told["sealed"] == history.sealed and history.source.held_count == 400
     history.seal_all_that_it_claims()
     assert history.told["sealed"] == history.accepted and not history.host.pending()
+
+
+def test_the_drone_is_asked_of_just_the_erased_ones_and_those_that_it_has_can_still_seal(monkeypatch):
+    monkeypatch.setattr("frostline.mote.store.held._LISTED_MAX", 3)
+    history, rng = Waiting(), random.Random(1)
+    fill(history, rng, 20)
+    history.seal_pages(list(history.pages)[:2])
+    erased = history.accepted - history.sealed - set(history.host.pending())
+    assert set().union(*history.erased().values()) == erased and len(erased) > 200
+    history.give_the_drones_word(rng, 0.5)
+    history.host.notices[:] = [one for one in history.host.notices if one[1] != "fetched"]  # the power went
+    history.check()
+    assert set() < history.told["fetched"] == history.fetched < erased
+    assert set().union(*history.erased().values()) == erased - history.fetched
+    assert history.source.held_count == 720 - len(history.fetched)
+    history.seal_all_that_it_claims()
+    assert history.told["sealed"] == history.accepted
 
 
 def test_readings_that_are_not_held_are_moved_and_still_go_in_rounds():
@@ -233,9 +267,9 @@ def test_a_busy_source_refuses_nothing_and_misses_no_page_for_720_hours(motes, k
     assert state.store.pages.segments[0].number == 0 and state.store.pages.end > 45 * BLOCK_BYTES
 
 
-def play(seed, has_faults):
+def play(seed, has_faults, more=()):
     rng, history = random.Random(seed), Waiting(2 if seed % 4 == 3 else 1)
-    steps = ["offer"] * 5 + ["hold"] * 4 + ["list", "seal", "fly", "wait", "boot"]
+    steps = ["offer"] * 5 + ["hold"] * 4 + ["list", "seal", "fly", "wait", "boot", *more]
     for _ in range(50):
         if rng.random() < 0.3:
             history.flash.arm(rng.randrange(1, rng.choice([12, 300])), rng)
@@ -252,6 +286,9 @@ def play(seed, has_faults):
                 case "fly":
                     history.flash.cut_power(rng)  # so that the drone's record is whole
                     history.fly()
+                case "word":
+                    with suppress(OSError):
+                        history.give_the_drones_word(rng, 0.7)
                 case "wait":
                     history.host.wait(rng.choice([300, HOUR_S]))
                 case "boot":
@@ -283,6 +320,12 @@ def test_after_any_power_cuts_every_held_reading_seals_once_and_none_is_lost(see
 @pytest.mark.parametrize("seed", range(12))
 def test_no_misread_erases_a_reading_that_is_not_held_or_seals_one(seed):
     play(seed, True)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(20, 24))
+def test_nor_does_the_drones_word_of_erased_ones(seed):
+    play(seed, seed % 2, ["offer", "hold"] * 9 + ["word"] * 4)
 
 
 @pytest.mark.slow

@@ -145,8 +145,7 @@ def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Call
 def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
     """The reply to a sensor that asks for a reading's fate.
 
-    A fetched or held reading is pending, even after it was erased. Of the two, only a held one can then still
-    seal.
+    A fetched or held reading is pending, even after it was erased. Only one that was held can then seal.
     """
     if fate not in ("fetched", "held"):
         return {"state": fate}

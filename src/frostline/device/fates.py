@@ -55,7 +55,7 @@ class Fates:
         self._is_read = False
         self._unwritten: dict[str, str] = {}
         self._unwritten_at = inf  # where a write of those began, if it failed
-        self._sealed_serials: list[range] = []  # of erased readings, whose ids only the file may have
+        self._of_erased: list[tuple[range, str]] = []  # the fates of serials whose ids only the file may have
         self.add(())
 
     def add(self, notices: Iterable[ReadingEvent]) -> None:
@@ -99,21 +99,26 @@ class Fates:
         fates: list[tuple[str, str]] = [
             (reading, state) for reading, state in notices if not range_in(reading)
         ]
-        self._sealed_serials += filter(None, (range_in(reading) for reading, _ in notices))
-        if not (ranges := self._sealed_serials):
+        self._of_erased += [(range_in(reading), state) for reading, state in notices if range_in(reading)]
+        if not (told := self._of_erased):
             return fates
         known, runs = [*self.states, *(reading for reading, _ in fates)], list(self._runs)
         with suppress(OSError):  # and then the next call tries again
             for text in self._pieces():
                 known += [one.decode() for one in _UNSEALED_LINE.findall(text)]
                 runs += _runs_in(text)
-            self._sealed_serials = []
-        for run in [run for run in runs if run.state in ("held", "fetched")]:
-            parts = [(max(run.first, one[0] % NUMBERS), min(run.last, one[-1] % NUMBERS)) for one in ranges]
-            sealed = [Run("sealed", first, last, *run[3:]) for first, last in parts if first <= last]
-            sealed = [one for one in sealed if one not in runs]
-            self._inherited, self._runs = self._inherited + sealed, runs_of([], self._runs + sealed)
-        return fates + [(reading, "sealed") for reading in known if _is_among(reading, ranges)]
+            self._of_erased = []
+        for fate in sorted({state for _, state in told}):
+            ranges = [serials for serials, state in told if state == fate]
+            for run in [run for run in runs if run.state in ("held", "fetched")]:
+                parts = [
+                    (max(run.first, one[0] % NUMBERS), min(run.last, one[-1] % NUMBERS)) for one in ranges
+                ]
+                new = [Run(fate, first, last, *run[3:]) for first, last in parts if first <= last]
+                new = [one for one in new if one not in runs]
+                self._inherited, self._runs = self._inherited + new, runs_of([], self._runs + new)
+            fates += [(reading, fate) for reading in known if _is_among(reading, ranges)]
+        return fates
 
     def _pieces(self) -> Iterator[bytes]:
         """Yield the file of fates in overlapping pieces, so that each line is whole in one of them."""

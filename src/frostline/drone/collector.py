@@ -19,6 +19,7 @@ import msgspec
 from frostline.drone.archive import Archive, MissingBatch
 from frostline.drone.coverage import Cover, date_of
 from frostline.drone.decode import Recovered
+from frostline.drone.erased import ErasedReadings
 from frostline.drone.haul import Haul
 from frostline.drone.next_flight import unfetched_since_s
 from frostline.drone.page_cover import (
@@ -102,6 +103,7 @@ class Collector:
         self._at_s = at_s
         self._haul = Haul(survey, archive, self._hours_of, rosters.deadline.note_sealed_late)
         self.suspects = self._haul.suspects
+        self.erased = ErasedReadings(archive, self._haul.is_decoded)
         self._sections = Sections(survey.flash_bytes, self._haul.is_finished)
         self._indexes: dict[int, _Read] = {}
         self._logs: dict[int, MoteLog] = {}

@@ -352,6 +352,9 @@ class Flight:
             self.rosters.devices.note_untold_boots({mote: untold[mote] for mote in agreeing})
             for mote in encounters.meet(sorted(self.without_time), partial(self._brief, set())):
                 yield self.visits[mote]
+        if owed := self.decoder.erased.with_news():  # which can wait for the next flight, unless in reach
+            for mote in sorted(set(encounters.call(())).intersection(owed)):
+                self._brief(set(), mote)
 
     def call_roll(self, meet: Meet = in_turn) -> Iterator[int]:
         """Call the roll, and yield each mote that the drone goes back to with the new roster.
@@ -672,6 +675,7 @@ class Flight:
             self._note_key(client)
             if client.was_told_time:
                 self.without_time.discard(mote)
+            yield from self.decoder.erased.settle(client)
 
         self._call_on(mote, synchronise)
         return mote in briefed
@@ -786,6 +790,7 @@ class Flight:
         is_report_due &= not client.is_another_board  # which knows nothing of what the mote has done since
         sealed_too |= is_report_due
         yield from decoder.pull_own(client, sealed_too)
+        yield from decoder.erased.settle(client)
         self.overloaded.update([client.mote] if client.freshness.marks & WAS_OVERLOADED else [])
         if client.report.has_health:  # at every visit, since the last may have been to another board
             with suppress(Malformed):  # which says nothing of its codewords

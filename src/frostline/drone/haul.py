@@ -167,6 +167,11 @@ class Haul:
         unsealed = 0 if has_voted_late and page.is_open else page.said_unsealed.twice
         return not page.held & ~(page.rebuilt & (page.marked_sealed | unsealed))
 
+    def is_decoded(self, name: bytes) -> bool:
+        """Whether the archive has any batch of this page."""
+        page = self._known(name)
+        return page is not None and bool(page.rebuilt)
+
     def has_sealed(self, name: bytes) -> bool:
         page = self._known(name)
         return page is not None and bool(page.marked_sealed | page.said_sealed.twice)

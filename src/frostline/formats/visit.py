@@ -134,6 +134,23 @@ class ArchivedNotice(NamedTuple):
     digest: int = 0  # the CRC-32 of those that it has listed, one after another, as the archive has them
 
 
+@named("start")
+class ErasedRequest(NamedTuple):
+    """Asks which held readings the mote has erased, from that position on among its receipts.
+
+    The reply is `Data`, with a listing (formats/erased.py).
+    """
+
+    start: int
+
+
+@named("spans", bytes)
+class ErasedNotice(NamedTuple):
+    """The archive has the erased readings in these spans (formats/erased.py). The reply is empty `Data`."""
+
+    spans: bytes
+
+
 @named("epoch is_in_use roster_version body", bytes)
 class KeyGrant(NamedTuple):
     """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`.
@@ -234,6 +251,8 @@ Request = Union[
     BoardRequest,
     JointRequest,
     Sizing,
+    ErasedRequest,
+    ErasedNotice,
 ]
 
 
@@ -267,6 +286,7 @@ HAS_UNSAVED_VISIT = 64  # its flash has not taken the time of the last visit
 HAS_STEPPED = 128  # since it was last set, its clock has surely gone wrong, though it may be right again
 WAS_OVERLOADED = 256  # within the window, its mesh was offered more readings than it could seal in time
 IS_RESIZED = 512  # it has a `Sizing` on its flash
+HAS_ERASED = 1_024  # held readings, which have neither sealed nor been named in an `ErasedNotice`
 
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks next_salt visit_name", bytes)

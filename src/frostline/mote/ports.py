@@ -38,8 +38,8 @@ class Refused(Exception):
 class ReadingEvent(NamedTuple):
     """News of a reading, for its sensor. It may be given again. A held or fetched reading is still pending.
 
-    A held reading may seal after it was erased, when its source knows only its serial. `reading` is then a
-    range of serials (`range_name` in formats/numbers.py), and stands for each held reading that has one.
+    A held reading may seal or be fetched after it was erased, when its source knows only its serial.
+    `reading` is then a range of serials (`range_name` in formats/numbers.py), for each held reading in it.
     """
 
     reading: str

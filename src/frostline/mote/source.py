@@ -51,7 +51,7 @@ class Source:
 
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
-        self._held = HeldReadings(state.store, state.pages, self._mark, self._tell_sealed)
+        self.held = HeldReadings(state.store, state.pages, self._mark, self._tell_of_erased)
         self.next_number = self._draw_number(rng)
         self.stamps = Stamper(state.clock, config.window_s)
         self.resize(config)
@@ -80,7 +80,7 @@ class Source:
         self._refused, self._refused_since_s = 0, self._clock.monotonic_s  # readings that were not retried
         self._is_flooded = False  # it has lately refused more than the whole survey's k
         self._recall_sent()
-        succeeds(self._held.refresh, tries=1)
+        succeeds(self.held.refresh, tries=1)
         store.erasure.before_drop = self.late.tell_of
         self.late.tell_more()
 
@@ -92,7 +92,7 @@ class Source:
     def _draw_number(self, rng: Random) -> int:
         for _ in range(_DRAWS_MAX):
             first = numbers.BASE_STEP // 2 * rng.getrandbits(27)
-            if self._held.are_free(first):
+            if self.held.are_free(first):
                 break
         return first
 
@@ -112,9 +112,9 @@ class Source:
     def held_count(self) -> int:
         """The number of held readings.
 
-        It includes those that were erased, which `pending_count` leaves out.
+        It includes those that were erased, which `pending_count` leaves out, until the drone has them.
         """
-        return max(self._held.count, self._readings.held_count)
+        return max(self.held.count, self._readings.held_count)
 
     @property
     def refusals(self) -> list[tuple[int, int, int]]:
@@ -222,7 +222,7 @@ class Source:
         self.late.tell_more()
         self.seal()
         if not self.notices:
-            self._held.tidy()
+            self.held.tidy()
         if not self.notices and self.late.has_told_seals and not self._is_settled:
             self._readings.advance_settled()
             self._store.save_marks()
@@ -233,7 +233,7 @@ class Source:
 
         Call it now and then. May raise `OSError`.
         """
-        self._held.look_again()
+        self.held.look_again()
         self._store.try_bad_blocks(self._state.now_s)
 
     # With the round
@@ -418,7 +418,7 @@ class Source:
         `fits` is kept with the page, and `open_receipts` gives it back.
         """
         with suppress(OSError, NoRoom):
-            ids = self._held.add(name, fits, [one.address for one in passed], self._state.now_s)
+            ids = self.held.add(name, fits, [one.address for one in passed], self._state.now_s)
             self.notices.extend([ReadingEvent(one, "held") for one in ids])
 
     def open_receipts(self) -> Iterator[tuple[bytes, int]]:
@@ -426,23 +426,25 @@ class Source:
 
         May raise `OSError`.
         """
-        return self._held.open_receipts()
+        return self.held.open_receipts()
 
     def seal_pages(self, names: list[bytes]) -> None:
         """Seal the readings in these pages, which a list has sealed. That includes erased readings."""
         with suppress(OSError):
-            self._held.seal_pages(names, self._state.now_s)
-        succeeds(self._held.refresh, tries=1)
+            self.held.seal_pages(names, self._state.now_s)
+        succeeds(self.held.refresh, tries=1)
 
-    def _tell_sealed(self, start: int, end: int) -> None:
-        self.notices.append(ReadingEvent(numbers.range_name(start, end), "sealed"))
+    def _tell_of_erased(self, start: int, end: int, is_sealed: bool) -> None:
+        self.notices.append(
+            ReadingEvent(numbers.range_name(start, end), "sealed" if is_sealed else "fetched")
+        )
 
     def seal(self, passed: Sequence[OwnReading] = ()) -> None:
         """Seal these readings durably, and any whose seal the flash would not take, and tell the sensor."""
         positions = [reading.address for reading in passed]
         self._mark(positions)
         with suppress(OSError):
-            self._held.note_sealed_at(positions, self._state.now_s)
+            self.held.note_sealed_at(positions, self._state.now_s)
 
     def _mark(self, positions: list[int]) -> None:
         self._owed += positions

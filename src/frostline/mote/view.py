@@ -8,6 +8,7 @@ from contextlib import suppress
 from math import ceil
 
 from frostline.formats import numbers, page_log, visit
+from frostline.formats.erased import pack_listing, parse_spans
 from frostline.formats.frames import RosterPart
 from frostline.formats.health import Link, Vitals, pack_health
 from frostline.formats.limits import BLOCK_BYTES, FORMAT
@@ -172,6 +173,7 @@ class MoteView:
             + visit.HAS_STEPPED * self._had_stepped
             + visit.WAS_OVERLOADED * state.was_overloaded(state.store.room.kept_s)
             + visit.IS_RESIZED * bool(state.store.registers.get(SIZING))
+            + visit.HAS_ERASED * (source.held_count > state.store.readings.held_count)
             + HAS_REFUSED * bool(source.refusals)
             + IS_SET_IN_RAM * (state.saved_correction_s != state.clock.correction_s),
             next_salt=numbers.salt_of(source.next_number, False),
@@ -219,6 +221,15 @@ class MoteView:
             if is_repeated or readings.note_fetched(start, notice.position, notice.digest):
                 self._source.late.note_fetched(start)
                 self._doubts_notice = self.may_have_withheld() or not self._was_told_time
+
+    def erased(self, start: int) -> bytes:
+        with suppress(OSError):
+            return pack_listing(*self._source.held.erased(start))
+        return pack_listing(0, [])
+
+    def take_erased(self, notice: visit.ErasedNotice) -> None:
+        with suppress(OSError):
+            self._source.held.note_fetched(parse_spans(notice.spans), self._state.now_s)
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
         if stream == page_log.PAGES:

@@ -101,6 +101,10 @@ class StoreView(Protocol):
     def has_failed(self) -> bool:
         """Likewise, by an error and not by damage."""
 
+    def erased(self, start: int) -> bytes:
+        """The listing that an `ErasedRequest` asks for."""
+
+    def take_erased(self, notice: visit.ErasedNotice) -> None: ...
     def take_archived(self, notice: visit.ArchivedNotice) -> None: ...
     def freshness(self) -> FreshnessReport: ...
 
@@ -207,6 +211,8 @@ class VisitServer:
             return [view.health()]
         if isinstance(request, visit.LinksRequest):
             return self._links(request.neighbour)
+        if isinstance(request, visit.ErasedRequest):
+            return [view.erased(request.start)]
         if isinstance(request, visit.JointRequest):
             return [visit.join_replies(map(self._reply, visit.requests_in(request)))]
         if isinstance(request, RosterPart):
@@ -215,6 +221,8 @@ class VisitServer:
             view.take_ids(request.ids)
         elif isinstance(request, visit.ArchivedNotice):
             view.take_archived(request)
+        elif isinstance(request, visit.ErasedNotice):
+            view.take_erased(request)
         else:
             raise Malformed("there is no such stream, or it has no such form")
         return ()

@@ -79,6 +79,10 @@ class Ledger:
             self._entries[event.number] = LedgerEntry(offer, event.outcome, event.reading)
             if event.outcome == "accepted":
                 self._numbers[event.reading] = event.number
+        elif serials := numbers.range_in(event.reading):
+            for reading in self._held_s.get(event.mote, {}):
+                if numbers.serial_of(salt_of(reading)) in serials:
+                    self.apply(Finalised(event.at_s, event.mote, reading, event.state))
         elif event.state == "fetched":
             self._fetched_s.setdefault((event.mote, event.reading), event.at_s)
         elif event.state == "held":
@@ -87,10 +91,6 @@ class Ledger:
                 held_s[event.reading] = event.at_s
                 if entry := self.find(event.reading):
                     self.on_held(entry)
-        elif sealed := numbers.range_in(event.reading):
-            for reading in self._held_s.get(event.mote, {}):
-                if numbers.serial_of(salt_of(reading)) in sealed:
-                    self.apply(Finalised(event.at_s, event.mote, reading, "sealed"))
         elif self._finals.setdefault((event.mote, event.reading), event) is event and event.state == "sealed":
             self.last_seal_s = event.at_s
             if entry := self.find(event.reading):

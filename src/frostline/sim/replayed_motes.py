@@ -29,6 +29,7 @@ from frostline.formats.version import FORMAT
 from frostline.formats.visit import (
     HAS_COPIES,
     ArchivedNotice,
+    ErasedNotice,
     FreshnessReport,
     KeyGrant,
     KeyReport,
@@ -161,6 +162,12 @@ class AnswerView:
 
     def has_failed(self) -> bool:
         return False
+
+    def erased(self, start: int) -> bytes:
+        return b""
+
+    def take_erased(self, notice: ErasedNotice) -> None:
+        pass
 
     def take_archived(self, notice: ArchivedNotice) -> None:
         pass

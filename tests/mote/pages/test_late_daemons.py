@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from frostline.csv_files import rows_of
+from frostline.device.fates import Fates
 from frostline.formats.limits import HOUR_S
 from tests.support.bench import PATIENCE_S, Bench, wait_until
 from tests.support.commands import frostline
@@ -60,11 +61,14 @@ def test_a_reading_is_held_after_a_landslide_and_seals_after_the_roll_call(tmp_p
     assert rows == {first: "sealed", held: "sealed"}
 
 
-@pytest.mark.parametrize("wiped", [(), pytest.param((3, 4), marks=known_bug("S30"))], ids=["sound", "wiped"])
+@pytest.mark.parametrize("wiped", [(), pytest.param((3, 4), marks=known_bug("S10"))], ids=["sound", "wiped"])
 def test_readings_that_their_source_has_erased_come_home_and_seal_after_a_roll_call(
     tmp_path, monkeypatch, wiped
 ):
-    """Mote 0 takes all of the survey's readings for most of a window, which its flash cannot keep."""
+    """Mote 0 takes all of the survey's readings for most of a window, which its flash cannot keep.
+
+    If too many motes were wiped, its pages cannot seal, and the others have no room for its readings again.
+    """
     desk, rng, readings = started(tmp_path, monkeypatch, *NINE, motes=range(9)), Random(1), []
     desk.until(1)
     desk.fly("--trust-clock")
@@ -78,7 +82,9 @@ def test_readings_that_their_source_has_erased_come_home_and_seal_after_a_roll_c
     desk.start(*wiped)
     desk.fly("--roll-call")
     desk.wait(2 * HOUR_S)
-    source = desk.hosts[0].mote.source
+    source, fates = desk.hosts[0].mote.source, Fates(tmp_path / "fates")
+    fates.add(desk.hosts[0].notices)
+    assert {fates.states[one] for one in readings} == ({"sealed", "fetched"} if wiped else {"sealed"})
     desk.kill(0, 1)
     desk.forget_archives()
     desk.fly("--trust-clock", out="other")

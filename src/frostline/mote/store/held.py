@@ -15,25 +15,33 @@ from frostline.formats.reading import reading_id
 from frostline.mote.store.pages import Pages
 from frostline.mote.store.ranges import Ranges
 from frostline.mote.store.readings import reading_in, serial_in
-from frostline.mote.store.receipts import PAIRS_MAX, Receipt, first_receipt, receipts_in
+from frostline.mote.store.receipts import FETCHED, PAIRS_MAX, SEALED, Receipt, first_receipt, receipts_in
 from frostline.mote.store.registers import RECEIPTS
 from frostline.mote.store.store import NoRoom, Store
 from frostline.mote.store.stream import POSITION_BYTES, Entry
 
 _AT_ONCE = 256  # readings or receipts whose positions are in RAM, and whose notices the host must take
+_LISTED_MAX = 128  # receipts in one reply to the drone
 _BOOT_NUMBERS = 1 << 24  # more than a boot gives in a window
 
 
 class HeldReadings:
     """The held readings of one source, as the receipts on its flash record them.
 
-    `mark` seals the readings at some positions, and `tell` gives the sensor a range of sealed serials.
+    `mark` seals the readings at some positions, and `tell` gives the sensor a range of serials, and says
+    whether they have sealed or were only fetched.
     """
 
     def __init__(
-        self, store: Store, pages: Pages, mark: Callable[[list[int]], None], tell: Callable[[int, int], None]
+        self,
+        store: Store,
+        pages: Pages,
+        mark: Callable[[list[int]], None],
+        tell: Callable[[int, int, bool], None],
     ) -> None:
-        self.count = 0  # of the held readings, erased ones too
+        self.count = (
+            0  # of the held readings, erased ones too, but for those that the drone has since fetched
+        )
         self._store = store
         self._pages = pages
         self._readings = store.readings
@@ -49,11 +57,11 @@ class HeldReadings:
     def _receipts(self) -> Iterator[Receipt]:
         return receipts_in(self._store.pages, self._start)
 
-    def _sealed(self) -> Iterator[Ranges]:
-        """Yield the serials that the seal records name, in tables that are small enough for RAM."""
+    def _settled(self, fate: int) -> Iterator[Ranges]:
+        """Yield the serials that the records of that fate name, in tables that are small enough for RAM."""
         table = Ranges()
         for receipt in self._receipts():
-            table.put_all([] if receipt.name else receipt.pairs)
+            table.put_all([] if receipt.name or receipt.fits != fate else receipt.pairs)
             if table.is_full():
                 yield table
                 table = Ranges()
@@ -135,7 +143,7 @@ class HeldReadings:
             if not positions:
                 break
             marked = self._mark_some(table)  # first, since that may make room
-            self._add_seals(table, now_s)
+            self._settle(SEALED, table, now_s)
             if marked < table.size():
                 self._tell_of(table)
             self._pages.watch.set_flags(positions)
@@ -147,13 +155,13 @@ class HeldReadings:
         for one in self._entries_at([at for at in positions if self._readings.held.has(at)]):
             table.put(serial_in(one.record), serial_in(one.record) + 1)
         if table.edges:
-            self._add_seals(table, now_s)
+            self._settle(SEALED, table, now_s)
             self.refresh()
 
-    def _add_seals(self, table: Ranges, now_s: int) -> None:
+    def _settle(self, fate: int, table: Ranges, now_s: int) -> None:
         self._is_stale = True
-        with suppress(NoRoom):  # then the flags record the seal, and no boot tells the sensor of it again
-            self._write(b"", 0, table, now_s)
+        with suppress(NoRoom):  # then the flags record a seal, and no boot tells the sensor of it again
+            self._write(b"", fate, table, now_s)
 
     def _mark_some(self, table: Ranges) -> int:
         """Seal the first few readings on flash that have those serials. Return how many."""
@@ -163,9 +171,46 @@ class HeldReadings:
         self._mark(positions)
         return len(positions)
 
-    def _tell_of(self, table: Ranges) -> None:
+    def _tell_of(self, table: Ranges, fate: int = SEALED) -> None:
         for start, end in table.pairs():
-            self._tell(start, end)
+            self._tell(start, end, fate == SEALED)
+
+    # The drone's word
+
+    def erased(self, start: int) -> tuple[int, list[tuple[bytes, int, int]]]:
+        """Some spans of held readings that were erased and have met no fate, each with the name of its page.
+
+        They are of the receipts from position `start` on. First comes the start for the next call, or 0.
+        """
+        receipts = receipts_in(self._store.pages, max(self._open_from, start))
+        found = list(islice((one for one in receipts if one.is_open and one.position >= start), _LISTED_MAX))
+        others = Ranges()
+        others.put(0, 2 * numbers.NUMBERS)
+        for receipt in found:
+            others.put_all(receipt.pairs, False)
+        for receipt in self._receipts():
+            others.put_all([] if receipt.name else receipt.pairs)
+        for one in self._readings.pending():
+            others.put(serial_in(one.record), serial_in(one.record) + 1)
+        spans: list[tuple[bytes, int, int]] = []
+        for receipt in found:
+            if len(spans) >= _LISTED_MAX:
+                return receipt.position, spans[: 2 * _LISTED_MAX]
+            rest = Ranges()
+            rest.put_all(receipt.pairs)
+            rest.put_all(others.pairs(), False)
+            spans += [(receipt.name, first, end) for first, end in rest.pairs()]
+        return (found[-1].position + 1) * (len(found) == _LISTED_MAX) if found else 0, spans[
+            : 2 * _LISTED_MAX
+        ]
+
+    def note_fetched(self, spans: list[tuple[int, int]], now_s: int) -> None:
+        """Record that the drone's archive has these erased readings. A list may still seal them."""
+        table = Ranges()
+        table.put_all(spans)
+        self._settle(FETCHED, table, now_s)
+        self._tell_of(table, FETCHED)
+        self.refresh()
 
     # Counting
 
@@ -176,9 +221,12 @@ class HeldReadings:
         readings, sealed, table = self._readings, Ranges(), Ranges()
         done: list[int] = []
         readings.forget_held()
-        for sealed in self._sealed():
+        for sealed in self._settled(SEALED):
             readings.note_held(sealed, 0)  # they must not go again while they wait for their marks
-        self.count, self._open_from = 0, -1
+        self.count, self._open_from, fetched = 0, -1, Ranges()
+        for some in self._settled(FETCHED):
+            fetched.put_all(some.pairs())
+            fetched.trim()
         for receipt in (one for one in self._receipts() if one.is_open):
             rest = Ranges()
             rest.put_all(receipt.pairs)
@@ -187,6 +235,7 @@ class HeldReadings:
                 self._open_from = receipt.position
             elif not rest.edges and len(done) < _AT_ONCE:
                 done.append(receipt.position)
+            rest.put_all(fetched.pairs(), False)
             table.put_all(rest.pairs())
             if table.is_full():
                 self._count(table)
@@ -207,10 +256,12 @@ class HeldReadings:
         store = self._store
         if self._has_untold_seals or self._has_unmarked_seals:
             self._has_unmarked_seals = False
-            for table in self._sealed():
+            for table in self._settled(SEALED):
                 self._mark_some(table)
                 if self._has_untold_seals:
                     self._tell_of(table)
+            for table in self._settled(FETCHED) if self._has_untold_seals else ():
+                self._tell_of(table, FETCHED)
             self._has_untold_seals = False
         elif self._start >= 0 > self._open_from and not (self._is_stale or store.chip.is_damaged):
             store.registers.put(RECEIPTS, b"")

@@ -8,8 +8,9 @@ They lie in the pages stream, so they last as long as the pages do. They name re
     serials   pairs of a gap and a count. The first gap is from the last receipt's end, or else from 0
 
 "The last" is always of the same block, with no unreadable bytes between. A busy source needs 3 bytes a page.
-A record with the mark `_SEALS` has only serials, and is the durable seal of those readings. The flag of any
-other says that its readings have all sealed. No checksum covers a flag, so it only saves work.
+A record with the mark `_SETTLES` has no name, and gives its readings the fate that stands in place of `fits`.
+It is their durable seal, or says that the drone has fetched them since they were erased. The flag of any
+other record says that its readings have all sealed. No checksum covers a flag, so it only saves work.
 """
 
 from collections.abc import Callable, Iterator
@@ -23,15 +24,16 @@ from frostline.mote.store.readings import serial_in
 from frostline.mote.store.registers import RECEIPTS, Registers
 from frostline.mote.store.stream import Entry, Stream
 
-_SEALS = 0x08
+_SETTLES = 0x08
 _HAS_NAME = 0x10
 _HAS_FITS = 0x20
 _FROM_ZERO = 0x40
 PAIRS_MAX = 24  # in one record
+SEALED, FETCHED = 0, 1  # the fates
 
 
 class Receipt:
-    """One receipt record: some readings are in the page `name`, or have sealed if `name` is empty.
+    """One receipt record: some readings are in the page `name`, or have met a fate if `name` is empty.
 
     `pairs` has the start and the end of each range of their serials.
     """
@@ -46,7 +48,7 @@ class Receipt:
     def pack(self, last_named: bytes = b"", last: "Receipt | None" = None) -> bytes:
         name = b"" if self.name == last_named else self.name
         fields = [] if last and last.fits == self.fits else [self.fits]
-        marks = _SEALS * (not self.name) | _HAS_NAME * (name != b"") | _HAS_FITS * len(fields)
+        marks = _SETTLES * (not self.name) | _HAS_NAME * (name != b"") | _HAS_FITS * len(fields)
         before = last.pairs[-1][1] if last else 0
         for start, end in self.pairs:
             fields, before = fields + [to_unsigned(start - before), end - start], end
@@ -56,8 +58,8 @@ class Receipt:
 def _parse(record: bytes, last_named: bytes, last: Receipt | None) -> Receipt | None:
     """Parse a receipt record. Returns None if it relies on an earlier record that is not known."""
     marks = record[0]
-    name = name_in(record) if marks & _HAS_NAME else b"" if marks & _SEALS else last_named
-    if not (name or marks & _SEALS) or not (last or marks & _FROM_ZERO):
+    name = name_in(record) if marks & _HAS_NAME else b"" if marks & _SETTLES else last_named
+    if not (name or marks & _SETTLES) or not (last or marks & _FROM_ZERO):
         return None
     fields = list(unpack_integers(record[NAMED_BYTES if marks & _HAS_NAME else 1 :]))
     fits = last.fits if last and not marks & _HAS_FITS else fields.pop(0)
@@ -97,5 +99,6 @@ def proof_for(entries: Iterator[Entry], pages: Stream, saved: Registers) -> Call
         asked.put(serial_in(one.record), serial_in(one.record) + 1)
     unproven.edges = list(asked.edges)
     for receipt in receipts_in(pages, start):
-        unproven.put_all(receipt.pairs, False)
+        if receipt.name or receipt.fits == SEALED:
+            unproven.put_all(receipt.pairs, False)
     return lambda one: asked.has(serial_in(one.record)) and not unproven.has(serial_in(one.record))

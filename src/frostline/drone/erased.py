@@ -1,0 +1,63 @@
+"""Tells a source which of the held readings that it has erased are in the archive.
+
+Such a reading cannot be sent again, so it never seals if too many motes lack its page, as after a partition.
+The drone's word then makes it *fetched*, and its sensor need wait no longer (journal/no-top-ups.md).
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+from frostline.drone.archive import Archive
+from frostline.drone.visit_client import Dialogue, VisitClient
+from frostline.errors import Malformed
+from frostline.formats import erased
+from frostline.formats.numbers import serial_of
+from frostline.formats.reading import salt_of
+from frostline.formats.visit import HAS_ERASED, ErasedNotice, ErasedRequest, in_pieces
+
+_LISTINGS_MAX = 256  # of one mote in one visit, so that a captured one cannot keep the drone
+
+
+class ErasedReadings:
+    """One flight's account of those readings. `is_decoded` says whether the archive has a page's readings."""
+
+    def __init__(self, archive: Archive, is_decoded: Callable[[bytes], bool]) -> None:
+        self._archive = archive
+        self._is_decoded = is_decoded
+        self._untold: dict[int, list[tuple[bytes, int, int]]] = {}  # by mote: a page, and a span of serials
+
+    def settle(self, client: VisitClient) -> Dialogue[None]:
+        """Ask a synchronised mote for those that it has erased, and tell it of the ones that are home."""
+        spans, start = list[tuple[bytes, int, int]](), 0
+        with suppress(Malformed):
+            for _ in range(_LISTINGS_MAX if client.freshness.marks & HAS_ERASED else 0):
+                start, more = erased.parse_listing((yield from client.fetch(ErasedRequest(start))).raw)
+                spans += more
+                if not start:
+                    break
+        home = self._home(client.mote, spans)
+        packed = b"".join(erased.pack_span(*one) for one in _joined(home))
+        for some in in_pieces(packed, erased.NOTICE_BYTES_MAX):
+            yield from client.fetch(ErasedNotice(some))
+        self._untold[client.mote] = sorted(set(spans) - set(home))
+
+    def with_news(self) -> list[int]:
+        """The motes of which more such readings have come home since their visits."""
+        return [mote for mote, spans in sorted(self._untold.items()) if self._home(mote, spans)]
+
+    def _home(self, mote: int, spans: list[tuple[bytes, int, int]]) -> list[tuple[bytes, int, int]]:
+        """The serials alone would not do, since an earlier flash under this id may have drawn the same."""
+        if not (decoded := [one for one in spans if self._is_decoded(one[0])]):
+            return []
+        serials = {serial_of(salt_of(one.reading)) for one in self._archive.readings_of(mote)}
+        return [one for one in decoded if serials.issuperset(range(one[1], one[2]))]
+
+
+def _joined(spans: list[tuple[bytes, int, int]]) -> list[tuple[int, int]]:
+    joined: list[tuple[int, int]] = []
+    for start, end in sorted(one[1:] for one in spans):
+        if joined and start <= joined[-1][1] and end - joined[-1][0] <= erased.SPAN_READINGS_MAX:
+            joined[-1] = joined[-1][0], max(end, joined[-1][1])
+        else:
+            joined.append((start, end))
+    return joined

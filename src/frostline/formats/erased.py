@@ -1,0 +1,40 @@
+"""The bytes by which a source asks the drone whether it has the held readings that the source has erased.
+
+span      the first of some serials that follow each other (numbers.py) in five bytes, and their count in two
+listing   the position at which the next listing starts, or 0 after the last. Then some spans, each after the
+          name of the page that has those readings
+notice    spans alone
+"""
+
+from typing import Final
+
+from frostline.formats.malformed import Malformed
+from frostline.formats.page_log import PAGE_NAME_BYTES
+from frostline.formats.visit import POSITION_BYTES, in_pieces
+
+_SERIAL_BYTES: Final = 5
+_SPAN_BYTES: Final = _SERIAL_BYTES + 2
+SPAN_READINGS_MAX: Final = 0xFFFF
+NOTICE_BYTES_MAX: Final = 12 * _SPAN_BYTES  # which fit a request
+
+
+def pack_span(start: int, end: int) -> bytes:
+    return start.to_bytes(_SERIAL_BYTES, "big") + (end - start).to_bytes(2, "big")
+
+
+def parse_spans(raw: bytes) -> list[tuple[int, int]]:
+    if len(raw) % _SPAN_BYTES:
+        raise Malformed("a span is cut short")
+    numbers = [divmod(int.from_bytes(one, "big"), 1 << 16) for one in in_pieces(raw, _SPAN_BYTES)]
+    return [(start, start + count) for start, count in numbers if count]
+
+
+def pack_listing(following: int, spans: list[tuple[bytes, int, int]]) -> bytes:
+    items = [name + pack_span(start, end) for name, start, end in spans]
+    return following.to_bytes(POSITION_BYTES, "big") + b"".join(items)
+
+
+def parse_listing(raw: bytes) -> tuple[int, list[tuple[bytes, int, int]]]:
+    items = in_pieces(raw[POSITION_BYTES:], PAGE_NAME_BYTES + _SPAN_BYTES)
+    spans = [(one[:PAGE_NAME_BYTES], span) for one in items for span in parse_spans(one[PAGE_NAME_BYTES:])]
+    return int.from_bytes(raw[:POSITION_BYTES], "big"), [(name, span[0], span[1]) for name, span in spans]
