@@ -133,7 +133,7 @@ def _factory_for(gateway: "GatewayService | None") -> Callable[..., Mote]:
         return Mote
     from frostline.mote.gateway import GatewayMote
 
-    return partial(GatewayMote, gateway.keep)
+    return partial(GatewayMote, gateway.keep, gateway.is_behind)
 
 
 def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Callable[[], Line]:

@@ -213,7 +213,8 @@ SUMS: Final = 14
 
 # What a gateway in a branch wants of a round (mote/pages/gateway_rounds.py).
 WANTS_NEWS: Final = 1  # the list of motes that the leader has heard, and the outcome
-WANTS_PAGE: Final = 2  # the whole page too
+WANTS_TO_KEEP: Final = 2  # the whole page too, though it would have to wait for the uplink
+WANTS_PAGE: Final = 3  # the whole page, to send at once
 
 
 class Report:

@@ -30,7 +30,9 @@ _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
 _NEWS, _URGENT, _PLAIN = range(3)
 
 _SCHEMA = """
-CREATE TABLE state (disk INTEGER, number INTEGER, lost_batches INTEGER, latest_s REAL, allowance BLOB);
+CREATE TABLE state (
+    disk INTEGER, number INTEGER, lost_batches INTEGER, latest_s REAL, allowance BLOB, is_behind INTEGER
+);
 CREATE TABLE items (id INTEGER PRIMARY KEY AUTOINCREMENT, kind INTEGER, at_s REAL, size INTEGER, item BLOB);
 CREATE INDEX newest ON items (at_s, size);
 CREATE INDEX by_kind ON items (kind, at_s)
@@ -68,6 +70,7 @@ class State(NamedTuple):
     lost_batches: int
     latest_s: float  # the latest time at which it was written
     allowance: bytes  # as allowance.py packs it
+    is_behind: int  # the uplink has failed, or its limit keeps fresh items waiting
 
 
 class Disk:
@@ -112,7 +115,7 @@ class Disk:
                 for statement in _SCHEMA.split(";"):
                     db.execute(statement)
                 disk = secrets.randbits(48) if self._path else 1 << 47  # a simulation must repeat exactly
-                db.execute("INSERT INTO state VALUES (?, 0, 0, 0, x'')", (disk,))
+                db.execute("INSERT INTO state VALUES (?, 0, 0, 0, x'', 0)", (disk,))
                 db.execute(f"PRAGMA user_version={FORMAT}")
         if not found and self._path:
             db.execute(f"CREATE TABLE room AS SELECT zeroblob({_RESERVED_BYTES}) AS bytes")
@@ -230,6 +233,17 @@ class Disk:
             )
             db.commit()
             self._lost = 0
+
+    def note_behind(self, is_behind: bool) -> None:
+        with self._transaction() as db:
+            db.execute("UPDATE state SET is_behind = ?", (is_behind,))
+
+    def is_behind(self) -> bool:
+        """Whether a page that was kept now would have to wait. Like `keep`, it never raises."""
+        try:
+            return bool(self.state().is_behind)
+        except OSError:
+            return True
 
 
 def _kind_of(item: Item) -> int:

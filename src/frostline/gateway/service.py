@@ -112,6 +112,9 @@ class GatewayService:
     def keep(self, items: list[Item]) -> None:
         self._disk.keep(items, self._now_s())
 
+    def is_behind(self) -> bool:
+        return self._disk.is_behind()
+
     def start(self) -> None:
         threading.Thread(target=self._upload, name="uplink", daemon=True).start()
 

@@ -10,6 +10,7 @@ follow, the newest first. Under a limit of bytes an hour there are three more ru
 Every attempt is on the disk before it is made, and counts in full even if it fails.
 """
 
+from contextlib import suppress
 from math import inf
 from typing import Protocol
 
@@ -60,6 +61,8 @@ class Uploader:
         self._heartbeat_s = -inf
         self._pause_s = _RETRY_S_MIN  # after the next failure
         self._most_bytes = 0  # of items in the next upload
+        self._lacks_bytes = False  # for some fresh item, under the limit
+        self._is_behind = bool(state.is_behind)  # as the disk has it, for the mote to read
 
     def step(self, now_s: float, passed_s: float) -> int:
         """Make one attempt if any is due, and return the bytes that it took. If it took any, call again.
@@ -72,10 +75,15 @@ class Uploader:
         try:
             if self._limit and allowance.spent() and allowance.run_s >= self._saved_s + _SAVE_EVERY_S:
                 self._save(now_s)  # or a gateway that often reboots would never see the hour pass
-            return self._attempt(now_s) if allowance.run_s >= self._retry_s else 0
+            cost = self._attempt(now_s) if allowance.run_s >= self._retry_s else 0
         except OSError as error:
             self._fail(f"its disk fails, so it sends nothing: {error}", 0)
             return 0
+        if (is_behind := bool(self.trouble) or self._lacks_bytes) != self._is_behind:
+            with suppress(OSError):
+                self._disk.note_behind(is_behind)
+                self._is_behind = is_behind
+        return cost
 
     def _save(self, now_s: float) -> None:
         self._saved_s = self._allowance.run_s
@@ -133,13 +141,13 @@ class Uploader:
         has_backlog = self._limit and any(one.at_s <= now_s - FRESH_S for one in waiting)
         for_backlog = for_fresh - (self._allowance.fresh_to_come() if has_backlog else 0)
         chosen: list[Kept] = []
-        size, is_cut_short = 0, False
+        size, is_cut_short, self._lacks_bytes = 0, False, False
         for one in waiting:
             is_fresh = one.at_s > now_s - FRESH_S
             room = for_alarms if one.goes_first(now_s) else for_fresh if is_fresh else for_backlog
             more = len(one.packed) + _ITEM_BYTES + len(one.packed) // (_TLS_SHARE // 2)
             if size + more > room:
-                is_cut_short = True
+                is_cut_short, self._lacks_bytes = True, self._lacks_bytes or is_fresh
             elif size < self._most_bytes:
                 chosen.append(one)
                 size += more

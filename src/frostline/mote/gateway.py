@@ -3,6 +3,8 @@
 It hands those to its host, whose disk and uplink are in `frostline.gateway`. No ordinary mote imports this.
 """
 
+from collections.abc import Callable
+
 from frostline.coding.primitives import Random
 from frostline.formats.config import MoteConfig
 from frostline.mote.mote import Mote
@@ -14,15 +16,23 @@ from frostline.mote.rounds import Round, RoundParts
 class GatewayMote(Mote):
     """A mote that passes every page, and the news of each round, to its host's function `keep`.
 
-    `keep` is called from within the host's calls to the mote. With `keep` bound, this class is a
-    `MoteFactory`.
+    `is_behind` says whether a page would now have to wait for the uplink. Both are called from within the
+    host's calls to the mote. With the two bound, this class is a `MoteFactory`.
     """
 
     def __init__(
-        self, keep: Keep, config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str = ""
+        self,
+        keep: Keep,
+        is_behind: Callable[[], bool],
+        config: MoteConfig,
+        flash: Flash,
+        rng: Random,
+        clock_s: float,
+        protocol: str = "",
     ) -> None:
         self._keep = keep
+        self._is_behind = is_behind
         super().__init__(config, flash, rng, clock_s, protocol)
 
     def _round_of(self, protocol: str, parts: RoundParts) -> Round:
-        return GatewayRounds(parts, self._keep)
+        return GatewayRounds(parts, self._keep, self._is_behind)

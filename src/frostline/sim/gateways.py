@@ -48,8 +48,8 @@ def with_gateways(factory: MoteFactory, disks: Mapping[int, Disk], now_s: Callab
         disk.keep(items, now_s())
 
     def make(config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> MoteProtocol:
-        if config.mote in disks:
-            return GatewayMote(partial(keep, disks[config.mote]), config, flash, rng, clock_s, protocol)
+        if disk := disks.get(config.mote):
+            return GatewayMote(partial(keep, disk), disk.is_behind, config, flash, rng, clock_s, protocol)
         return factory(config, flash, rng, clock_s, protocol)
 
     return make if disks else factory

@@ -258,22 +258,33 @@ class Branch:
             return True
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
 
+    def has_gateway(self) -> bool:
+        return self._gateway_wants() > 0
+
     def _gateway_wants(self) -> int:
         """Under a heavy load, a relay that is short of frames leaves the page to another gateway."""
         below = max([0] + [child.gateway for child in self._children])
-        if below == WANTS_PAGE and self._mote.is_heavy and not self._can_carry():
-            below = WANTS_NEWS
+        if below > WANTS_NEWS and self._mote.is_heavy:
+            has_means = not self._has_released and self._can_carry()
+            served = [one for one in self._children if has_means or (one.is_chosen and one.takes_batches)]
+            below = max([WANTS_NEWS] + [one.gateway for one in served if one.is_ready])
         return max(below, self._mote.gateway_wants(self.wave.name))
 
     def _gateway_children(self) -> list[Child]:
-        """Those that are to have the whole page. Under a heavy load, the way to one gateway is drawn."""
-        asking = [child for child in self._children if child.gateway == WANTS_PAGE]
+        """Those that are to have the whole page.
+
+        Under a heavy load, one is drawn from those that want it most, and another if that one wants it less.
+        """
+        asking = [child for child in self._children if child.gateway > WANTS_NEWS]
         if not self._mote.is_heavy:
             return asking
-        is_open = self._is_chosen and not any(child.is_chosen for child in self._children)
-        if asking and is_open and not self._mote.gateway_wants(self.wave.name):
-            asking[self._mote.rng.randrange(len(asking))].is_chosen = True
-        return [child for child in self._children if child.is_chosen]
+        asking = [child for child in asking if child.is_ready]
+        most = max([0] + [child.gateway for child in asking])
+        best = [child for child in asking if child.gateway == most]
+        is_open = self._is_chosen and most > self._mote.gateway_wants(self.wave.name)
+        if is_open and not any(child.is_chosen for child in best):
+            best[self._mote.rng.randrange(len(best))].choose()
+        return [child for child in asking if child.is_chosen]
 
     def _can_carry(self) -> bool:
         """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it.
@@ -678,7 +689,8 @@ class Branch:
         """Once the page is decided, news need go only as far as a mote that can serve any want."""
         is_of_use = not self.is_over() or (self.page is not None and not self.page.is_whole)
         has_news = is_of_use and (bool(self.cargo) or self.marks.has_news())
-        return has_news or self._gateway_wants() > self._asked
+        wants = self._gateway_wants()
+        return has_news or wants > self._asked or (self._is_chosen and wants < self._asked)
 
     def _report_due_s(self) -> int:
         """When the next should go, or -1 if none need."""

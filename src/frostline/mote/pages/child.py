@@ -151,6 +151,10 @@ class Child:
         self._awaited_until_s += self._courier.slack_s()
         self._recall_s += (slowness - 1) * REPORT_EVERY_S
 
+    def choose(self) -> None:
+        """The page is for a gateway in its branch. If it has the page already, the list of motes tells it."""
+        self.is_chosen, self._heard = True, b""
+
     def lacks(self, number: int) -> bool:
         return number > self.reports or number in self._overtaken
 

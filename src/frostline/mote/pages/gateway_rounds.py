@@ -4,6 +4,9 @@ Its reports ask for the whole page, and for the leader's list of the motes that 
 passes that wish on, and sends the page once it has the frames to spare (branch.py).
 No vote or seal depends on any of this.
 
+Under a heavy load a page goes to one gateway only, and one whose uplink works goes first. If that uplink
+fails, the gateway says so in a report, and the nearest relay that knows a better gateway serves that too.
+
 Motes keep a round until the next begins, so a gateway has that long to make up for what it has missed:
 - If a round is overdue, it asks its neighbours for their wave, and joins late.
 - If the page is closed and does not come, it asks them too, and takes the one that answers as its parent.
@@ -26,7 +29,7 @@ from frostline.formats.uplink import (
     TakenBatch,
     bitmap_of,
 )
-from frostline.formats.waves import WANTS_NEWS, WANTS_PAGE, Outcome, Terms, Wave
+from frostline.formats.waves import WANTS_NEWS, WANTS_PAGE, WANTS_TO_KEEP, Outcome, Terms, Wave
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.page import stripe_of_page
 from frostline.mote.pages.rounds import PageRounds
@@ -64,9 +67,11 @@ class _Taken:
 class GatewayRounds(PageRounds):
     """A gateway's rounds, which give `keep` each batch and each piece of news as soon as they have it."""
 
-    def __init__(self, parts: RoundParts, keep: Keep) -> None:
+    def __init__(self, parts: RoundParts, keep: Keep, is_behind: Callable[[], bool]) -> None:
         super().__init__(parts)
         self._keep = keep
+        self._is_behind = is_behind
+        self._was_behind = False  # at the last look
         self._taken: list[_Taken] = []  # the newest last
         self._askings = 0  # since it last joined a wave
         self._mote.gateway_wants = self._wants
@@ -79,6 +84,8 @@ class GatewayRounds(PageRounds):
         return next((one for one in self._taken if one.name == name), None)
 
     def _wants(self, name: bytes) -> int:
+        if self._mote.is_heavy:  # also once it has the page, so that relays know when to serve another
+            return WANTS_TO_KEEP if self._was_behind else WANTS_PAGE
         taken = self._taken_of(name)
         return WANTS_NEWS if taken and not taken.lacks_batches() else WANTS_PAGE
 
@@ -150,6 +157,10 @@ class GatewayRounds(PageRounds):
 
     def _look(self) -> None:
         self._mote.timers.after(_LOOK_EVERY_S, self._look)
+        if self._mote.is_heavy and self._is_behind() != self._was_behind:
+            self._was_behind = not self._was_behind
+            for branch in self._branches:
+                self._mote.timers.after(0, branch.step)
         taken = self._stalled()
         is_overdue = not (self._branches and self._timetable.due_in_s())
         if self._askings < _ASKINGS_MAX and (taken or is_overdue):

@@ -110,7 +110,7 @@ class ForkServer:
         from frostline.mote.gateway import GatewayMote
 
         disk = Disk(slot.gateway_disk)
-        return partial(GatewayMote, lambda items: disk.keep(items, self._shared.now_s()))
+        return partial(GatewayMote, lambda items: disk.keep(items, self._shared.now_s()), disk.is_behind)
 
     def _become(self, mote: int, server: int) -> NoReturn:
         slot = self._slots[mote]

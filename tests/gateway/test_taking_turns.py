@@ -1,0 +1,42 @@
+"""Under a heavy load each page goes to one gateway, and to another if that one cannot send it."""
+
+import pytest
+
+from frostline.csv_files import rows_of
+from frostline.mote.pages import context
+from frostline.mote.pages.branch import Branch
+from tests.support.small_mesh import breaches, play_mesh
+
+GATEWAYS = 3, 17, 29, 38
+MESH = {"motes": 40, "k": 30, "holders": 10, "gateway": [{"mote": mote} for mote in GATEWAYS]}
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(autouse=True)
+def heavy_load(monkeypatch):
+    monkeypatch.setattr(context, "HEAVY_READINGS_PER_HOUR", 0)
+    monkeypatch.setattr(Branch, "_crowd", lambda *_: [])  # or all overhear the whole page in so small a mesh
+
+
+def test_one_working_uplink_brings_every_reading_within_an_hour(tmp_path):
+    outage = {"at": 0, "kind": "uplink", "until": 4, "motes": [17, 29, 38]}
+    play_mesh(tmp_path, hours=4, fault=[outage], **MESH)
+    assert not breaches(tmp_path)
+
+
+def test_uplinks_whose_limits_do_not_suffice_leave_the_pages_to_one_that_does(tmp_path):
+    limited = [{"mote": mote, "uplink_bytes_per_hour": 2_500} for mote in GATEWAYS[1:]]
+    play_mesh(tmp_path, hours=4, **MESH | {"gateway": [{"mote": GATEWAYS[0]}, *limited]})
+    assert not breaches(tmp_path)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_page_goes_on_to_another_gateway_if_the_uplink_fails_just_before_its_upload(tmp_path, seed):
+    play_mesh(tmp_path / "calm", hours=1.5, seed=seed, **MESH)
+    last = list(rows_of(tmp_path / "calm" / "home.csv"))[-1]
+    at, gateway = float(last["home_at"]), int(last["gateway"])
+    outage = {"at": at - 5 / 3_600, "kind": "uplink", "until": 2.5, "motes": [gateway]}
+    play_mesh(run := tmp_path / "cut", hours=2.5, seed=seed, fault=[outage], **MESH)
+    [row] = [row for row in rows_of(run / "home.csv") if row["reading"] == last["reading"]]
+    assert int(row["gateway"]) != gateway and float(row["home_at"]) < at + 0.1 and not breaches(run)
