@@ -207,7 +207,7 @@ class Closing:
         batches = min(self._flash_batches(plan), BATCHES_MAX)
         each = self._mote.shape.readings_of(self._weight - CARGO_BYTES + PAYLOAD_BYTES)
         room = min(self._affords(), self._page_readings, batches * each)
-        cargo = self._within_spare_room() if self._is_worth_storing() else []
+        cargo = self._worth_storing(self._within_spare_room())
         most_weight = self._mote.page_weight - (_LIST_BYTES_FACTOR * len(listing.packed) if listing else 0)
         cargo = first_within(affordable(cargo, self._affords() * self._weight), most_weight)
         cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
@@ -279,11 +279,15 @@ class Closing:
                 taken += 1
         return cargo[:taken]
 
-    def _is_worth_storing(self) -> bool:
-        """Not by a mote alone, nor if readings have come again for the sake of motes that have gone since."""
+    def _worth_storing(self, cargo: list[bytes]) -> list[bytes]:
+        """None by a mote alone, nor if readings have come again for the sake of motes that have gone since.
+
+        If a gateway waits for the page, fresh readings still go, since they are due at the office in an hour.
+        """
         last, quorum = self._branch.wave.forecast, self._mote.config.quorum
-        has_shrunk = not last.can_seal and has_grown(self._tally.present(), last.reach, quorum)
-        return self._branch.motes() > 1 and (self.can_seal or not has_shrunk)
+        if not (last.can_seal or self.can_seal) and has_grown(self._tally.present(), last.reach, quorum):
+            cargo = [one for one in cargo if fresh_in([one])] * self._branch.has_gateway()
+        return cargo if self._branch.motes() > 1 else []
 
     def _flash_batches(self, plan: Plan) -> int:
         """Thick shares and a backlog may take only what is to spare."""
