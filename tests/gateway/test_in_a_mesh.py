@@ -59,6 +59,18 @@ def test_readings_come_home_while_nothing_can_seal_and_the_dead_are_named(tmp_pa
     assert check_run(tmp_path)["8"].figures["named_in_an_hour"] == 1 and not breaches(tmp_path)
 
 
+@pytest.mark.slow
+def test_a_mesh_that_cannot_seal_and_shrinks_further_still_brings_fresh_readings_in_its_next_round(tmp_path):
+    """A round that brought none would leave them one chance in their hour (torture seed 5, on the board)."""
+    faults = [
+        {"at": 0.7, "kind": "destroy", "motes": list(range(26, 40))},
+        {"at": 2.2, "kind": "destroy", "motes": list(range(13))},
+    ]
+    play_mesh(tmp_path, hours=3.6, fault=faults, **MESH | {"k": 10, "neighbours": 24})
+    home, rows = home_at(tmp_path), [row for row in accepted(tmp_path, 1.7, 2.9) if int(row["mote"]) > 12]
+    assert rows and all(home[row["reading"]] < float(row["at"]) + 0.6 for row in rows)
+
+
 @pytest.mark.long
 def test_a_gateway_that_restarts_at_every_phase_of_the_rounds_misses_no_page(tmp_path):
     times = [1.5 + 0.53 * step for step in range(12)]
