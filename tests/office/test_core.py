@@ -229,6 +229,7 @@ def test_any_upload_that_parses_can_be_taken_and_remembered():
         assert all(describe(one, UNKNOWN, Calendar.from_unix(2e9)) for one in outcome.events)
         office.memory = msgspec.msgpack.decode(msgspec.msgpack.encode(office.memory), type=Memory)
         sizes.append(len(msgspec.msgpack.encode(office.memory)))
+    assert max(sizes) < 6_000
     assert max(sizes[200:]) < max(sizes[100:200]) + 100  # no table grows by even a byte an upload
     kept = office.memory.gateways.values()
     assert [(len(one.numbers), len(one.witness.rounds)) for one in kept] == [(16, 16)] * 3  # their caps

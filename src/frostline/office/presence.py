@@ -42,7 +42,7 @@ class State(IntEnum):
     silent = 2
 
 
-class Round(Struct):
+class Round(Struct, array_like=True):
     """One round, as one gateway has reported it."""
 
     name: tuple[int, int]
