@@ -4,13 +4,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
-from itertools import islice, repeat
+from itertools import compress, islice, repeat
 from math import inf
 from operator import itemgetter
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
 
 from frostline.assessment.states import Fate, Whereabouts, state_of
 from frostline.drone.archive import Readings
@@ -21,7 +22,7 @@ from frostline.errors import Malformed
 from frostline.exports.boreholes import Flag, measurements_of, merge_by_depth
 from frostline.exports.metadata import SurveyMetadata
 from frostline.exports.profiles import Profiles, plain_profiles
-from frostline.formats.probe import Profile, own_time_s
+from frostline.formats.probe import ProbeLayout, Profile, own_time_s
 from frostline.formats.reading import is_clamped
 from frostline.formats.survey import HOUR_S
 from frostline.sites.proven import Logger, lost_records
@@ -127,7 +128,7 @@ def _lost_s(archived: Readings, account: Account | None, metadata: SurveyMetadat
     """The stretches in which the mote's numbers prove that profiles may be lacking."""
     if not (account and (account.holes or account.refusals) and (probe := metadata.probe)):
         return []
-    are_profiles = layouts_in(archived.payload) == layouts_in([probe.pack([None] * len(probe.depths_m))])
+    are_profiles = _are_profiles(archived.payload, probe)
     logger = Logger.of(archived, metadata.start.timestamp() if metadata.start else 0, are_profiles)
     return [(one.after_s, one.before_s) for one in lost_records(account, archived, logger)]
 
@@ -202,21 +203,28 @@ def may_be_latest(
 
     An archive may hold years of readings, which are too many to unpack at each look.
     """
-    timed = sorted(
-        (one for one in readings if own_time_s(one.payload)), key=lambda one: -own_time_s(one.payload)
+    probe = metadata.probe
+    profiles = (
+        list(compress(readings, _are_profiles([one.payload for one in readings], probe))) if probe else []
     )
-    stamped = (one for one in readings if not own_time_s(one.payload) and not is_clamped(one.at_s))
+    timed = sorted(
+        (one for one in profiles if own_time_s(one.payload)), key=lambda one: -own_time_s(one.payload)
+    )
+    stamped = (one for one in profiles if not own_time_s(one.payload) and not is_clamped(one.at_s))
     untimed = sorted((one for one in stamped if not one.is_in_doubt), key=lambda one: -one.at_s)
     kept = set(readings[-1:])
-    for every in (timed, untimed) if metadata.probe else ():
+    for every in timed, untimed:
         plausible = (
             one for one in every if not _is_postdated(one.payload, one.at_s, metadata, fetched_s[one.reading])
         )
-        for latest_first in every, plausible:
-            kept.update(islice((one for one in latest_first if _profile_in(one.payload, metadata)), 1))
+        kept.update(every[:1], islice(plausible, 1))
     times_s = {own_time_s(one.payload) for one in kept} - {0}  # other loggers' depths of the same time
     stamps_s = {one.at_s for one in kept if not own_time_s(one.payload)}
     return [one for one in readings if own_time_s(one.payload) in times_s or one.at_s in stamps_s]
+
+
+def _are_profiles(payloads: Sequence[bytes], probe: ProbeLayout) -> NDArray[np.bool_]:
+    return np.asarray(layouts_in(payloads) == layouts_in([probe.pack([None] * len(probe.depths_m))]))
 
 
 def _in_order(readings: list[ShownReading]) -> list[ShownReading]:

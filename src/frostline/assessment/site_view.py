@@ -1,12 +1,12 @@
 """A site file's boreholes and other sensors, and what has come home of each."""
 
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 from frostline.assessment.profiles import ShownReading
 from frostline.assessment.stations import StationStatus
-from frostline.drone.archive import Readings
+from frostline.drone.archive import Archive, Readings
 from frostline.drone.archive.with_office import open_with_office
 from frostline.exports.metadata import SurveyMetadata, iso
 from frostline.formats.limits import HOUR_S
@@ -18,13 +18,15 @@ from frostline.sites.stations import Site, Station
 class SiteView:
     """The stations of one version of a site file, with their data.
 
-    `archive` is None before the first flight.
+    `archive` is None before the first flight. A caller that has it `opened` saves reading it again.
     """
 
-    def __init__(self, site: Site, archive: Path | None, metadata: SurveyMetadata) -> None:
+    def __init__(
+        self, site: Site, archive: Path | None, metadata: SurveyMetadata, opened: Archive | None = None
+    ) -> None:
         self.site, self._archive, self._metadata = site, archive, metadata
         listed = list(site.stations.values())
-        with self._holdings(listed) as holdings:
+        with self._holdings(listed, opened) as holdings:
             self.stations = [StationStatus.of(history_of(site, one, holdings), holdings) for one in listed]
             self.unread = list(unread_in(site, holdings))
 
@@ -69,10 +71,13 @@ class SiteView:
         return f"{which} of {station.name} for {iso(tables.time_of(time_s))}"
 
     @contextmanager
-    def _holdings(self, stations: Iterable[Station]) -> Iterator[Holdings]:
+    def _holdings(self, stations: Iterable[Station], opened: Archive | None = None) -> Iterator[Holdings]:
         if self._archive is None:
             yield Holdings(lambda _: Readings(), (), {}, 0, SurveyMetadata())
             return
-        with open_with_office(self._archive) as archive, archive.snapshot():
+        with (
+            nullcontext(opened) if opened else open_with_office(self._archive) as archive,
+            archive.snapshot(),
+        ):
             archive.check({mote for one in stations for mote in one.motes})  # before their accounts are read
             yield Holdings.of(archive, self._metadata.or_else(archive.start(), archive.depths_m()))

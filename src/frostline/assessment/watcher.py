@@ -14,7 +14,7 @@ from frostline.assessment.profiles import MoteReadings, mote_readings
 from frostline.assessment.site_view import SiteView
 from frostline.assessment.view import View
 from frostline.device.clock import SurveyClock
-from frostline.drone.archive import Readings
+from frostline.drone.archive import Archive, Readings
 from frostline.drone.archive.office_file import office_file_of
 from frostline.drone.archive.with_office import open_with_office
 from frostline.drone.whereabouts import archive_at
@@ -103,7 +103,6 @@ class Watcher:
             self._update_office()
             began_s, before = time.monotonic(), self._archive
             self._update_archive()
-            self._update_site()
             if self._archive is not before:
                 self._read_s = time.monotonic() - began_s
             hour, phase = self._clock()
@@ -126,7 +125,6 @@ class Watcher:
             self.has_met_damage = True  # so that the whole archive is checked
             self._update_survey()
             self._update_archive()
-            self._update_site()
             home, unopened = self._archived, self._unopened(record)
             if returned is not None and (unopened or (self._archive and self._archive.damage)):
                 home, unopened = returned, []
@@ -202,28 +200,36 @@ class Watcher:
             self._is_catching_up = False
 
     def _update_archive(self) -> None:
+        """Read the archive and the site's series again, as far as they have changed."""
         path = archive_at(self._sources.archive)
         stamp = *_stamp(path, path.with_name(f"{path.name}-wal")), self._stamps.get("arrivals")
-        if stamp == self._stamps.get("archive"):
-            return
-        self._archive, self._archived, self._view = None, set(), None
-        self._stamps.pop("archive", None)
-        if stamp[0] or self._needs_archive:
-            self._needs_archive |= not self._sources.run  # a run's own flights tell of its gaps
-            with open_with_office(path) as archive, archive.snapshot():
-                if self._survey and not archive.is_of(self._survey):
-                    raise UserError(f"{path} belongs to another survey; move it away, or give --archive")
-                if self.has_met_damage:
-                    archive.check()
-                    self.has_met_damage = archive.tables.is_a_copy
-                self._archive = ArchiveView(archive, self._declared())
-                if archive.damage() != self._archive.damage:  # which it came upon after the verdicts
-                    self._archive = ArchiveView(archive, self._declared())
-                if self._sources.run:
-                    self._archived = {one.reading for one in archive.readings()}
-        self._stamps["archive"] = stamp
+        if stamp != self._stamps.get("archive"):
+            self._archive, self._archived, self._view = None, set(), None
+            self._stamps.pop("archive", None)
+            if stamp[0] or self._needs_archive:
+                self._needs_archive |= not self._sources.run  # a run's own flights tell of its gaps
+                with open_with_office(path) as archive:
+                    self._read_archive(path, archive)
+                    self._stamps["archive"] = stamp
+                    self._update_site(archive)
+                return
+            self._stamps["archive"] = stamp
+        self._update_site(None)
 
-    def _update_site(self) -> None:
+    def _read_archive(self, path: Path, archive: Archive) -> None:
+        with archive.snapshot():
+            if self._survey and not archive.is_of(self._survey):
+                raise UserError(f"{path} belongs to another survey; move it away, or give --archive")
+            if self.has_met_damage:
+                archive.check()
+                self.has_met_damage = archive.tables.is_a_copy
+            self._archive = ArchiveView(archive, self._declared())
+            if archive.damage() != self._archive.damage:  # which it came upon after the verdicts
+                self._archive = ArchiveView(archive, self._declared())
+            if self._sources.run:
+                self._archived = {one.reading for one in archive.readings()}
+
+    def _update_site(self, opened: Archive | None) -> None:
         """Read the site file again if it or the archive has changed.
 
         An error is kept as text, since a slip in an edit must not take the rest of the page, or the metrics,
@@ -238,9 +244,8 @@ class Watcher:
             except UserError as error:
                 self._site = str(error)
             else:
-                self._site = (
-                    SiteView(site, archive if self._archive else None, self._declared()) if site else None
-                )
+                flown = archive if self._archive else None
+                self._site = SiteView(site, flown, self._declared(), opened) if site else None
             self._stamps["site"], self._view = stamp, None
 
     def _kept_site(self, path: Path) -> Site | None:

@@ -6,14 +6,15 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, time
+from functools import lru_cache
 from itertools import combinations, pairwise
 from math import inf
 from pathlib import Path
 
 from frostline.errors import UserError
 from frostline.inputs.loggers.zones import ZONE_EXAMPLES, zone_named
-from frostline.inputs.text import read_text
-from frostline.inputs.toml_tables import convert, read_toml, toml_in
+from frostline.inputs.text import MEGABYTES_MAX, read_text
+from frostline.inputs.toml_tables import convert, toml_in
 from frostline.sites import schema
 from frostline.sites.stations import (
     DEPTH_DECIMALS,
@@ -58,9 +59,14 @@ def _is_a_scenario(path: Path) -> bool:
     A file with a slip is left for its reader.
     """
     try:
-        return "basin" in read_toml(path)
+        return _has_a_basin(read_text(path, megabytes_max=MEGABYTES_MAX), path)
     except UserError:
         return False
+
+
+@lru_cache(maxsize=4)  # since the office and `watch` look for the file again and again
+def _has_a_basin(text: str, path: Path) -> bool:
+    return "basin" in toml_in(text, path)
 
 
 def text_of(path: Path) -> str:

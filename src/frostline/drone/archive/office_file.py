@@ -24,6 +24,7 @@ from frostline.formats.version import NewerFormat
 FORMAT = 1  # SQLite's `user_version`
 _APPLICATION_ID = 0x46524F46  # "FROF"
 _WAITS_S = 60  # for another writer
+_CACHE_KIB = 256 << 10  # of a reader. Rows lie in the order of arrival, and are read mote by mote
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE head (fingerprint BLOB, id INT, places BLOB, mark INT, flights INT, lineage INT);
@@ -101,6 +102,7 @@ def open_to_read(path: Path) -> sqlite3.Connection:
     is_live = os.access(path.parent, os.W_OK) or path.with_name(f"{path.name}-wal").exists()
     how = "mode=ro" if is_live else "immutable=1"
     connection = sqlite3.connect(f"{path.absolute().as_uri()}?{how}", _WAITS_S, uri=True)
+    connection.execute(f"PRAGMA cache_size = -{_CACHE_KIB}")
     connection.execute("BEGIN")
     return connection
 

@@ -45,6 +45,15 @@ from frostline.formats.survey import HOUR_S, Survey
 from frostline.geo.geography import Geography
 from frostline.geo.places import Places
 
+_KEPT_BYTES_MAX = 256 << 20  # about two million readings
+_READINGS = msgspec.msgpack.Decoder(Readings)
+
+
+class _Kept(dict[int, bytes]):
+    """The readings that only the office has, packed by mote. A reader asks for each several times."""
+
+    size = 0
+
 
 @contextmanager
 def open_with_office(path: Path, survey: Survey | None = None) -> Iterator[Archive]:
@@ -125,6 +134,20 @@ class WithOffice(Archive):
 
     def added_to(self, mote: int, from_s: float = -inf, until_s: float = inf) -> Readings:
         """The mote's readings of these times that only the office has, in order of time."""
+        kept = self._kept_readings()
+        if mote in kept:
+            return _READINGS.decode(kept[mote]).between(from_s, until_s)
+        added = self._read_added(mote, from_s, until_s)
+        if (from_s, until_s) == (-inf, inf) and kept.size < _KEPT_BYTES_MAX:
+            kept[mote] = msgspec.msgpack.encode(added)
+            kept.size += len(kept[mote])
+        return added
+
+    @remembered()
+    def _kept_readings(self) -> _Kept:
+        return _Kept()
+
+    def _read_added(self, mote: int, from_s: float, until_s: float) -> Readings:
         stamps_s = (-inf, inf) if from_s <= self._errors_of(mote).moved_until_s else (from_s, until_s)
         if not (rows := self.unflown_rows(mote, *stamps_s)):
             return Readings()
