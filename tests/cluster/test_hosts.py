@@ -181,6 +181,28 @@ def test_a_roll_is_called_once_wherever_in_a_flight_the_observer_loses_power(tmp
 
 
 @pytest.mark.long
+def test_what_a_gateway_took_comes_home_though_its_host_was_killed_meanwhile(tmp_path: Path) -> None:
+    outage = [{"at": 0, "kind": "uplink", "until": 4, "motes": [1]}]
+    mesh = {"motes": 8, "k": 6, "quorum": 4, "holders": 3, "gateway": [{"mote": 1}], "fault": outage}
+    with LocalCluster(tmp_path, 2, 6, Mote, **mesh) as cluster:
+        cluster.start(OBSERVER, 0, 1)
+        wait_until(lambda: cluster.events(0, Finalised) and cluster.events(1, Finalised))
+        sealed = {one.reading for host in (0, 1) for one in cluster.events(host, Finalised)}
+        cluster.wait_for_hours(0.2, 0, 1)
+        cluster.kill(0, 1)
+        cluster.start(0, 1)
+        wait_until(lambda: min(map(cluster.last_poll_s, (0, 1))) > 4 * 3_600)
+        cluster.wait_for_hours(1, 0, 1)
+    cluster.merge()
+    home_at = {row["reading"]: float(row["home_at"]) for row in rows(tmp_path, "home.csv")}
+    assert sealed <= home_at.keys() and min(home_at.values()) >= 4
+    assert {row["mote"] for row in rows(tmp_path, "silences.csv") if row["state"] == "heard"} == set(
+        "01234567"
+    )
+    assert not check_run(tmp_path / "run")["8"].breaches
+
+
+@pytest.mark.long
 def test_an_observer_with_an_old_disk_does_not_call_the_roll_again(tmp_path: Path) -> None:
     loss = [{"at": 0.1, "kind": "destroy", "motes": [0]}]
     with LocalCluster(tmp_path, 1, 1, Mote, motes=8, fault=loss, flight=[{"at": 3}, {"at": 5}]) as cluster:

@@ -91,11 +91,6 @@ def _load_cluster(
     scenario = load_scenario(scenario_file, protocol)
     scenario.require_ideal_radio("a run on many hosts")
     scenario.require_no_upkeep("a run on many hosts")
-    if scenario.gateways:
-        raise UserError(
-            f"a run on many hosts cannot have the gateways of {scenario.name!r};"
-            " play it with `frostline run` or `frostline sim`"
-        )
     hosts = len(directory.addresses)
     if hosts > len(scenario.basin):
         raise UserError(

@@ -141,7 +141,7 @@ class RecordedOffice:
         self._now_s = self._ticked_s = 0.0
 
     def line_from(self, gateway: int) -> Line:
-        return self._lines.setdefault(gateway, _DirectLine(partial(self._take, gateway)))
+        return self._lines.setdefault(gateway, DirectLine(partial(self._take, gateway)))
 
     def tend(self, now_s: float) -> None:
         self._now_s = now_s
@@ -165,7 +165,7 @@ class RecordedOffice:
             self._record.add(MotesJudged(self._now_s, state, [mote for _, mote in group]))
 
 
-class _DirectLine:
+class DirectLine:
     """A `Line` that is a function call."""
 
     def __init__(self, take: Callable[[bytes], None]) -> None:

@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeVar
 from msgspec import Struct
 
 from frostline.drone.state import SurveyState
-from frostline.record.events import Drained, Event, Finalised, OfferAnswered, OfferMade
+from frostline.record.events import Drained, Event, Finalised, OfferAnswered, OfferMade, UplinkUsed
 from frostline.sim.meter import Tally
 from frostline.testbed.cluster.config import ClusterConfig
 
@@ -88,8 +88,16 @@ class Metered(Event):
         tally.add_kinds(self.tx_kinds, self.rx_kinds)
 
 
+class Uploaded(Event):
+    """A gateway of the scenario has sent this to the office (uploads.py)."""
+
+    gateway: int
+    upload: bytes
+
+
 # A host's faults are not among these: the scenario has them, also for a host that never lives to tell.
-HostEvent = OfferMade | OfferAnswered | Finalised | Drained | Booted | Stalled | Failed | Polled | Metered
+_OfMotes = OfferMade | OfferAnswered | Finalised | Drained | UplinkUsed | Uploaded
+HostEvent = _OfMotes | Booted | Stalled | Failed | Polled | Metered
 
 
 class OutboxEntry(Struct, array_like=True, tag=True):

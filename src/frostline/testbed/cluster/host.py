@@ -18,6 +18,7 @@ from frostline.testbed.cluster.gateway import Gateway, Routes
 from frostline.testbed.cluster.outbox import Outbox
 from frostline.testbed.cluster.patient_mote import patient_mote
 from frostline.testbed.cluster.share import ShareRunner
+from frostline.testbed.cluster.uploads import patient_gateway
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.mote_pool import MotePool
 from frostline.testbed.process.rpc import RpcClient
@@ -96,8 +97,10 @@ def run_host(
         drone_link = pool.enter_context(machine.open_port(0))
         disk.make_folders()
         outbox = Outbox(disk.outbox, index)
+        own = [one.mote for one in cluster.scenario.gateways if one.mote in pool.addresses]
+        gateway_disks = {mote: pool.make_gateway(mote, patient_gateway) for mote in own}
         gateway = _start_gateway(cluster, index, directory, pool, outside, drone_link.getsockname())
-        share = ShareRunner(cluster, pool, gateway, disk, outbox)
+        share = ShareRunner(cluster, pool, gateway, disk, outbox, gateway_disks)
         drone_client = RpcClient(drone_link, pool.shared, pool.addresses, lambda _: None)
         service = ObserverService(cluster.config, pool.shared, outbox, drone_client)
         rpc.serve(listener, cluster.hosts_key, index, service.answer)

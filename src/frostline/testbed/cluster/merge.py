@@ -16,7 +16,16 @@ from frostline.csv_files import write_rows
 from frostline.drone.dump import MoteDump, read_dump
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from frostline.record.events import Drained, Event, Finalised, Flown, HourClosed, OfferAnswered, OfferMade
+from frostline.record.events import (
+    Drained,
+    Event,
+    Finalised,
+    Flown,
+    HourClosed,
+    OfferAnswered,
+    OfferMade,
+    UplinkUsed,
+)
 from frostline.record.log import read_events, read_past_holes
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.record.run_folder import RunFolder, refresh_views
@@ -32,6 +41,7 @@ from frostline.testbed.cluster.flights import answers_folder
 from frostline.testbed.cluster.load import HostRow, host_row
 from frostline.testbed.cluster.observer import LOG_NAME
 from frostline.testbed.cluster.outages import Outage, find_outages
+from frostline.testbed.cluster.uploads import play_office
 from frostline.testbed.process.lag import Lag
 
 _Kind = TypeVar("_Kind", bound=Event)
@@ -84,6 +94,10 @@ class Merge:
         faults += [Destroy(number=0, at_s=one.at_s, motes=(one.mote,)) for one in self._all(Drained)]
         self._close_hours(folder, faults)
         self._add_flights(folder)
+        if cluster.scenario.gateways:
+            for attempt in self._all(UplinkUsed):
+                folder.add(attempt)
+            play_office(cluster.survey, self._all(events.Uploaded), self._end_s, folder)
         told = (outbox.with_name(MOTE_EVENTS) for outbox in self._outboxes)
         (out / MOTE_EVENTS).write_bytes(b"".join(path.read_bytes() for path in told if path.exists()))
         write_rows(folder.path / "hosts.csv", ",".join(HostRow._fields), self.hosts)

@@ -15,6 +15,9 @@ _ANSWER_MS = 2_500  # at 36 seconds an hour, 1,000 was too little for 3,000 mote
 
 
 def patient_mote(config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> Mote:
-    mote = Mote(config, flash, rng, clock_s, protocol)
+    return made_patient(Mote(config, flash, rng, clock_s, protocol))
+
+
+def made_patient(mote: Mote) -> Mote:
     mote.radio.answer_ms = _ANSWER_MS
     return mote

@@ -8,13 +8,15 @@ motes are held down until every fault that fell due meanwhile has been applied t
 import math
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
+from frostline.gateway.disk import Disk as GatewayDisk
 from frostline.record.ledger import Offer, UrgentOffer
 from frostline.sim.event_queue import EventQueue, Priority
 from frostline.sim.flash import ERASED
+from frostline.sim.gateways import Uplinks
 from frostline.sim.meter import Meter, Tally
 from frostline.sim.runner import Runner
 from frostline.sim.script import Script
@@ -24,6 +26,7 @@ from frostline.testbed.cluster.events import Booted, Metered, Polled, Stalled
 from frostline.testbed.cluster.gateway import Gateway
 from frostline.testbed.cluster.load import cpu_s_of
 from frostline.testbed.cluster.outbox import Outbox
+from frostline.testbed.cluster.uploads import OutboxDestination
 from frostline.testbed.process.backend import POLL_S, ProcessBackend
 from frostline.testbed.process.flash_file import deployed_image, is_image, put_image
 from frostline.testbed.process.lag import Lag
@@ -82,7 +85,16 @@ class HostBackend(ProcessBackend):
 class ShareRunner:
     """Gives the runner the commands that concern this host, and keeps the stamp on its disk up to date."""
 
-    def __init__(self, cluster: Cluster, pool: MotePool, gateway: Worker, disk: Disk, outbox: Outbox) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        pool: MotePool,
+        gateway: Worker,
+        disk: Disk,
+        outbox: Outbox,
+        gateway_disks: Mapping[int, GatewayDisk],
+    ) -> None:
+        """`gateway` talks to the other hosts. `gateway_disks` are those of motes that are gateways."""
         self._cluster = cluster
         self._pool = pool
         self._motes = list(pool.addresses)
@@ -97,6 +109,8 @@ class ShareRunner:
         self._meter.hour = int(cluster.config.now_s() // HOUR_S)
         self.backend = HostBackend(pool, self._meter, outbox, self._clock, self._stamp.spent_mj)
         self._runner = Runner(self.backend, EventQueue(), self._meter, outbox, cluster.scenario.seed)
+        own = tuple(one for one in cluster.scenario.gateways if one.mote in gateway_disks)
+        self._uplinks = Uplinks(self._runner, outbox, own, gateway_disks, OutboxDestination(outbox))
         self._resumed_s = 0.0
         self._stamped_wall_s = 0.0
 
@@ -139,6 +153,7 @@ class ShareRunner:
         Script(self._cluster.scenario, self._runner).schedule_offers(self._meter.hour, self._offer)
         self._runner.queue.add(now_s + POLL_S, Priority.MOTE, self._report)
         self._catch_up(now_s)
+        self._uplinks.start()
         self.backend.settle()  # a first boot uses up the record of deployment, and no snapshot may come first
 
     def _schedule_faults(self, flash_as_of_s: float) -> None:

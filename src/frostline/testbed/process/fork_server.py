@@ -104,13 +104,12 @@ class ForkServer:
 
         Call it in the mote's own process, so that only a gateway imports a gateway's code.
         """
-        if not slot.gateway_disk:
+        if not slot.gateway:
             return self._factory
         from frostline.gateway.disk import Disk
-        from frostline.mote.gateway import GatewayMote
 
-        disk = Disk(slot.gateway_disk)
-        return partial(GatewayMote, lambda items: disk.keep(items, self._shared.now_s()), disk.is_behind)
+        disk, make = Disk(slot.gateway[0]), resolve_name(slot.gateway[1])
+        return partial(make, lambda items: disk.keep(items, self._shared.now_s()), disk.is_behind)
 
     def _become(self, mote: int, server: int) -> NoReturn:
         slot = self._slots[mote]

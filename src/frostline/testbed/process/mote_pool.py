@@ -21,6 +21,8 @@ from frostline.errors import UserError, writing
 from frostline.formats.limits import FLASH_BYTES
 from frostline.formats.survey import Survey
 from frostline.gateway.disk import Disk
+from frostline.mote.gateway import GatewayMote
+from frostline.mote.mote import Mote
 from frostline.mote.ports import MoteFactory
 from frostline.record.mote_events import MOTE_EVENTS
 from frostline.sim.flash import ERASED
@@ -53,7 +55,7 @@ class MotePool(ExitStack):
         self._folder = folder
         self.on_killed: Callable[[int], None] | None = None  # for a mote that is killed from outside
         self._in_lock_step = in_lock_step
-        self._gateway_disks: dict[int, Path] = {}
+        self._gateways: dict[int, tuple[Path, str]] = {}
         self._boots = 0
         self._killed: set[int] = set()  # from outside, and not yet by `kill`
         self._shards: list[Worker] = []
@@ -85,12 +87,13 @@ class MotePool(ExitStack):
     def flash_of(self, mote: int) -> Path:
         return self._folder / f"{mote}.bin"
 
-    def make_gateway(self, mote: int) -> Disk:
+    def make_gateway(self, mote: int, factory: Callable[..., Mote] = GatewayMote) -> Disk:
         """Make this mote a gateway, and return its disk, which the mote's process opens too.
 
         Call it before `start` or `prepare`.
         """
-        path = self._gateway_disks[mote] = self.flash_of(mote).with_suffix(".gateway")
+        path = self.flash_of(mote).with_suffix(".gateway")
+        self._gateways[mote] = path, name_of(factory)
         with writing(path):
             self._folder.mkdir(exist_ok=True)
             disk = Disk(path)
@@ -135,7 +138,7 @@ class MotePool(ExitStack):
                 events,
                 frames_to[mote],
                 hubs,
-                self._gateway_disks.get(mote),
+                self._gateways.get(mote),
             )
             for mote, link in own.items()
         }

@@ -31,7 +31,7 @@ class MoteSlot(NamedTuple):
     events: Path  # to which all motes of the machine add theirs
     shard: Address
     trusted: frozenset[Address]  # all that it listens to
-    gateway_disk: Path | None = None  # if it is a gateway
+    gateway: tuple[Path, str] | None = None  # if it is one: its disk, and the name of what makes its mote
 
 
 class SharedClock:
