@@ -75,6 +75,7 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
     help="Flashes fail and blocks revert. With --aimed, long outages too, and seasons that fill the motes.",
 )
 @click.option("--gateways", is_flag=True, help="Add up to four gateways, whose power and uplinks fail too.")
+@click.option("--changes", is_flag=True, help="Flights raise the rate or the window of only some motes.")
 @click.option("--shrink/--no-shrink", default=True, help="With --aimed: find a failure's fewest faults.")
 @click.option(
     "--branches", is_flag=True, help="List the mote's branches that no seed took. Several times slower."
@@ -116,6 +117,7 @@ def torture(
     backlog: bool,
     wear: bool,
     gateways: bool,
+    changes: bool,
     shrink: bool,
     branches: bool,
     motes: int,
@@ -140,6 +142,7 @@ def torture(
     from frostline.audit.torture.aimed import backlog as backlog_draw
     from frostline.audit.torture.aimed import draw as aimed_draw
     from frostline.audit.torture.branches import never_taken
+    from frostline.audit.torture.changes import with_changes
     from frostline.audit.torture.gateways import with_gateways
     from frostline.formats.board import Board
     from frostline.sim.scenario.resolved import choose_link_layer
@@ -173,6 +176,8 @@ def torture(
     is_monitored = aimed and not processes
     if not backlog:
         drawing = partial(drawing, draws_settings=settings, loses_blocks=lost_blocks, wears=wear)
+    if changes:
+        drawing = partial(with_changes, drawing)
     method = campaign.Method(
         playing,
         partial(with_gateways, drawing) if gateways else drawing,
@@ -184,6 +189,7 @@ def torture(
     options += " --settings" if settings else ""
     options += " --wear" if wear else ""
     options += " --gateways" if gateways else ""
+    options += " --changes" if changes else ""
     options += "" if lost_blocks else " --no-lost-blocks"
     options += " --processes" if processes else ""
     options += f" --hour-seconds {hour_seconds:g}" if hour_seconds else ""

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from frostline.csv_files import write_rows
 from frostline.drone.dump import Drone
+from frostline.drone.resizing import resized, sizing_of
 from frostline.errors import UserError, writing
 from frostline.formats.survey import DIRECT, HOUR_S, Survey
 from frostline.formats.survey_file import write_survey
@@ -93,6 +94,9 @@ def fly_planned(
     drone.rosters.retire(survey, flight.retire, backend.now_s())
     if flight.new_key:
         drone.rosters.keys.change_key()
+    if flight.change:
+        sizings = drone.rosters.sizings
+        sizings.note_made(sizing_of(resized(sizings.applied_to(survey), flight.change)))
     flown = Flown(flight.at_s, flight.number, flight.roll_call, flight.retire, flight.briefs, flight.new_key)
     folder.add_flight(flown, drone.rosters, drone.fly(flight.motes, backend, flight.roll_call, flight.briefs))
     if survey.link_layer != DIRECT and not flight.roll_call:  # only a mote that sleeps can miss the drone

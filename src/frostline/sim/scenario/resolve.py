@@ -11,12 +11,15 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import astuple
 
+from frostline.drone.resizing import resized
 from frostline.errors import UserError
 from frostline.formats.dates import checked_start
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.probe import probe_at
 from frostline.formats.survey import HOUR_S, ids_max
+from frostline.formats.visit import Sizing
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.inputs.layouts import DEFAULT_BATTERY_J, load_layout
 from frostline.inputs.links import read_links
@@ -99,7 +102,12 @@ def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
     ).on_radio(scenario.radio.model, scenario.radio.link_layer)
     gateways = (GatewayRow(one.mote, one.uplink_bytes_per_hour) for one in scenario.gateway)
     resolved = resolved.with_gateways(gateways, f"{path}: gateway: ")
-    check_settings(resolved.survey(protocol, b""), f"{path}: ")
+    check_settings(survey := resolved.survey(protocol, b""), f"{path}: ")
+    for change in (flight.change for flight in flights if flight.change):
+        try:
+            survey = resized(survey, change)
+        except UserError as error:
+            raise UserError(f"{path}: flight: `change`: {error}") from error
     return resolved
 
 
@@ -256,6 +264,7 @@ def _flights(scenario: Scenario, selector: _Selector, path: Path) -> list[Flight
         retire = selector.named(table.retire or [], f"{where}`retire`: ")
         briefs = None if table.briefs is None else selector.named(table.briefs, f"{where}`briefs`: ")
         roll_call = not table.selections
-        upkeep = retire, briefs, bool(table.new_key)
+        change = Sizing(*astuple(table.change)) if table.change else None
+        upkeep = retire, briefs, bool(table.new_key), change
         flights.append(FlightPlan(len(flights), table.at * HOUR_S, tuple(motes), roll_call, *upkeep))
     return flights

@@ -23,6 +23,7 @@ from frostline.formats.survey import (
     Survey,
     quorum_of,
 )
+from frostline.formats.visit import Sizing
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.inputs.tables import mote_id
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
@@ -89,6 +90,7 @@ class FlightPlan:
     retire: tuple[int, ...] = ()  # the operator's word before it
     briefs: tuple[int, ...] | None = None  # the drone falls after handing the outcome to these alone
     new_key: bool = False  # it hands out a new mesh key
+    change: Sizing | None = None  # which it and all later flights hand out
 
 
 @dataclass(frozen=True, slots=True)
@@ -133,13 +135,13 @@ class ResolvedScenario:
         return replace(self, gateways=tuple(chosen), basin=replace(self.basin, batteries_j=batteries_j))
 
     def require_no_upkeep(self, setting: str) -> None:
-        """Refuse a scenario that adds motes or changes the key.
+        """Refuse a scenario that adds motes, or changes the key or the settings.
 
         A `setting` that can be resumed keeps no record of added motes or of keys.
         """
-        if self.added_at_s or any(flight.new_key for flight in self.flights):
+        if self.added_at_s or any(flight.new_key or flight.change for flight in self.flights):
             raise UserError(
-                f"{setting} cannot add motes or change the key, as {self.name!r} does; "
+                f"{setting} cannot add motes or change the key or the settings, as {self.name!r} does; "
                 "play it with `frostline run` or `frostline sim`"
             )
 

@@ -114,12 +114,24 @@ _AnyFaultTable: Any = msgspec.defstruct(
 )
 
 
+_RecordBytes = Annotated[int, Meta(ge=1, le=PAYLOAD_BYTES, description="a whole number from 1 to 64")]
+
+
+class ChangeTable(Struct):
+    """The `change` of a [[flight]], as `frostline survey change` makes it. What is left out stays."""
+
+    window_hours: Count = 0
+    readings_per_hour: Count = 0
+    record_bytes: _RecordBytes = 0
+
+
 class FlightTable(Selection, kw_only=True):
     """One [[flight]]."""
 
     retire: Ids | None = None
     briefs: Ids | None = None
     new_key: Annotated[bool, Meta(description="true or false")] | None = None
+    change: ChangeTable | None = None
 
 
 class AddTable(Selection, kw_only=True):
@@ -148,9 +160,7 @@ class Scenario(Struct):
     window_hours: Count = DEFAULT_WINDOW_HOURS
     holders: Count = DEFAULT_HOLDERS
     flash_bytes: Annotated[int, Meta(description="a whole number of bytes")] = FLASH_BYTES
-    record_bytes: Annotated[int, Meta(ge=1, le=PAYLOAD_BYTES, description="a whole number from 1 to 64")] = (
-        PAYLOAD_BYTES
-    )
+    record_bytes: _RecordBytes = PAYLOAD_BYTES
     may_grow: Annotated[bool, Meta(description="true or false")] = False
     depths_m: Depths | None = None
     start: Time | None = None
