@@ -52,6 +52,7 @@ _VOTE_LOST = "neither had nor awaited"
 _HIDDEN = "a pending reading is hidden"
 _FALSE_COMPLETE = "`complete` is false"
 _FALSE_CURRENT = "falsely `current`"
+_ERASED = "a promised page is erased"
 _UNCOUNTED = "without its exception"
 
 SEARCHES = (
@@ -236,4 +237,12 @@ SEARCHES = (
     _finds("keys", "mutant-stays-in-its-round", ""),
     _finds("keys", "mutant-helper-keeps-a-message", "", "to pass on", "uses key"),
     _finds("keys", "goal-false-roster-is-mended", "GOAL"),
+    _holds("window", "two-changes", ""),
+    _finds("window", "mutant-one-mote-is-enough", "", "promises", _ERASED),
+    _finds("window", "mutant-reaches-back", "", "erases", "promises", _ERASED),
+    _finds("window", "mutant-promised-for-good", "", "promises", _ERASED),
+    _finds("window", "mutant-takes-a-shorter-window", "", "offered 3", "offered 2", "reboots", _ERASED),
+    _finds("window", "mutant-tells-what-is-in-ram", "", "has 0 on flash", "reboots", _ERASED),
+    _finds("window", "mutant-a-lapse-is-forgotten", "", "promises", "erases", "offered", _ERASED),
+    _finds("window", "goal-the-longest-is-promised", "GOAL"),
 )

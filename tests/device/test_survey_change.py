@@ -13,6 +13,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.formats.survey_file import read_survey
 from tests.support.commands import frostline
 from tests.support.desk import Desk
+from tests.support.small_mesh import fail
 
 pytestmark = pytest.mark.slow
 
@@ -104,6 +105,23 @@ def test_a_change_outlasts_a_reboot_and_is_given_again_after_a_wipe_or_a_rollbac
     desk.seal(3)
     assert desk.facts(out=None)["change"]["motes_without"] == []
     assert settings_of(desk) == [CHANGED] * 6
+
+
+def test_a_mote_that_cannot_store_the_change_ends_the_longer_window_until_it_can(desk: Desk) -> None:
+    change(desk)
+    desk.fly(out=None)
+    desk.kill(2)
+    desk.wipe(2)
+    desk.start(2)
+    desk.until(60)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(desk.hosts[2].flash, "program", fail)
+        facts = desk.facts(out=None)
+    assert (facts["change"]["motes_without"], facts["hours"][0]["hour"], window_of(facts)) == ([2], 0, 48)
+    desk.until(70)
+    assert window_of(desk.facts(out=None)) == 100
+    desk.until(80)
+    assert desk.facts(out=None)["hours"][0]["hour"] == 70 - 48
 
 
 def test_a_file_that_is_put_back_undoes_nothing_and_the_next_change_builds_on_the_last(desk: Desk) -> None:

@@ -1,6 +1,7 @@
 """How far a change of the survey has got, for `fly` and `status` to tell (docs/drone.md)."""
 
 from collections.abc import Callable, Iterator, Sequence
+from math import inf
 from typing import NamedTuple
 
 from frostline.drone.resizing import describe_sizing, sizing_of
@@ -30,7 +31,7 @@ class ChangeProgress(NamedTuple):
         sizing, motes = sizing_of(survey), state.counted_motes()
         having = {mote for mote in motes if state.sizings.has(mote, sizing)}
         unfitting = sorted(one for one in state.sizings.made_sizings if not sizing.covers(Sizing(*one)))
-        hours = int(survey.windows.longest_s // HOUR_S)
+        hours = int(survey.windows.after(inf) // HOUR_S)
         return cls(*sizing[:3], sorted(having), sorted(motes - having), hours, unfitting)
 
     def lines(self, name: Callable[[Sequence[int]], str]) -> Iterator[str]:

@@ -138,6 +138,7 @@ class Flight:
     ) -> None:
         if setup.survey.first_window_hours:
             setup.rosters.sizings.note_made(sizing_of(setup.survey))
+        setup.rosters.end_lapsed_windows()
         survey = setup.rosters.as_changed(setup.survey)
         if survey.protocol not in protocol_names():
             raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
@@ -480,8 +481,7 @@ class Flight:
             self.rosters.deadline.note_certain(self.number, certain_s, decoder.certain_frontier)
         awaited = self._note_fetched(cover)
         if is_upheld:
-            promised = self.rosters.windows(self._survey.windows.first_s)
-            self.rosters.sizings.note_windows(promised, self.rosters.counted_motes(), self._link.now_s())
+            self.rosters.begin_longer_window(self._survey, self._link.now_s())
         self.rosters.members.note_landing()
         self.rosters.devices.note_landing()
         self._save(self.rosters)

@@ -13,6 +13,10 @@ class Lengthening(NamedTuple):
     window_s: int
     at_s: int
     before_s: int
+    until_s: int | None = None  # when a mote that counts was found to lack it, if one has been
+
+    def holds_at(self, at_s: float) -> bool:
+        return self.until_s is None or at_s <= self.until_s
 
     @property
     def since_s(self) -> int:
@@ -32,8 +36,10 @@ class Windows(NamedTuple):
 
     def at(self, now_s: float) -> float:
         """The window of a flight that takes off at this time."""
-        return max([self.first_s, *(min(one.window_s, now_s - one.since_s) for one in self.lengthenings)])
+        holding = (one for one in self.lengthenings if one.holds_at(now_s))
+        return max([self.first_s, *(min(one.window_s, now_s - one.since_s) for one in holding)])
 
     def after(self, sealed_s: float) -> float:
         """For how long the motes keep what sealed at this time."""
-        return max([self.first_s, *(one.window_s for one in self.lengthenings if one.since_s <= sealed_s)])
+        holding = (one for one in self.lengthenings if one.holds_at(sealed_s + one.window_s))
+        return max([self.first_s, *(one.window_s for one in holding if one.since_s <= sealed_s)])

@@ -4,7 +4,8 @@ Invariants:
 - A sizing that a flight has carried, or a mote has shown with its signature, is never forgotten. So a
   survey's file that is put back from a backup undoes no change.
 - A longer window is promised only while every mote that a seal may count is known to have it on its flash,
-  and only for the pages that the last of them still had to keep when it got it.
+  and only for the pages that the last of them still had to keep when it got it. If a mote then turns out to
+  lack it, that promise ends for good, and a later landing may begin another.
 
 In a merge, the sizings and the lengthenings are pooled. A mote's sizing is that of its likely last visit.
 """
@@ -58,16 +59,30 @@ class Sizings(Struct):
 
     def note_windows(self, promised: Windows, motes: Collection[int], now_s: float) -> None:
         """Begin a longer window than is `promised`, if all these motes have one."""
-        if (window_s := self.shortest_window_s(motes)) > promised.longest_s:
+        if (window_s := self.shortest_window_s(motes)) > promised.after(now_s):
             self.lengthenings.add(Lengthening(window_s, date_of(now_s), int(promised.at(now_s))))
+
+    def lapsed(self, motes: Collection[int], flown_s: int) -> set[Lengthening]:
+        """The lengthenings, with each that one of these motes lacks ended at the last flight."""
+        shortest_s = self.shortest_window_s(motes)
+        return {
+            one._replace(until_s=flown_s) if one.until_s is None and one.window_s > shortest_s else one
+            for one in self.lengthenings
+        }
+
+    def note_lengthenings(self, lengthenings: set[Lengthening]) -> None:
+        self.lengthenings = lengthenings
 
     def bring_back_to(self, now_s: float) -> None:
         """Forget the lengthenings that a fast clock has dated. The next landing dates them again."""
-        self.lengthenings = {one for one in self.lengthenings if one.at_s <= date_of(now_s)}
+        self.lengthenings = {
+            one for one in self.lengthenings if max(one.at_s, one.until_s or 0) <= date_of(now_s)
+        }
 
     def merge(self, teams: Sequence["Sizings"], last_to_meet: Mapping[int, "Sizings"]) -> None:
         self.made_sizings = set[_Settings]().union(*(team.made_sizings for team in teams))
-        self.lengthenings = set[Lengthening]().union(*(team.lengthenings for team in teams))
+        pooled = set[Lengthening]().union(*(team.lengthenings for team in teams))
+        self.lengthenings = pooled - {one._replace(until_s=None) for one in pooled if one.until_s is not None}
         self.mote_sizings = {
             mote: last.mote_sizings[mote] for mote, last in last_to_meet.items() if mote in last.mote_sizings
         }

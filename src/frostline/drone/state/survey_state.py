@@ -22,7 +22,7 @@ from frostline.errors import UserError
 from frostline.formats.roster import Roster
 from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.formats.visit import FreshnessReport, KeyReport
-from frostline.formats.windows import Windows
+from frostline.formats.windows import Lengthening, Windows
 from frostline.mote.time.clock import LAST_S
 
 # A recovery's key counts one for each such time on the drone's clock. Ten years use under half of the counts.
@@ -190,16 +190,25 @@ class SurveyState:
         ids = range(8 * max(len(one.members) for one in rosters))
         return {mote for mote in ids if any(mote in one for one in rosters)} - self.members.retired
 
+    def _lengthenings(self) -> set[Lengthening]:
+        flown_s = max(self.clocks.in_the_air_s.values(), default=0)
+        return self.sizings.lapsed(self.counted_motes(), flown_s) if self.sizings.lengthenings else set()
+
+    def end_lapsed_windows(self) -> None:
+        """Call this before a flight can give a mote the window that it has lacked."""
+        self.sizings.note_lengthenings(self._lengthenings())
+
+    def begin_longer_window(self, survey: Survey, now_s: float) -> None:
+        """Promise a longer window from now on, if every mote that counts has one."""
+        self.end_lapsed_windows()
+        if self.sizings.mote_sizings:
+            self.sizings.note_windows(self.windows(survey.windows.first_s), self.counted_motes(), now_s)
+
     def windows(self, first_s: float) -> Windows:
         """The windows that are promised, in a survey that began with one of `first_s`."""
-        if not self.sizings.lengthenings:
-            return Windows(first_s)
-        shortest_s, latest_s = (
-            self.sizings.shortest_window_s(self.counted_motes()),
-            self.clocks.slow_clocks.latest_s,
-        )
-        kept = (one for one in sorted(self.sizings.lengthenings) if one.window_s <= shortest_s)
-        return Windows(first_s, tuple(one._replace(at_s=date_of(latest_s(one.at_s))) for one in kept))
+        latest_s = self.clocks.slow_clocks.latest_s
+        dated = (one._replace(at_s=date_of(latest_s(one.at_s))) for one in self._lengthenings())
+        return Windows(first_s, tuple(dated))
 
     def as_changed(self, survey: Survey) -> Survey:
         """The survey with all its changes, whichever its file has, and with the windows that are promised."""
