@@ -3,13 +3,15 @@
 import pytest
 
 from frostline.csv_files import rows_of
+from frostline.formats.limits import HOUR_S
+from tests.support import desk as desks
 from tests.support.desk import Desk
 
 REBOOTED = 0
 
 
-def state_in_a_flight(desk):
-    desk.fly()
+def state_in_a_flight(desk, *options, route=None):
+    desk.fly(*options, route=route)
     visits = rows_of(desk.folder / "drone/visits.csv")
     return [row["state"] for row in visits if int(row["mote"]) == REBOOTED][-1]
 
@@ -88,3 +90,30 @@ def test_a_window_after_a_visit_that_its_flash_did_not_take(desk, monkeypatch):
     assert state_in_a_flight(desk) == "behind"
     desk.wait(44 * 3600)
     assert state_in_a_flight(desk) == "current"
+
+
+@pytest.mark.slow
+def test_though_its_record_of_the_visit_is_seconds_later_than_the_opening(tmp_path, monkeypatch):
+    def ask_slowly(link, mote, frame):
+        desk.now_s += 0.6
+        return ask(link, mote, frame)
+
+    def log(hours):
+        for _ in range(hours):
+            desk.awake()[1].offer()
+            desk.wait(HOUR_S)
+
+    ask, desk = desks._Link.ask, Desk(tmp_path, monkeypatch, (*desks.SIX, "--window-hours", 12))
+    monkeypatch.setattr(desks._Link, "ask", ask_slowly)
+    desk.provision()
+    desk.start(*range(6))
+    for hours in 1, 14:
+        log(hours)
+        desk.fly("--trust-clock")
+    log(2)
+    desk.kill(REBOOTED)
+    desk.start(REBOOTED)
+    log(6)
+    assert state_in_a_flight(desk, "--trust-clock") == "current"
+    log(2)
+    assert state_in_a_flight(desk, route=[REBOOTED, 1]) == "current"  # too few to clear the boot again

@@ -473,7 +473,7 @@ class Collector:
             return set()
         visited_s, dates_s = self._starts.visited_s[mote], self._logs[mote].dates_s
         pages = (page for one in self._earlier if one.at_s <= visited_s for page in one.pages)
-        return {page for page in pages if dates_s.get(page, inf) <= date_of(visited_s)}
+        return {page for page in pages if dates_s.get(page, inf) <= self._starts.recorded_by_s(mote)}
 
     def claimed_since_s(self) -> float:
         """How far back the flight has fetched everything, by the motes' own word of when they first booted.

@@ -24,6 +24,7 @@ from frostline.formats.reading import tick_of
 from frostline.formats.survey import HOUR_S, Survey
 
 _WHOLE_INDEXES = 3  # of each stripe. They show the order of older pages, for motes that missed the frontier
+_RECORDED_WITHIN_S = 20  # of a visit's opening. No boot, round and second visit fit in so short a time
 _ROOT_LEAD_S = HOUR_S  # by which a page's name may be early, before a whole index must be read
 
 
@@ -212,9 +213,16 @@ class Starts:
         pages = [page for series in log.series for page in series]
         has_frontier = not self._pages.isdisjoint(pages)
         self._whole[self._survey.stripe_of(mote)] += has_frontier and not tick
-        has_visit = min(log.dates_s.values(), default=inf) <= date_of(self.visited_s.get(mote, 0))
+        has_visit = min(log.dates_s.values(), default=inf) <= self.recorded_by_s(mote)
         needs_all = log.reaches_further or (log.has_open_pages and not self.offered_by(mote))
         return (has_frontier and has_visit and not needs_all) or not tick
+
+    def recorded_by_s(self, mote: int) -> int:
+        """The latest time that the mote's own record of its last visit may have.
+
+        It writes that when it is told the time, which on a real link is some seconds after the opening.
+        """
+        return date_of(self.visited_s[mote]) + _RECORDED_WITHIN_S if mote in self.visited_s else 0
 
     def offered_by(self, mote: int) -> bytes:
         """The page up to which the mote has offered all its shares, unless damage may have taken them."""

@@ -29,6 +29,7 @@ _CARRIED = 2_100  # of full length, which is an eighth under the most that did
 _ONE_STRIPE_MOTES = 3_000  # up to which shorter records have been measured to carry as many bytes
 _CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000  # at any quorum
 _USUAL_BATCHES = 28  # an hour, which the usual shapes may come to. Narrower ones need a small site
+_WIDE_BATCH_READINGS = 50  # as in the surveys that carried the most, so such batches limit no rate
 # A *small site* has few motes, or some more and a quorum of two fifths of them. It carries bytes rather than
 # readings, and more of them with a higher quorum, since shares are then thinner. `benchmarks.paces` measures
 # these, and journal/small-sites-at-speed.md has its rows.
@@ -67,12 +68,14 @@ def is_accepted(survey: Survey) -> bool:
 def most_readings_per_hour(survey: Survey) -> int:
     """The highest k that the survey could seal and hold with its batches, stripes, quorum and window."""
     fixed = replace(survey, shape=astuple(shape_of(survey.config_of(0))), chosen_quorum=survey.quorum)
+    has_wide_batches = shape_of(fixed.config_of(0)).readings >= _WIDE_BATCH_READINGS
 
     def can_take(k: int) -> bool:
         other = replace(fixed, readings_per_hour=k)
         if other.stripes != survey.stripes:
             return other.stripes < survey.stripes
-        is_carried = _is_carried(other) and _is_carried_at_its_quorum(other) and _has_few_batches(other)
+        is_carried = _is_carried(other) and _is_carried_at_its_quorum(other)
+        is_carried &= has_wide_batches or _has_few_batches(other)
         is_carried |= k <= survey.readings_per_hour
         return is_carried and other.window_hours <= longest_window_hours(other)
 
