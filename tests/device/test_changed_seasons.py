@@ -24,7 +24,7 @@ SEEDS = range(2)
 
 
 class Season(Field):
-    """Two motes log all that the survey is sized for, so their own readings want the room of old pages."""
+    """One mote logs all that the survey is sized for, so its own readings want the room of old pages."""
 
     def __init__(self, folder: Path, patch: pytest.MonkeyPatch) -> None:
         super().__init__(folder, patch, BUSY)
@@ -36,7 +36,7 @@ class Season(Field):
 
     def log_until(self, hour: float) -> None:
         while self.now_s < (hour - 1) * HOUR_S:
-            self.log(min(int(hour - self.now_s / HOUR_S), 10), *[0, 1] * (self.k // 4))
+            self.log(min(int(hour - self.now_s / HOUR_S), 10), *[0] * (self.k // 2))
             self.stored |= self.shares()
         self.until(hour)
 
@@ -82,7 +82,7 @@ def test_full_flashes_hold_the_longest_window_that_is_accepted(tmp_path: Path, m
         if season.sealed_s.get(one, season.now_s) > at_s + 5_400
     ]
     assert not late
-    season.kill(0, 1)
+    season.kill(0)
     season.fly("--trust-clock")
     assert set(range(1, 120 + longest)) <= season.hold().keys()
     assert season.sealed_s.keys() <= season.home
@@ -102,7 +102,7 @@ def play(folder: Path, patch: pytest.MonkeyPatch, seed: int) -> Season:
                 frostline("survey", "change", season.survey, "-k", k, "--visited", f"{hours * 5 // 6}h")
             assert read_survey(season.survey).window_hours >= before.window_hours
         mishap, mote = rng.choice(["wipe", "rollback", "reboot", "backup", "kill", "miss"]), rng.randrange(6)
-        if mishap in ("wipe", "rollback") and mote > 1:
+        if mishap in ("wipe", "rollback") and mote:
             season.lose(mote, images.get(mote) if mishap == "rollback" else None)
             fallen.add(mote)
         elif mishap == "reboot":
