@@ -29,6 +29,17 @@ No verdict needed a new rule. `complete` rests on what each log shows, and not o
 - `tests/device/test_changed_daemons.py` kills daemons and the drone during a change, on UDP and on emulated co-processors.
 - `frostline torture --changes` gives the change to only some motes, and holds the run to the promises of the first settings.
 
+Motes with different rates have different periods, so each kind might take the other's leaders for dead. They do not. One rough site of 25 motes on the board's radio was offered 25 readings an hour for ten hours, and a flight at hour 1.2 raised k to 255, which shortens the period from 27 minutes to 6. `frostline check` passed on each run.
+
+| motes that have the change | rounds | minutes to seal: median, most | mean radio energy, mJ an hour |
+| --: | --: | --: | --: |
+| none | 23 | 15, 28 | 57 |
+| 4% | 51 | 8, 32 | 104 |
+| half | 88 | 4, 12 | 101 |
+| all | 88 | 4, 12 | 101 |
+
+So a mixed mesh pays what a changed one does, even if only one mote has the change.
+
 ## What is left
 - A mote cannot be given less again. A team that has used its flash for a long window cannot trade that back for a higher rate.
 - Thick shares from just before the change stay for the longer window. Nothing is lost, but readings may wait for room.

@@ -42,9 +42,9 @@ def test_motes_with_different_periods_keep_every_promise_together(tmp_path: Path
     flights = [{"at": 0.6, "fraction": 0.5, "change": {"readings_per_hour": 600}}, {"at": 3.9}]
     simulator = small_mesh(tmp_path, hours=4, flash_bytes=4 << 20, flight=flights)
     simulator.run_until(3)
-    assert len({core.rounds._mote.period_s for core in simulator.mesh.cores}) == 2
+    assert len({core.rounds._mote.period_s for core in simulator.mesh.cores.values()}) == 2
     simulator.run()
-    assert {core.config.readings_per_hour for core in simulator.mesh.cores} == {600}
+    assert {core.config.readings_per_hour for core in simulator.mesh.cores.values()} == {600}
     assert not breaches(tmp_path)
 
 
