@@ -65,6 +65,16 @@ class Flight(SimpleNamespace):
         )
 
 
+@dataclass
+class Lengthening:
+    """A flight promised a longer window than the one before, until a flight at `lapsed_h` took it back."""
+
+    flight: Flight
+    before: float
+    window: float
+    lapsed_h: float = inf
+
+
 class History:
     def __init__(self, record):
         self.record = record
@@ -86,7 +96,7 @@ class History:
         self._of_a_mote = {}  # events, by kind and mote
         self._follow_the_readings()
         self._follow_the_archive()
-        self._lengthenings = list(self._follow_the_window())
+        self._lengthenings = self._follow_the_window()
 
     def at(self, kind, mote, since=-inf, until=inf):
         """The events of that kind at that mote which overlap this span of real time."""
@@ -134,23 +144,30 @@ class History:
 
     def window_at(self, hour):
         """How far back the promises then reach. After a change it grows by an hour in each hour."""
-        grown = (min(window, hour - (flight.h1 - before)) for flight, before, window in self._lengthenings)
+        standing = (one for one in self._lengthenings if hour < one.lapsed_h)
+        grown = (min(one.window, hour - (one.flight.h1 - one.before)) for one in standing)
         return max([self.survey.window, *grown])
 
     def window_after(self, hour):
         """For how long the motes may have promised to keep what sealed at that hour."""
-        longer = (window for flight, before, window in self._lengthenings if flight.h0 - before <= hour)
+        longer = (one.window for one in self._lengthenings if one.flight.h0 - one.before <= hour)
         return max([self.survey.window, *longer])
 
     def window_told_by(self, flight):
-        return max([self.survey.window, *(to for one, _, to in self._lengthenings if one.t0 <= flight.t0)])
+        told = (one.window for one in self._lengthenings if one.flight.h0 <= flight.h0 < one.lapsed_h)
+        return max([self.survey.window, *told])
 
     def _follow_the_window(self):
-        """Each flight that first promised a longer window, with the old window and the new."""
-        before = self.survey.window
-        for flight in self.launched:
-            if flight.change and flight.change["promised_window_hours"] > before:
-                yield flight, before, (before := flight.change["promised_window_hours"])
+        lengthenings, before = [], self.survey.window
+        for flight in filter(lambda flight: flight.change, self.launched):
+            window = flight.change["promised_window_hours"]
+            if window > before:
+                lengthenings.append(Lengthening(flight, before, window))
+            for one in lengthenings:
+                if one.window > window:
+                    one.lapsed_h = min(one.lapsed_h, flight.h0)
+            before = window
+        return lengthenings
 
     def is_overloaded(self):
         hourly = Counter(floor(event["h0"]) for event in self.of["submit"])

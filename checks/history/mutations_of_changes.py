@@ -25,7 +25,14 @@ def _promise_the_old_window(record):
         change["promised_window_hours"] = record.of("survey")[0]["window"]
 
 
+def _take_the_window_back(record):
+    *_, before, last = _told(record) * 2
+    before["promised_window_hours"] = 999
+    last["motes_without"] = []
+
+
 OF_CHANGES = {
+    "O32 a longer window lapses only for a mote that has lost it": _take_the_window_back,
     "O31 a visit hands a change over": _hand_nothing_over,
     "O31 a mote that is said to have a change has it": _take_nothing,
     "O32 a longer window waits for every mote": _take_nothing,

@@ -12,3 +12,7 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | b14e9bb7 | `sites/test_network`: a mote that has stalled may have an empty `silent` gap | The old test was wrong, since a stalled daemon cannot vouch for that time. No value is excused, and no other mote. In a run on a busy machine none of the 13 motes was excused. The excuse rests on the daemon's own log, and is not tied to the time of the stall |
 | 4b7aa0e0 | `micro/test_linking` | The same five names must vanish. Two of them now go in a later step |
 | afad0d41 | `test_versions`, `test_archive_blocks`, `mote_host`, `ram_tables` | They follow the product. The RAM counts one more register |
+| d0c61e0b | `store/test_held`: a range of serials may be `fetched` | As strict. Each range is held to the true set of its state, and none may be `held` |
+| 50977af4 | S40's test is no longer expected to fail | Stricter. It has the same scenario, and allows no breach |
+| 1bcce7ee | `office/test_core` | The ceiling of 6,000 bytes is back |
+| de3f179f | `test_changed_seasons`: one mote logs all, for two | The workload of a new test changed. The old one passes on the new code, so nothing was hidden, and one source fills its flash sooner |
