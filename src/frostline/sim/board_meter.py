@@ -14,7 +14,7 @@ from frostline.record.events import BoardRow
 
 _ROUNDING_S: Final = 1e-6
 
-SavedBoard = tuple[float, float, bool, list[int]]  # as `SavedMeter` is
+SavedBoard = tuple[list[float], bool, list[int]]  # as `SavedMeter` is
 
 
 class BoardMeter:
@@ -27,15 +27,17 @@ class BoardMeter:
         self._earliest_order_s = -math.inf
         self._sent_until_s = -math.inf
         self._may_ack = False
-        self.processor_s = 0.0  # for which its processor has held orders back, since this meter was made
+        self.processor_s = 0.0  # for which its processor has held orders back, in all
         self.flash_s = 0.0  # and its flash
         self._open_hour()
 
     def saved(self) -> SavedBoard:
-        return self._earliest_order_s, self._sent_until_s, self._may_ack, list(self._row())
+        times_s = [self._earliest_order_s, self._sent_until_s, self.processor_s, self.flash_s]
+        return times_s, self._may_ack, list(self._row())
 
     def restore(self, saved: SavedBoard) -> None:
-        self._earliest_order_s, self._sent_until_s, self._may_ack, counts = saved
+        times_s, self._may_ack, counts = saved
+        self._earliest_order_s, self._sent_until_s, self.processor_s, self.flash_s = times_s
         self._wake_ups, self._acks, self._longest_ack = counts[:3]
         self._unallowed_acks, self._close_frames, self._early_orders = counts[3:]
 
