@@ -9,6 +9,7 @@ landslide  40% of the motes die on day 10, a contiguous quarter among them, and 
 third      a third die 19 days before the flight, and 5% more in that wait, the second busiest source among
            them. Four sources give half of the readings, and all the others read on the hour
 troubled   the same, and during the wait motes reboot each day and a few are wiped
+aimed      as `troubled`, but the landslide strikes in mid-round, and also takes its leader and trunk relay
 half-year  twelve motes with a window of a week, and no flight for half a year
 
 Each is written to a folder in FOLDER, played, decoded and checked, by the commands that a user would give.
@@ -17,13 +18,19 @@ readings, and the other sources one an hour. When a source dies another mote tak
 offered in every hour.
 """
 
+import logging
 import math
 import os
 import random
 import subprocess
 import sys
+import tempfile
 import time
+import tomllib
+from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
+from logging.handlers import BufferingHandler
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -36,16 +43,18 @@ from frostline.audit.subsets import distances_m
 from frostline.audit.timeline import Timeline
 from frostline.cli.main import main
 from frostline.cli.run import protocol_option
-from frostline.csv_files import write_rows
+from frostline.csv_files import rows_of, write_rows
 from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.survey_file import read_survey
+from frostline.mote.events import RoundJoined, RoundStarted
 from frostline.sim.faults import Destroy
 from frostline.sim.random_streams import stream
 from frostline.sim.scenario.resolve import load_scenario
 from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.scenario.schema import write_scenario
+from frostline.sim.simulator import Simulator
 
-MONTHS = "evenly", "at-once", "landslide", "third", "troubled", "half-year"
+MONTHS = "evenly", "at-once", "landslide", "third", "troubled", "aimed", "half-year"
 WINDOW_HOURS = 720
 AFTERMATH_HOURS = 40
 READINGS_PER_BUSY_MOTE = 27  # an hour, so ten motes give a third of 800
@@ -85,6 +94,7 @@ def table_of(month: str, motes: int, flight_at: int = WINDOW_HOURS, seed: int = 
     faults = {
         "third": third,
         "troubled": third + troubles,
+        "aimed": third + troubles,
         "evenly": deaths(motes // 5, 1, flight_at),
         "at-once": deaths(motes // 5, 1, 24),
         "landslide": [
@@ -158,11 +168,63 @@ def write_month(folder: Path, table: dict[str, Any]) -> ResolvedScenario:
     write_scenario(folder / "scenario.toml", table)
     scenario = load_scenario(folder / "scenario.toml")
     if scenario.name != "half-year":
-        traffic = hourly_traffic if scenario.name in ("third", "troubled") else uneven_traffic
+        traffic = hourly_traffic if scenario.name in ("third", "troubled", "aimed") else uneven_traffic
         rows = traffic(scenario, stream(scenario.seed, "month"))
         write_rows(folder / "readings.csv", "at,mote,payload", rows)
         write_scenario(folder / "scenario.toml", table | {"traffic": {"readings": "readings.csv"}})
     return scenario
+
+
+def _events_of_an_hour(scenario: ResolvedScenario, protocol: str) -> list[Any]:
+    """The hour, the mote and the event, for the scenario's last hour. Only the log has the routine ones."""
+    log, kept = logging.getLogger("frostline.mote"), BufferingHandler(sys.maxsize)
+    with tempfile.TemporaryDirectory() as name:
+        simulator = Simulator(scenario, Path(name), protocol)
+        simulator.run_until(scenario.hours - 1)
+        level, log.propagate = log.level, False
+        log.setLevel(logging.DEBUG)
+        log.addHandler(kept)
+        simulator.run()
+        log.removeHandler(kept)
+        log.setLevel(level)
+        log.propagate = True
+    return [record.args for record in kept.buffer]
+
+
+def aim(folder: Path, scenario: ResolvedScenario, radio: str, protocol: str) -> ResolvedScenario:
+    """Move the landslide into the next round, once all have joined it, and add its two busiest motes.
+
+    Those are its leader, and the relay with the most motes behind it. Their later readings are not offered.
+    """
+    path, slide_s = folder / "scenario.toml", min(fault.at_s for fault in scenario.faults)
+    calm = replace(load_scenario(path).on_radio(radio), faults=(), flights=scenario.flights[:1])
+    events = _events_of_an_hour(replace(calm, hours=slide_s / HOUR_S + 1), protocol)
+    leader, number = next((mote, one.round) for _, mote, one in events if isinstance(one, RoundStarted))
+    joins = [
+        (at, mote, one) for at, mote, one in events if isinstance(one, RoundJoined) and one.round == number
+    ]
+    behind = Counter[int]()
+    for _, mote, joined in reversed(joins):
+        behind[joined.parent] += behind[mote] + 1
+    del behind[leader]
+    at, buried = joins[-1][0] + 1 / HOUR_S, {leader, behind.most_common(1)[0][0]}
+    table = tomllib.loads(path.read_text())
+    table["fault"] = [
+        {key: value for key, value in table["fault"][fault.number].items() if key not in ("disc", "fraction")}
+        | {"motes": sorted(set(fault.motes) - buried)}
+        | ({"at": at} if fault.at_s == slide_s else {})
+        for fault in scenario.faults
+        if set(fault.motes) - buried
+    ] + [{"at": at, "kind": "destroy", "motes": sorted(buried)}]
+    write_scenario(path, table)
+    rows = [
+        row
+        for row in rows_of(folder / "readings.csv")
+        if int(row["mote"]) not in buried or float(row["at"]) < at
+    ]
+    write_rows(folder / "readings.csv", "at,mote,payload", (row.values() for row in rows))
+    click.echo(f"at hour {at:.3f}, leader {leader} and a relay with {max(behind.values())} motes are buried")
+    return load_scenario(path)
 
 
 class Done(NamedTuple):
@@ -319,6 +381,7 @@ def months(
     for name in names or MONTHS:
         home = folder / f"{name}-{motes}-{hours}-{seed}-{radio}-{protocol}"
         scenario = write_month(home, table_of(name, motes, hours, seed))
+        scenario = aim(home, scenario, radio, protocol) if name == "aimed" else scenario
         click.echo(
             f"{name}: {len(scenario.basin):,} motes, {scenario.hours:,g} hours, {radio} radio, {protocol}"
         )

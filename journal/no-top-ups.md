@@ -34,7 +34,7 @@ Only erasing from the middle of the log would end S10, and that needs a proof of
 | **The drone tells the source that it has those readings** | any size | chosen |
 
 The readings were never at risk in S30, since any flight brings them home. What was wrong is that their sensor was never told. They now end as `fetched`, like any other reading that a full source erases after a flight.
-**They still never seal,** and `frostline check` still reports that as a late backlog.
+**They still never seal,** and `frostline check` still reports that as a late backlog. So S30 stays open for that part.
 
 ## The drone's word
 A source with such readings says so in its report. The drone asks for their serials and pages, and tells it those that the archive has. The source writes one record among its receipts, and tells its sensor.
@@ -44,7 +44,7 @@ A source with such readings says so in its report. The drone asks for their seri
 - The drone usually meets a source before it has decoded those pages. It tells it when it comes back with a new roster, or at the end of the flight if the source is in reach, or else at the next flight. It never asks the pilot to go back for this.
 
 **A wrong guess.** The test of S30 was expected to pass with this alone. It has 1,476 held readings, and wipes two of five survivors. All 506 that had been erased became `fetched`, but 837 of the others still waited: the spare room took only 133.
-That part is S10, and the test is now marked so.
+That part is S10.
 
 ## Fetched readings go last
 The round already knew which readings the drone had fetched, and did not use it. They now rank after every fresh reading, at each relay too, and are not counted among the fresh when the next round's chances are set.

@@ -120,7 +120,9 @@ def test_a_backlog_has_six_hours_or_twice_its_wait(
     outage = fault("destroy", 19) if by_roll_call else fault("partition", 20, until=healed)
     flights = [roll_call(healed, 41)] if by_roll_call else []
     run = record(lambda at: sealed if at < healed else at + 1, outage, flights=flights)
-    assert judge(run).verdict == verdict
+    breaches = ["a backlog is late"] * (verdict == "BREACHED") + ["two hours of the roll call"] * by_roll_call
+    found = judge(run)
+    assert found.margin and all(one in line for one, line in zip(breaches, found.breaches, strict=True))
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ from frostline.device.fates import Fates
 from frostline.drone.archive import open_archive
 from frostline.formats import numbers
 from frostline.formats.reading import salt_of
+from tests.support.known import known_bug, promised
 from tests.support.statements import Field
 
 pytestmark = pytest.mark.slow
@@ -84,12 +85,15 @@ def test_a_flight_that_meets_only_their_source_names_them_and_still_gives_its_no
     assert sealed_by_ranges(field, readings, "fetched") == readings
 
 
-def test_those_whose_page_the_far_side_of_a_partition_lacks_are_fetched_by_the_first_flight(field: Field):
+@known_bug("S30")
+def test_those_whose_page_the_far_side_of_a_partition_lacks_get_a_fate_and_seal(field: Field):
     readings, fates_file = held_and_erased(field), Fates(field.path.with_name("fates"))
     field.start(*DEAD)
     field.log(4, 0)
-    source = field.hosts[SOURCE].mote.source
-    assert source.held_count == len(readings) and not sealed_by_ranges(field, readings)
     field.fly()
+    field.log(6, 0)
     fates_file.add(field.hosts[SOURCE].notices)
-    assert set(map(fates_file.state_of, readings)) == {"fetched"} and not source.held_count
+    told = set(map(fates_file.state_of, readings))
+    assert told <= {"fetched", "sealed"} and not field.hosts[SOURCE].mote.source.held_count
+    with promised():
+        assert told == {"sealed"}

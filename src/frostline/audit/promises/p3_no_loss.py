@@ -1,8 +1,8 @@
 """Promise 3: an accepted reading is pending or sealed, for as long as its source's flash lasts.
 
 Nothing expires. A source erases a reading only for room, and only if it is sealed, held or fetched.
-It gives the drone all that it keeps, of any age. p3_held.py has what is owed for a held reading.
-While nothing seals, 99% of the readings that a dead source had three hours to spread come home.
+It gives the drone all that it keeps, of any age. p3_held.py has what is owed for a held reading, and
+p3_outliving.py for those of a source that dies while nothing seals.
 """
 
 import math
@@ -10,19 +10,16 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cached_property
 
-import numpy as np
-
 from frostline.audit.evidence import FlightEvidence
 from frostline.audit.history import History
 from frostline.audit.promises.base import Checker
 from frostline.audit.promises.erasure_order import out_of_order
 from frostline.audit.promises.p3_held import HeldReadings
-from frostline.audit.record import DEATHS, OUTAGES, LedgerRow
+from frostline.audit.promises.p3_outliving import Outliving
+from frostline.audit.record import OUTAGES, LedgerRow
 from frostline.audit.yields import poorest_sources, total_of, yields_by_source
 
 _FULL_SHARE = 3 / 4  # a flash of which less was ever written has never been short of room
-_SPREADING_HOURS = 3
-_PERCENT_HOME = 99
 
 
 class NoLoss(Checker):
@@ -34,6 +31,7 @@ class NoLoss(Checker):
     def __init__(self, history: History, jobs: int) -> None:
         super().__init__(history, jobs)
         self._held = HeldReadings(history, self.finding)
+        self._outliving = Outliving(history, self.finding, self._offers, jobs)
         self._fetched_at: dict[
             str, float
         ] = {}  # by reading: the first flight to fetch it and meet its source
@@ -66,7 +64,7 @@ class NoLoss(Checker):
         self._note_fetched(evidence)
         untold = [row for row in at_hand if evidence.own_sealed.get(row.reading) and self._is_untold(row, at)]
         self.finding.breach(f"{evidence.name}: sealed, and its sensor was never told", [*map(_name, untold)])
-        self._check_spreading(evidence)
+        self._outliving.examine(evidence)
         self._held.examine(evidence)
 
     def _check_erasures(self, evidence: FlightEvidence, at_hand: list[LedgerRow]) -> None:
@@ -121,74 +119,6 @@ class NoLoss(Checker):
     def _proven_at(self, row: LedgerRow) -> float:
         """When its source can first have had proof that the reading is held or fetched."""
         return min(row.held_at, self._fetched_at.get(row.reading, math.inf))
-
-    def _check_spreading(self, evidence: FlightEvidence) -> None:
-        """Check that the pending readings of dead sources come home.
-
-        Each source's readings are sought in that quorum of its `_company` which holds least of them.
-        """
-        survey, owed, lost = self.record.survey, 0, []
-        for company, rows in self._owed_by_company(evidence).items():
-            held = np.zeros(survey.motes)
-            for batch, count in Counter(one for row in rows for one in evidence.symbols[row.reading]).items():
-                held[evidence.batches[batch].holders] += count
-            poorest = sorted(company, key=lambda mote: held[mote])
-            quorum = poorest[: survey.quorum] if survey.stripes == 1 else poorest
-            returned = evidence.decode("a quorum that a dead source was joined to", quorum).returned
-            owed += len(rows)
-            lost += [_name(row) for row in rows if row.reading not in returned]
-        if owed:
-            self.finding.count("owed_of_dead_sources", owed)
-            self.finding.count("home_of_dead_sources", owed - len(lost))
-        if 100 * (owed - len(lost)) < _PERCENT_HOME * owed:
-            what = f"only {owed - len(lost):,} of {owed:,} pending readings outlived their sources"
-            self.finding.breach(f"{evidence.name}: {what}", lost)
-
-    def _owed_by_company(self, evidence: FlightEvidence) -> dict[tuple[int, ...], list[LedgerRow]]:
-        """The window's pending readings of dead sources, by the survivors that each source was joined to."""
-        history, survey = self.history, self.record.survey
-        owed = defaultdict[tuple[int, ...], list[LedgerRow]](list)
-        for source, offers in self._offers.items():
-            deaths = history.faults_of(source, DEATHS, evidence.flight.at)
-            died = min((fault.at for fault in deaths), default=-math.inf)
-            since = died - _SPREADING_HOURS
-            rows = [
-                row
-                for row in offers
-                if row.outcome == "accepted"
-                and evidence.window_start <= row.at <= since
-                and row.sealed_at == math.inf
-                and all(one.kind in DEATHS for one in history.losses_of(source, row.at, died))
-                and not any(row.at - survey.window_hours < hour < died for hour in self._overloaded_hours)
-            ]
-            company = self._company(source, rows[0].at, died, evidence) if rows else ()
-            is_sealing = any(since <= at <= died for mote in company for at in self._seals_of(mote))
-            if len(company) >= survey.quorum and not is_sealing:
-                owed[company] += rows
-        return owed
-
-    def _company(
-        self, source: int, first_at: float, died: float, evidence: FlightEvidence
-    ) -> tuple[int, ...]:
-        """The motes that were joined to the source for its last three hours, and have lost no share."""
-        history, flight = self.history, evidence.flight
-        joined = self.record.mask(flight.current) & ~self.record.unread_by(flight)
-        for interval in range(len(history.starts))[history.intervals(died - _SPREADING_HOURS, died)]:
-            if history.starts[interval] < died:
-                labels = history.labels(interval, history.up[interval])
-                joined &= labels == labels[source]
-        by = evidence.drone_at + self.record.lag_hours
-        return tuple(
-            one for one in np.flatnonzero(joined).tolist() if not history.may_have_lost(one, first_at, by)
-        )
-
-    def _seals_of(self, mote: int) -> list[float]:
-        return [row.sealed_at for row in self._offers.get(mote, ())]
-
-    @cached_property
-    def _overloaded_hours(self) -> list[int]:
-        load = Counter(int(row.at) for row in self.record.ledger if row.outcome == "accepted")
-        return [hour for hour, count in load.items() if count > self.record.survey.readings_per_hour]
 
     def conclude(self) -> None:
         finding = self.finding

@@ -15,7 +15,8 @@ import numpy as np
 from frostline.audit.history import History
 from frostline.audit.necks import Neck, binding_necks, lasting_split
 from frostline.audit.promises.base import Checker
-from frostline.audit.promises.p7_urgent import check_urgent
+from frostline.audit.promises.p7_roll_calls import check_roll_calls
+from frostline.audit.promises.p7_urgent import check_surges, check_urgent
 from frostline.audit.record import LedgerRow
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 
@@ -59,6 +60,8 @@ class Liveness(Checker):
         elif survey.protocol == DEFAULT_PROTOCOL:
             margins = [self._check_tier(FAST_TIER), self._check_tier(SLOW_TIER), self._check_backlogs()]
             margins.append(check_urgent(self.history, finding))
+            margins.append(check_surges(self.history, finding))
+            margins.append(check_roll_calls(self.history, finding, self._necks))
         else:
             margins = [self._check_tier(FAST_TIER)]
         self._check_necks_pass_some()

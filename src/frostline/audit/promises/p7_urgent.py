@@ -1,10 +1,15 @@
-"""Promise 7 for urgent readings: in calm weather, one that comes alone seals within minutes.
+"""Promise 7 for the readings that must seal within minutes, in calm weather.
 
-The others have only the deadlines of every reading, and their longest wait is reported beside these.
+Those are an urgent reading that comes alone, and the readings of a *surge*, in which a small site logs far
+faster than its k. Other urgent readings have only the deadlines of every reading, and their longest wait is
+reported beside these.
 """
 
 import math
 import re
+from bisect import bisect_right
+from functools import cache, partial
+from itertools import pairwise
 
 from scipy.sparse.csgraph import shortest_path
 
@@ -20,14 +25,15 @@ _GOOD_DELIVERY = 0.7  # of each of those hops, both ways
 _CALM_HOURS = 1  # before the reading, with no fault, no flight, no other urgent reading and at most k offered
 _READINGS_MAX, _READINGS_A_MOTE_MAX = 800, 30  # an hour, which leave the relays frames for another round
 _SPARE_HOURS = 12  # of flash beyond the window
+_SURGE_TIMES_K, _SURGE_READINGS_MAX = 5, 1_200  # an hour, in each sixth of the hour before
+_SURGE_ROOM_TIMES = 8  # of the readings of the last window, which the flash can spare room for
+_SURGE_DEADLINES = (False, 15, 99), (True, 5, 95)  # whether only of urgent ones, the minutes, and the percent
 _ID = re.compile(r"\d+-[0-9a-f]+-[0-9a-f]{9,}")
 
 
 def check_urgent(history: History, finding: Finding) -> str:
     """Add any late urgent reading to `finding`. Return a summary, or "" if no reading was urgent."""
-    rows = [
-        row for row in history.record.ledger if _ID.fullmatch(row.reading) and is_marked_urgent(row.reading)
-    ]
+    rows = list(filter(_is_urgent, history.record.ledger))
     if not rows:
         return ""
     befores = [-math.inf] + [row.at for row in rows[:-1]]
@@ -47,23 +53,82 @@ def check_urgent(history: History, finding: Finding) -> str:
     )
 
 
+def check_surges(history: History, finding: Finding) -> str:
+    """Add a breach to `finding` if a surge's readings sealed late. Return a summary, or "" with no surge."""
+    record, margins = history.record, []
+    if record.survey.deployed > _DEADLINES[0][0]:
+        return ""
+    times, hops = sorted(row.at for row in record.ledger), cache(partial(_hops_to_most, history))
+    spare_readings = _spare_hours(history) * record.survey.readings_per_hour
+    rows = [
+        row
+        for row in record.ledger
+        if _is_in_a_surge(history, times, row.at, spare_readings)
+        and hops(history.interval_at(row.at), row.mote) <= _DEADLINES[0][1]
+    ]
+    for only_urgent, minutes, percent in _SURGE_DEADLINES:
+        kind = "urgent_in_surges" if only_urgent else "in_surges"
+        owed = [
+            one for one in rows if (_is_urgent(one) or not only_urgent) and _is_calm(history, one, minutes)
+        ]
+        late = [row for row in owed if _minutes(row) > minutes + 60 * record.lag_hours]
+        if owed:
+            finding.figures |= {f"owed_{kind}": len(owed), f"sealed_{kind}": len(owed) - len(late)}
+            share = f"{1 - len(late) / len(owed):.2%} of {len(owed):,}"
+            margins.append(f"{share} {kind.replace('_', ' ')} within {minutes} minutes")
+            if 100 * len(late) > (100 - percent) * len(owed):
+                cases = [f"mote {row.mote}'s of hour {row.at:.3f} took {_minutes(row):.1f}" for row in late]
+                finding.breach(f"only {margins[-1]}", cases)
+    return "; ".join(margins)
+
+
+def _is_in_a_surge(history: History, times: list[float], at: float, spare_readings: int) -> bool:
+    """`times` has the hour of every offer, in order."""
+    survey = history.record.survey
+    edges = [bisect_right(times, at - sixths / 6) for sixths in range(7)]
+    rates = [6 * (later - earlier) for later, earlier in pairwise(edges)]
+    of_the_window = edges[0] - bisect_right(times, at - survey.window_hours)
+    is_surging = _SURGE_TIMES_K * survey.readings_per_hour <= min(rates) and max(rates) <= _SURGE_READINGS_MAX
+    return is_surging and _SURGE_ROOM_TIMES * of_the_window <= spare_readings
+
+
+def _is_urgent(row: LedgerRow) -> bool:
+    return bool(_ID.fullmatch(row.reading)) and is_marked_urgent(row.reading)
+
+
 def _minutes(row: LedgerRow) -> float:
     return 60 * (row.sealed_at - row.at)
 
 
 def _deadline_minutes(history: History, row: LedgerRow) -> int:
     """The minutes within which this urgent reading must seal, or 0 if only the usual deadlines apply."""
-    record, interval = history.record, history.interval_at(row.at)
-    survey, since = record.survey, row.at - _CALM_HOURS
-    good = history.deliveries(interval, history.up[interval]) >= _GOOD_DELIVERY
-    hops = sorted(shortest_path(good, unweighted=True, indices=row.mote))[survey.deployed * 19 // 20]
+    survey, hops = history.record.survey, _hops_to_most(history, history.interval_at(row.at), row.mote)
     minutes = next((one[2] for one in _DEADLINES if survey.deployed <= one[0] and hops <= one[1]), 0)
-    due = row.at + minutes / 60
-    if since < 0 or due > record.hours or history.silent[interval]:
-        return 0
-    is_calm = not any(fault.at <= due and since <= fault.until for fault in record.faults)
-    is_calm &= not any(since <= flight.at <= due for flight in record.flights)
     most = min(survey.readings_per_hour, _READINGS_MAX, _READINGS_A_MOTE_MAX * survey.deployed)
-    is_light = sum(since <= one.at < row.at for one in record.ledger) <= most
-    has_flash = survey.window_hours + _SPARE_HOURS <= room_of(survey.config_of(0)).longest_window_hours()
-    return minutes * (is_calm and is_light and has_flash and survey.quorum <= survey.deployed)
+    is_light = sum(row.at - _CALM_HOURS <= one.at < row.at for one in history.record.ledger) <= most
+    return minutes * (_is_calm(history, row, minutes) and is_light and _spare_hours(history) >= _SPARE_HOURS)
+
+
+def _hops_to_most(history: History, interval: int, source: int) -> float:
+    good = history.deliveries(interval, history.up[interval]) >= _GOOD_DELIVERY
+    hops = sorted(shortest_path(good, unweighted=True, indices=source))
+    return float(hops[history.record.survey.deployed * 19 // 20])
+
+
+def _is_calm(history: History, row: LedgerRow, minutes: int) -> bool:
+    """Whether no mote is silent, and no fault or flight comes from an hour before it until its deadline."""
+    record, since, due = history.record, row.at - _CALM_HOURS, row.at + minutes / 60
+    return (
+        since >= 0
+        and due <= record.hours
+        and record.survey.quorum <= record.survey.deployed
+        and not history.silent[history.interval_at(row.at)]
+        and not any(fault.at <= due and since <= fault.until for fault in record.faults)
+        and not any(since <= flight.at <= due for flight in record.flights)
+    )
+
+
+def _spare_hours(history: History) -> int:
+    """Of flash, beyond the window."""
+    survey = history.record.survey
+    return room_of(survey.config_of(0)).longest_window_hours() - survey.window_hours
