@@ -20,13 +20,26 @@ _SHARE_BYTES_MAX = 242
 class Page:
     """So many readings of the hour before `hour`. Motes have their rows in the order of their ids."""
 
-    def __init__(self, survey: Survey, readings: int, rng: random.Random, hour: float = 1, absent: int = 0):
+    def __init__(
+        self,
+        survey: Survey,
+        readings: int,
+        rng: random.Random,
+        hour: float = 1,
+        absent: int = 0,
+        is_lean: bool = False,
+    ):
         self.survey = survey
         self.shape = shape = shape_of(survey.config_of(0))
         self.motes = survey.deployed - absent
         self.plan = thin_bound.choose_with_slack(
             self.motes, absent, shape, survey.quorum, thin_bound.PART_BYTES_MAX
         )
+        if is_lean:  # as in calm weather, when a page spares only a quarter of a quorum
+            blind, size = 3 * survey.quorum // 4 - absent, self.plan.batch_bytes - 1
+            self.plan = (
+                thin_bound.choose(self.motes, blind, shape, survey.quorum, size, True, True) or self.plan
+            )
         self.name = tick_of(hour * HOUR_S).to_bytes(3) + rng.randbytes(4)
         self.readings = [self._reading(rng, hour) for _ in range(readings)]
         self.batches = [self.readings[at : at + shape.readings] for at in range(0, readings, shape.readings)]

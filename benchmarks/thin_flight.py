@@ -35,12 +35,13 @@ from frostline.formats.reading import reading_id, source_of
 from frostline.formats.share import pack_share
 from frostline.formats.survey import Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.mote.round_table import round_of
+from frostline.mote.sizes import shape_of
 from frostline.mote.store.stream import Entry
 from frostline.mote.visit import VisitServer
 from frostline.sim.drone_link import BYTES_PER_S
 from frostline.sim.replayed_motes import AnswerView
 
-_PAGES_AN_HOUR = 60 / 27
 _IN_REACH = 10
 _NEIGHBOURS = 10
 _WHOLE_SHARE = page_log.OPENS_SHARE | page_log.CLOSES_SHARE
@@ -49,14 +50,18 @@ _WHOLE_SHARE = page_log.OPENS_SHARE | page_log.CLOSES_SHARE
 class Basin:
     """All that its motes hold after so many hours."""
 
-    def __init__(self, motes: int, k: int, hours: int, seed: int = 1) -> None:
-        self.seed = seed
-        rng, count = random.Random(seed), round(hours * _PAGES_AN_HOUR)
-        self.survey = Survey(
-            "desk", motes, k, DEFAULT_PROTOCOL, rng.randbytes(32), window_hours=max(hours, 48)
-        )
+    def __init__(self, motes: int, k: int, hours: int, seed: int = 1, is_lean: bool = False) -> None:
+        self.seed, rng = seed, random.Random(seed)
+        key, quorum = rng.randbytes(32), 920 if k > 800 and motes <= 3_000 else None  # as at the top rate
+        self.survey = Survey("desk", motes, k, DEFAULT_PROTOCOL, key, max(hours, 48), quorum)
+        config = self.survey.config_of(0)
+        period_hours = round_of(DEFAULT_PROTOCOL).period_s(config, shape_of(config)) / HOUR_S
+        count = round(hours / period_hours)
         sizes = [k * hours * (at + 1) // count - k * hours * at // count for at in range(count)]
-        self.pages = [Page(self.survey, size, rng, 1 + at / _PAGES_AN_HOUR) for at, size in enumerate(sizes)]
+        self.pages = [
+            Page(self.survey, size, rng, 1 + at * period_hours, is_lean=is_lean)
+            for at, size in enumerate(sizes)
+        ]
         self.now_s = (hours + 1.0) * HOUR_S
         self.own = defaultdict(list)
         for raw in (raw for page in self.pages for raw in page.readings):
@@ -218,5 +223,6 @@ if __name__ == "__main__":
     parser.add_argument("--loss", type=float, default=0.1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-health", action="store_true", help="as over the record of a finished run")
+    parser.add_argument("--lean", action="store_true", help="the thinner shares of calm weather")
     given = parser.parse_args()
-    fly(Basin(given.motes, given.k, given.hours, given.seed), given.loss, not given.no_health)
+    fly(Basin(given.motes, given.k, given.hours, given.seed, given.lean), given.loss, not given.no_health)
