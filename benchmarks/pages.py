@@ -1,6 +1,7 @@
 """Pages of thin shares made at a desk, with no mesh: readings, their batches, and each mote's share."""
 
 import random
+from collections.abc import Callable
 
 from frostline.coding.share_system import Encoder
 from frostline.coding.shares import weights_of
@@ -28,6 +29,7 @@ class Page:
         hour: float = 1,
         absent: int = 0,
         is_lean: bool = False,
+        salt_for: Callable[[int], int] | None = None,
     ):
         self.survey = survey
         self.shape = shape = shape_of(survey.config_of(0))
@@ -41,14 +43,16 @@ class Page:
                 thin_bound.choose(self.motes, blind, shape, survey.quorum, size, True, True) or self.plan
             )
         self.name = tick_of(hour * HOUR_S).to_bytes(3) + rng.randbytes(4)
-        self.readings = [self._reading(rng, hour) for _ in range(readings)]
-        self.batches = [self.readings[at : at + shape.readings] for at in range(0, readings, shape.readings)]
+        self.readings = [self._reading(rng, hour, salt_for) for _ in range(readings)]
+        each = shape.readings_of(survey.record_bytes)
+        self.batches = [self.readings[at : at + each] for at in range(0, readings, each)]
         self._encoders = [self.encoder_of(number, batch) for number, batch in enumerate(self.batches)]
 
-    def _reading(self, rng: random.Random, hour: float) -> bytes:
+    def _reading(self, rng: random.Random, hour: float, salt_for: Callable[[int], int] | None) -> bytes:
         source, at_s = rng.randrange(self.motes), (hour - rng.random()) * HOUR_S
-        payload = rng.randbytes(PAYLOAD_BYTES)
-        return sign_reading(self.survey.key_of(source), source, rng.randrange(SALTS), at_s, payload)
+        payload = rng.randbytes(self.survey.record_bytes).ljust(PAYLOAD_BYTES, b"\0")
+        salt = salt_for(source) if salt_for else rng.randrange(SALTS)
+        return sign_reading(self.survey.key_of(source), source, salt, at_s, payload)
 
     def encoder_of(self, number: int, readings: list[bytes]) -> Encoder:
         coding, count = self.plan.coding, self.shape.coefficient_bytes

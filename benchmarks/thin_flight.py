@@ -11,6 +11,7 @@ import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from functools import lru_cache, partial
+from itertools import count as count_from
 from itertools import islice
 from math import inf
 from pathlib import Path
@@ -30,7 +31,8 @@ from frostline.errors import Malformed
 from frostline.formats import page_log, visit
 from frostline.formats.cc2420 import OVERHEAD_BYTES
 from frostline.formats.health import Link, Vitals, pack_health
-from frostline.formats.limits import FRAME_BYTES, HOUR_S
+from frostline.formats.limits import FRAME_BYTES, HOUR_S, PAYLOAD_BYTES
+from frostline.formats.numbers import BASE_STEP
 from frostline.formats.reading import reading_id, source_of
 from frostline.formats.share import pack_share
 from frostline.formats.survey import Survey
@@ -50,16 +52,28 @@ _WHOLE_SHARE = page_log.OPENS_SHARE | page_log.CLOSES_SHARE
 class Basin:
     """All that its motes hold after so many hours."""
 
-    def __init__(self, motes: int, k: int, hours: int, seed: int = 1, is_lean: bool = False) -> None:
-        self.seed, rng = seed, random.Random(seed)
+    def __init__(
+        self,
+        motes: int,
+        k: int,
+        hours: int,
+        seed: int = 1,
+        is_lean: bool = False,
+        record_bytes: int = PAYLOAD_BYTES,
+        missed: float = 0,
+    ) -> None:
+        self.seed, self.missed, rng = seed, missed, random.Random(seed)
         key, quorum = rng.randbytes(32), 920 if k > 800 and motes <= 3_000 else None  # as at the top rate
-        self.survey = Survey("desk", motes, k, DEFAULT_PROTOCOL, key, max(hours, 48), quorum)
+        self.survey = Survey(
+            "desk", motes, k, DEFAULT_PROTOCOL, key, max(hours, 48), quorum, record_bytes=record_bytes
+        )
+        salts = {mote: count_from(BASE_STEP * rng.getrandbits(27), 2) for mote in range(motes)}
         config = self.survey.config_of(0)
         period_hours = round_of(DEFAULT_PROTOCOL).period_s(config, shape_of(config)) / HOUR_S
         count = round(hours / period_hours)
         sizes = [k * hours * (at + 1) // count - k * hours * at // count for at in range(count)]
         self.pages = [
-            Page(self.survey, size, rng, 1 + at * period_hours, is_lean=is_lean)
+            Page(self.survey, size, rng, 1 + at * period_hours, 0, is_lean, lambda mote: next(salts[mote]))
             for at, size in enumerate(sizes)
         ]
         self.now_s = (hours + 1.0) * HOUR_S
@@ -80,6 +94,8 @@ class DeskMote(AnswerView):
         super().__init__(0, b"", b"")
         self.picked = 0
         self._basin, self._mote, self._is_real = basin, mote, is_real
+        rng = random.Random(f"{basin.seed} {mote}")
+        self._numbers = [number for number in range(len(basin.pages)) if rng.random() >= basin.missed]
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
         basin, mote = self._basin, self._mote
@@ -90,12 +106,12 @@ class DeskMote(AnswerView):
             return
         if not start:
             yield Entry(0, page_log.visit_record(0), False, 0)
-        for position in range(max(start, 1), len(basin.pages) + 1):
-            page = basin.pages[position - 1]
+        for position in range(max(start, 1), len(self._numbers) + 1):
+            page = basin.pages[number := self._numbers[position - 1]]
             is_picked = self.picked >> position - start & 1
-            share = page.share(mote) if is_picked else basin.blank_share(position - 1, page.plan.row_of(mote))
+            share = page.share(mote) if is_picked else basin.blank_share(number, page.plan.row_of(mote))
             yield Entry(position, page_log.share_record(page.name, share, _WHOLE_SHARE), True, 0)
-        yield Entry(len(basin.pages) + 1, b"", False, 0)
+        yield Entry(len(self._numbers) + 1, b"", False, 0)
 
     def start_since(self, stream: int, tick: int) -> int:
         return 0
@@ -130,6 +146,7 @@ class VirtualRadio(DroneTraffic):
         self.left = dict.fromkeys(range(basin.survey.motes))
         self.spent_s = Counter[str]()
         self.motes_cpu_s = self.at_s = 0.0
+        self.longest_stall_s, self._sent_cpu_s = 0.0, inf  # of the drone's processor, between two requests
         self._basin, self._loss, self._rng = basin, loss, random.Random(basin.seed)
         self._server = lru_cache(2 * _IN_REACH)(lambda mote: DeskServer(basin, mote, is_real))
         self._queue = deque[tuple[int, bytes]]()
@@ -171,7 +188,9 @@ class VirtualRadio(DroneTraffic):
             except Malformed:
                 burst = b""
             self._queue.extend((to, frame) for frame in visit.in_pieces(burst, FRAME_BYTES))
-        self.motes_cpu_s += time.process_time() - began_s
+        self.longest_stall_s = max(self.longest_stall_s, began_s - self._sent_cpu_s)
+        self._sent_cpu_s = time.process_time()
+        self.motes_cpu_s += self._sent_cpu_s - began_s
 
     def _receive(self, until_s: float) -> tuple[int, bytes] | None:
         while self._queue and self.at_s < until_s:
@@ -188,6 +207,8 @@ def _kind_of(request: visit.Request) -> str:
         return ("", "heads", "outline", "rows", "shares", "own readings", "own index")[
             5 * request.stream + request.form
         ]
+    if isinstance(request, visit.OwnIndexRequest):
+        return "own index"
     is_probe = isinstance(request, visit.OpenRequest) and request.is_probe
     return "probes" if is_probe else type(request).__name__
 
@@ -211,6 +232,7 @@ def fly(basin: Basin, loss: float, is_real: bool) -> VirtualRadio:
     assert not link.left and not result.gaps
     shares = sum(one.codewords for one in flight.visits.values())
     print(f"{len(home):,} readings in {link.at_s:,.0f} s; {shares:,} shares; drone's CPU {drone_cpu_s:.0f} s")
+    print(f"the longest pause for decoding was {link.longest_stall_s:.1f} s")
     print("; ".join(f"{what} {spent_s:.0f}" for what, spent_s in sorted(link.spent_s.items())))
     return link
 
@@ -224,5 +246,11 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-health", action="store_true", help="as over the record of a finished run")
     parser.add_argument("--lean", action="store_true", help="the thinner shares of calm weather")
+    parser.add_argument("--record-bytes", type=int, default=PAYLOAD_BYTES)
+    parser.add_argument("--missed", type=float, default=0, help="the share of the pages that each mote lacks")
     given = parser.parse_args()
-    fly(Basin(given.motes, given.k, given.hours, given.seed, given.lean), given.loss, not given.no_health)
+    fly(
+        Basin(given.motes, given.k, given.hours, given.seed, given.lean, given.record_bytes, given.missed),
+        given.loss,
+        not given.no_health,
+    )

@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import cache, partial
+from itertools import groupby
 from math import inf
 from typing import NamedTuple
 
@@ -35,14 +36,17 @@ from frostline.drone.page_cover import (
 )
 from frostline.drone.runs import Coverage, Frontier, MoteLog
 from frostline.drone.state import SurveyState
-from frostline.drone.streams import Item, Sections, read_listings, read_records, read_stream
+from frostline.drone.streams import Item, KnownReadings, Sections, read_listings, read_records, read_stream
 from frostline.drone.verdicts import hours_affected, hours_in_window, window_start_s
 from frostline.drone.visit_client import Dialogue, VisitClient
 from frostline.formats import page_log
 from frostline.formats.batch import BatchName
 from frostline.formats.frames import RoundName
+from frostline.formats.limits import PAYLOAD_BYTES
+from frostline.formats.numbers import number_in
+from frostline.formats.own_index import NUMBERS_MAX
 from frostline.formats.page_log import BEFORE_BITS, COPIES, FLAGGED, HEADS, READINGS, WHOLE
-from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, source_of
+from frostline.formats.reading import TICK_S, describe_reading, is_authentic, raw_of, salt_of, source_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.visit import DOUBTS_NOTICE, HAS_COPIES, IS_FIRST_BOOT, ArchivedNotice, LogRequest
 
@@ -53,6 +57,7 @@ _OPENING_S_MAX = 20
 _SWITCHED_ON_WITHIN_S = HOUR_S // 2  # of hour 0, which leaves no time to seal and then be set up again
 _WITNESSES_OF_A_STOP = 5  # so that a few motes that are cut off do not speak for the site
 _UNKNOWN = None, b""  # of a reading that the archive lacks
+_ABRIDGED_MIN = 4  # readings, whose heads are longer than the request for a run and the run
 _SINCE_THE_NOTICE = 1  # any tick will do
 
 
@@ -196,10 +201,10 @@ class Collector:
 
     def pull_own(self, client: VisitClient, sealed_too: bool) -> Dialogue[None]:
         """Fetch the mote's own readings that the archive lacks, or does not know to have sealed."""
-        mote = client.mote
+        mote, known = client.mote, self._known_readings(client.mote)
         for is_recent in self._sent_its_last_notice(client), False:
             request = LogRequest(READINGS, 0, HEADS, _SINCE_THE_NOTICE * is_recent)
-            listings, end = yield from read_listings(client, request, self._survey.flash_bytes)
+            listings, end = yield from read_listings(client, request, self._survey.flash_bytes, known)
             new = sum(bool(head) and not marks & FLAGGED for one in listings for head, marks in one.heads)
             if not (is_recent and self._knows_of_older_seals(client, new)):
                 break
@@ -229,6 +234,19 @@ class Collector:
         self._left[mote] = left
         if listed and not left:
             yield from client.fetch(ArchivedNotice(end, is_recent, zlib.crc32(b"".join(cuts))))
+
+    def _known_readings(self, mote: int) -> KnownReadings | None:
+        """The longest run of numbers among the mote's sealed readings that pages have lately given."""
+        sealed = (
+            one.reading for one in self._archive.recent_readings_of(mote).rows() if one.state == "sealed"
+        )
+        ids = {number_in(salt_of(one)): one for one in sealed}
+        runs = [list(run) for _, run in groupby(enumerate(sorted(ids)), lambda pair: pair[1] - pair[0])]
+        longest = [number for _, number in max(runs, key=len, default=[])[-NUMBERS_MAX:]]
+        if len(longest) < _ABRIDGED_MIN:
+            return None
+        cuts = (page_log.cut_reading(raw_of(ids[number], bytes(PAYLOAD_BYTES))) for number in longest)
+        return KnownReadings(longest[0], list(map(page_log.short_id_in, cuts)))
 
     def _sent_its_last_notice(self, client: VisitClient) -> bool:
         """Whether the mote's last visit was a whole one for this archive, so only newer readings need

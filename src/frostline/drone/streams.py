@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from frostline.drone.visit_client import Dialogue, VisitClient, VisitFailed
 from frostline.errors import Malformed
-from frostline.formats import page_log
+from frostline.formats import own_index, page_log
 from frostline.formats.page_log import (
     BEFORE_BITS,
     FLAGGED,
@@ -27,7 +27,7 @@ from frostline.formats.page_log import (
     SUMS,
     WHOLE,
 )
-from frostline.formats.visit import POSITION_BYTES, LogRequest
+from frostline.formats.visit import POSITION_BYTES, LogRequest, OwnIndexRequest
 from frostline.mote.store.entry import OVERHEAD_BYTES
 from frostline.mote.store.stream import LOSS
 
@@ -56,19 +56,41 @@ def pack_items(items: Iterable[Item]) -> bytes:
     return b"".join([page_log.pack_item(*item) for item in items])
 
 
-def _ask(client: VisitClient, request: LogRequest) -> Dialogue[tuple[list[Item], int]]:
+def _ask(client: VisitClient, request: LogRequest | OwnIndexRequest) -> Dialogue[tuple[list[Item], int]]:
     """Send one request for entries. Return the items, and the position of the last."""
     raw = (yield from client.fetch(request)).raw
     return list(page_log.parse_items(raw[:-POSITION_BYTES])), int.from_bytes(raw[-POSITION_BYTES:])
 
 
+class KnownReadings(NamedTuple):
+    """The heads of a mote's sealed readings that the archive has, whose numbers count up from `first`."""
+
+    first: int
+    heads: list[bytes]
+
+
+def _ask_abridged(
+    client: VisitClient, request: LogRequest, known: KnownReadings
+) -> Dialogue[tuple[list[Item], int]]:
+    """As `_ask`, for the heads of own readings. If a run is not what the drone has, it asks for them all."""
+    abridged = OwnIndexRequest(request.start, request.since_tick, known.first, len(known.heads))
+    given, position = yield from _ask(client, abridged)
+    items = []
+    for record, marks in given:
+        heads = own_index.heads_of(record, known.heads) if len(record) == own_index.RUN_BYTES else [record]
+        items += [(head, marks) for head in heads]
+        if not heads or len(items) > page_log.ENTRIES_MAX:
+            return (yield from _ask(client, request))
+    return items, position
+
+
 def read_listings(
-    client: VisitClient, request: LogRequest, flash_bytes: int
+    client: VisitClient, request: LogRequest, flash_bytes: int, known: KnownReadings | None = None
 ) -> Dialogue[tuple[list[Listing], int]]:
     """Read a stream up to its end. Return one listing for each reply, and the position of the end."""
     listings = []
     for _ in range(flash_bytes // _REPLY_STANDS_FOR_BYTES_MIN):
-        items, position = yield from _ask(client, request)
+        items, position = yield from _ask_abridged(client, request, known) if known else _ask(client, request)
         if not items:
             raise Malformed("a stream has no end")
         listings.append(Listing(request, items))

@@ -122,6 +122,18 @@ class LogRequest(NamedTuple):
     picked: bytes = b""  # if not empty, a bitmap of the entries that are wanted, lowest bit first
 
 
+@named("start since_tick first numbers")
+class OwnIndexRequest(NamedTuple):
+    """As a `LogRequest` for the heads of the mote's readings, from a drone that has those with so many
+    `numbers` from the `first` on. The reply is abridged (formats/own_index.py).
+    """
+
+    start: int
+    since_tick: int
+    first: int
+    numbers: int
+
+
 @named("position is_recent digest")
 class ArchivedNotice(NamedTuple):
     """The archive has the mote's own readings from before that position. The reply is empty `Data`.
@@ -253,6 +265,7 @@ Request = Union[
     Sizing,
     ErasedRequest,
     ErasedNotice,
+    OwnIndexRequest,
 ]
 
 
@@ -340,7 +353,10 @@ def pack_data(items: Iterable[bytes]) -> Iterator[bytes]:
 
 def requests_in(joint: JointRequest) -> list[Request]:
     requests = [REQUESTS.unpack(raw) for raw in messages_in(joint.requests)]
-    if any(isinstance(one, (OpenRequest, LogRequest, JointRequest)) for one in requests):
+    if any(
+        isinstance(one, (OpenRequest, LogRequest, OwnIndexRequest, ErasedRequest, JointRequest))
+        for one in requests
+    ):
         raise Malformed("a request must come alone")
     return requests
 

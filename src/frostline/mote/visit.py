@@ -18,13 +18,13 @@ from itertools import islice
 from typing import Protocol
 
 from frostline.coding.primitives import Random
-from frostline.formats import page_log, visit
+from frostline.formats import own_index, page_log, visit
 from frostline.formats.frames import RosterPart
 from frostline.formats.health import LINKS_PER_REPLY, Link
 from frostline.formats.limits import FORMAT, HOUR_S
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers
-from frostline.formats.page_log import BEFORE_BITS, HEADS, KIND_BITS, OUTLINE, ROWS, WHOLE
+from frostline.formats.page_log import BEFORE_BITS, ENTRIES_MAX, HEADS, KIND_BITS, OUTLINE, ROWS, WHOLE
 from frostline.formats.refusals import pack_spells
 from frostline.formats.visit import (
     CHALLENGE_BYTES,
@@ -201,6 +201,9 @@ class VisitServer:
         view = self._view
         if isinstance(request, visit.LogRequest) and (request.stream, request.form) in _PARTS:
             return self._page(request)
+        if isinstance(request, visit.OwnIndexRequest):
+            entries = islice(self._entries(page_log.READINGS, request.start, request.since_tick), ENTRIES_MAX)
+            return _packed(_abridged(entries, request.first, min(request.numbers, own_index.NUMBERS_MAX)))
         if isinstance(request, visit.RefusalsRequest):
             return [pack_spells(view.refusals())]
         if isinstance(request, visit.BoardRequest):
@@ -248,21 +251,46 @@ class VisitServer:
         self._view.take_time_sync(sync)
         return self._view.freshness()
 
+    def _entries(self, stream: int, start: int, since_tick: int) -> Iterator[Entry]:
+        return self._view.entries(stream, self._view.start_since(stream, since_tick) if since_tick else start)
+
     def _page(self, request: visit.LogRequest) -> Iterator[bytes]:
         stream, start, form, since_tick, picked = request
-        entries = self._view.entries(
-            stream, self._view.start_since(stream, since_tick) if since_tick else start
-        )
-        entries = _picked(entries, picked) if picked else islice(entries, page_log.ENTRIES_MAX)
+        entries = self._entries(stream, start, since_tick)
+        entries = _picked(entries, picked) if picked else islice(entries, ENTRIES_MAX)
         entries = cut_entries(entries, _PARTS[stream, form])
-        size = position = 0
-        for one in _outline(entries) if form == OUTLINE else entries:
-            item = page_log.pack_item(one.record, one.marks)
-            size, position = size + len(item), one.position
-            yield item
-            if size >= PAGE_BYTES:
-                break
-        yield position.to_bytes(POSITION_BYTES)
+        return _packed(_outline(entries) if form == OUTLINE else entries)
+
+
+def _packed(entries: Iterator[Entry]) -> Iterator[bytes]:
+    """A page of items, and then the position of the last."""
+    size = position = 0
+    for one in entries:
+        item = page_log.pack_item(one.record, one.marks)
+        size, position = size + len(item), one.position
+        yield item
+        if size >= PAGE_BYTES:
+            break
+    yield position.to_bytes(POSITION_BYTES)
+
+
+def _abridged(readings: Iterator[Entry], first: int, numbers: int) -> Iterator[Entry]:
+    """Their heads, with a run in place of the sealed ones that have those numbers."""
+    run = None
+    for one in cut_entries(readings, bytes):
+        offset, head = own_index.number_of(one.record) - first, page_log.short_id_in(one.record)
+        is_known = bool(head) and one.marks == page_log.FLAGGED and 0 <= offset < numbers
+        if run and not (is_known and offset == run.end):
+            yield Entry(run.position, run.record(), True, 0)
+            run = None
+        if is_known:
+            run = run or own_index.Run(offset)
+            run.add(head, one.position)
+        else:
+            one.record = head
+            yield one
+    if run:
+        yield Entry(run.position, run.record(), True, 0)
 
 
 def _picked(entries: Iterator[Entry], bitmap: bytes) -> Iterator[Entry]:

@@ -1,0 +1,40 @@
+"""The index of a mote's own readings, *abridged* for a drone that has most of them from their pages.
+
+The drone names some numbers (numbers.py) that follow each other. In the mote's reply, one item then stands
+for each *run* of sealed readings with such numbers, in place of their heads. It has the first one's offset
+among the drone's numbers and the count, in two bytes each, and then a CRC-32 of the heads.
+"""
+
+from typing import Final
+
+from frostline.coding.primitives import crc32
+from frostline.formats.numbers import number_in
+
+RUN_BYTES: Final = 8  # which no head has
+NUMBERS_MAX: Final = 0xFFFF
+_SALT_END: Final = 7  # in a reading
+
+
+def number_of(cut: bytes) -> int:
+    return number_in(int.from_bytes(cut[:_SALT_END], "big"))
+
+
+class Run:
+    """A run that the mote is adding to. `position` is that of its last entry."""
+
+    def __init__(self, offset: int) -> None:
+        self.offset = self.end = offset
+        self.position = self._digest = 0
+
+    def add(self, head: bytes, position: int) -> None:
+        self.end, self.position, self._digest = self.end + 1, position, crc32(head, self._digest)
+
+    def record(self) -> bytes:
+        return ((self.offset << 16 | self.end - self.offset) << 32 | self._digest).to_bytes(RUN_BYTES, "big")
+
+
+def heads_of(run: bytes, known: list[bytes]) -> list[bytes]:
+    """Those of the `known` heads that a run stands for, or none if the mote has others."""
+    offset, count = divmod(int.from_bytes(run[:4], "big"), 1 << 16)
+    heads = known[offset : offset + count]
+    return heads if len(heads) == count and crc32(b"".join(heads)) == int.from_bytes(run[4:], "big") else []
