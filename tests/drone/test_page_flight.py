@@ -166,7 +166,8 @@ def test_a_mote_is_told_only_of_readings_that_are_on_the_archives_disk(tmp_path)
 
 
 @pytest.mark.long
-def test_a_later_flight_reads_only_from_the_frontier_and_the_last_notice(tmp_path):
+def test_a_later_flight_reads_only_from_the_frontier_and_the_last_notice(tmp_path, monkeypatch):
+    monkeypatch.setattr("frostline.drone.collector._ABRIDGED_MIN", 1_000)  # which would hide a whole index
     run = play(tmp_path, 0)
     first = fly_at(run, 60, tmp_path, roll_call=True, loss=0)
     second = fly_at(run, 66, tmp_path, roll_call=True, loss=0)

@@ -78,7 +78,8 @@ def test_motes_that_join_later_get_the_pending_readings(tmp_path, joining):
 
 def test_the_checker_sees_it_if_they_do_not(tmp_path, monkeypatch):
     monkeypatch.setattr(Spreading, "due", lambda _: iter(()))
-    [breach] = after_a_group_has_grown(tmp_path, 11).breaches
+    breach, sooner = after_a_group_has_grown(tmp_path, 11).breaches
+    assert "only 0 of 10 readings that were offered 90 minutes before" in sooner
     assert "only 0 of 10 pending readings outlived their sources" in breach
 
 
