@@ -76,14 +76,15 @@ class Season:
         numbers = range(flight * PER_FLIGHT, (flight + 1) * PER_FLIGHT)
         with archive.saving():
             places_m = [(mote % 60 * 50.0, mote // 60 * 50.0) for mote in range(MOTES if is_last else 1)]
-            archive.begin_flight(self.survey, places_m, cover.at_s)
-            archive.add_readings([self.reading(number) for number in numbers if number % MOTES in motes])
+            number = archive.begin_flight(self.survey, places_m, cover.at_s)
+            archive.add_readings([self.reading(one) for one in numbers if one % MOTES in motes])
             for name in map(batch_of, numbers[::PER_BATCH]):
                 archive.add_batch(name, [])
                 archive.seal_batch(name)
             for mote in sorted(motes):
                 links = [Link((mote + step) % MOTES, 90, 90) for step in range(1, 1 + 10 * is_last)]
-                archive.note_health(report := report_of(mote, flight), links)
+                report = report_of(mote, flight)._replace(flight=number)
+                archive.note_health(report, links)
                 if is_last:
                     archive.note_mote(mote, "current", Health(report.heard_s, 0, 700, 90_000, 10, 0, 0))
             archive.end_flight(cover, [], 0, False)
@@ -202,9 +203,23 @@ def export(home: Path) -> None:
         shutil.rmtree(folder)
 
 
-def fly_once_more(home: Path) -> None:
+def fly_once_more(home: Path, missed: int = 0) -> None:
+    """`missed` flights of another team come before it."""
     with open_archive(home / "drone/archive.sqlite", create=True, scratch=True) as archive:
-        Season(home, 0, 1).fly(archive, len(archive.flights()))
+        Season(home, 0, 1).fly(archive, len(archive.flights()) + missed)
+
+
+def merge(home: Path) -> None:
+    """Two teams' copies of the archive, of which each has one more flight."""
+    teams = [home.with_name(f"{home.name}-team-{team}") for team in range(2)]
+    for missed, team in enumerate(teams):
+        shutil.rmtree(team, ignore_errors=True)
+        apart(fly_once_more, shutil.copytree(home, team), missed)
+    run("archive merge", *PROGRAM, "archive", "merge", teams[0], teams[1] / "drone")
+    with open_archive(teams[0] / "drone/archive.sqlite") as archive:
+        assert sum(archive.reading_counts().values()) == int((home / "readings").read_text()) + 2 * PER_FLIGHT
+    for team in teams:
+        shutil.rmtree(team)
 
 
 def apart(work: Callable[..., None], *arguments: object) -> None:
@@ -290,6 +305,7 @@ ROWS = {
     "load": partial(load, "load, everything", motes=None, table=f"borehole({BOREHOLE})"),
     "load-table": partial(load, "load, all as a table", motes=None, table="readings"),
     "export": export,
+    "merge": merge,
     "size": size,
 }
 

@@ -45,6 +45,10 @@ def in_the_way(path: Path) -> UserError:
     )
 
 
+def draft_path(path: Path) -> Path:
+    return path.with_name(f"{path.name}.part")
+
+
 @contextmanager
 def atomic_writes(may_drop: bool = False) -> Iterator[Callable[[Path], Path]]:
     """Yields a function that says where to write a file aside. They take their places once all are written.
@@ -56,7 +60,7 @@ def atomic_writes(may_drop: bool = False) -> Iterator[Callable[[Path], Path]]:
 
     def draft(path: Path) -> Path:
         path.parent.mkdir(parents=True, exist_ok=True)
-        return drafts.setdefault(path, path.with_name(f"{path.name}.part"))
+        return drafts.setdefault(path, draft_path(path))
 
     try:
         yield draft

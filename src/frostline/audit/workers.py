@@ -1,19 +1,16 @@
 """Work shared among cores. Workers are forked, so a flight's coefficients need no copying."""
 
 import multiprocessing
-import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeVar
+
+from frostline.forks import cores as cores
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 
 _inherited: list[Callable[[Any], Any]] = []
-
-
-def cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def share_out(work: Callable[[_Item], _Result], items: Sequence[_Item], jobs: int) -> list[_Result]:

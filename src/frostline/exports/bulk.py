@@ -8,7 +8,7 @@ import os
 import shutil
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime
 from itertools import compress, pairwise
@@ -16,13 +16,14 @@ from math import inf, isnan
 from pathlib import Path
 from struct import Struct
 from tempfile import TemporaryFile
-from typing import IO, Any, BinaryIO
+from typing import IO, Any, BinaryIO, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from frostline.drone.archive import Archive, Readings
 from frostline.drone.archive.rows import erase_cycles_of
+from frostline.drone.archive.sharing import shared_out
 from frostline.errors import writing
 from frostline.exports import cells
 from frostline.exports.cells import Cells, Piece, lines_of, text_of
@@ -37,6 +38,14 @@ from frostline.formats.survey import HOUR_S
 _SIZES = Struct("=QQ")  # of a piece's times, and of its lines
 _DATINGS = np.array([b"stamped,", b"corrected,", b"in doubt,"])
 _LINES_AT_ONCE = 32_768
+
+
+class ReadingLines(NamedTuple):
+    """What one mote adds to readings.csv."""
+
+    pieces: dict[float, bytes]  # by the end of their stretch of time
+    counts: dict[str, int]
+    head_counts: dict[str, int]
 
 
 class ReadingsTable:
@@ -56,25 +65,29 @@ class ReadingsTable:
         self._ends_s = sorted({head_s, *(until_s for _, until_s in archive.stretches())})
         self._waiting: dict[float, IO[bytes]] = {}  # by its end
 
-    def add(self, readings: Readings) -> None:
+    def lines_of(self, readings: Readings) -> ReadingLines:
+        """One mote's lines, for `add`. This changes nothing, so a worker may do it."""
         if not readings.at_s:
-            return
+            return ReadingLines({}, {}, {})
         ats_s, in_doubt = np.array(readings.at_s, float), readings.are_in_doubt()
         in_doubt = in_doubt if any(in_doubt) else []
-        lines = _reading_lines(readings, ats_s, bool(in_doubt), self._metadata)
+        lines, pieces = _reading_lines(readings, ats_s, bool(in_doubt), self._metadata), {}
         stops = np.searchsorted(ats_s, self._ends_s).tolist()
+        for end_s, (first, stop) in zip(self._ends_s, pairwise([0, *stops]), strict=True):
+            if first < stop:
+                piece = ats_s[first:stop].tobytes(), lines[first:stop].view(np.uint8).data
+                pieces[end_s] = b"".join([_SIZES.pack(*map(len, piece)), *piece])
+        stops = [len(lines), bisect_left(readings.at_s, self._head_s)]
+        return ReadingLines(pieces, *({"readings": at, "times_in_doubt": sum(in_doubt[:at])} for at in stops))
+
+    def add(self, lines: ReadingLines) -> None:
         with writing(self._path):
-            for end_s, (first, stop) in zip(self._ends_s, pairwise([0, *stops]), strict=True):
-                if first < stop:
-                    if end_s not in self._waiting:
-                        self._waiting[end_s] = TemporaryFile(dir=self._path.parent)  # noqa: SIM115
-                    piece = ats_s[first:stop].tobytes(), lines[first:stop].view(np.uint8).data
-                    self._waiting[end_s].write(b"".join([_SIZES.pack(*map(len, piece)), *piece]))
-        for counts, stop in (
-            (self.counts, len(lines)),
-            (self._head_counts, bisect_left(readings.at_s, self._head_s)),
-        ):
-            counts.update(readings=stop, times_in_doubt=sum(in_doubt[:stop]))
+            for end_s, piece in lines.pieces.items():
+                if end_s not in self._waiting:
+                    self._waiting[end_s] = TemporaryFile(dir=self._path.parent)  # noqa: SIM115
+                self._waiting[end_s].write(piece)
+        self.counts.update(lines.counts)
+        self._head_counts.update(lines.head_counts)
 
     def finish(self) -> Head:
         header = "reading,mote,at,payload,state,batch,time,dating,stamped_at"
@@ -96,7 +109,7 @@ class ReadingsTable:
 def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> None:
     with closing(ReadingsTable(archive, metadata, path, None, 0)) as table:
         for mote in archive.sources():
-            table.add(archive.columns_of(mote))
+            table.add(table.lines_of(archive.columns_of(mote)))
         table.finish()
 
 
@@ -191,28 +204,38 @@ def write_health(
     chosen: Selection,
     kept: Kept | None,
     head_s: float,
+    begin_other_work: Callable[[], object] = lambda: None,
 ) -> Head:
     """Write health.csv, and return its `Head`.
 
-    The file is in order of mote, so each mote has its own head.
+    The file is in order of mote, so each mote has its own head. `begin_other_work` is called for each mote.
+    It may start a thread, which it could not safely do before any workers have been forked.
     """
     head = Head(head_s, flights=archive.settled_flights(), spans={})
     if kept and not all(one.finished for one in archive.flights()[kept.head.flights :]):
         kept = None  # a flight that was killed may have given its reports any time
     from_s, first = (kept.head.until_s, kept.head.flights) if kept else (-inf, 0)
     header = "mote", "flight", "at", "time", *Battery._fields, "erase_cycles", *Vitals._fields
+
+    def texts_of(mote: int) -> tuple[bytes, bytes]:
+        """The mote's lines of the head, and the rest."""
+        columns = archive.health_columns_of(mote, from_s)
+        flights, lines = _health_lines(columns, metadata, chosen, archive.flash_bytes())
+        stop = bisect_left(flights, head.flights)
+        return text_of(lines[bisect_left(flights, first) : stop]), text_of(lines[stop:])
+
+    motes = chosen.among(archive.sources())
+    texts = shared_out(texts_of, motes, [archive.tables])
     with ExitStack() as stack, writing(path), _begun(path, ",".join(header), None) as file:
         earlier = stack.enter_context(kept.path.open("rb")) if kept else None
-        for mote in chosen.among(archive.sources()):
+        for mote, (older, newer) in zip(motes, texts, strict=True):
+            begin_other_work()
             start = file.tell()
             if kept and earlier and (span := kept.head.spans.get(mote)):
                 file.write(os.pread(earlier.fileno(), span[1] - span[0], span[0]))
-            columns = archive.health_columns_of(mote, from_s)
-            flights, lines = _health_lines(columns, metadata, chosen, archive.flash_bytes())
-            stop = bisect_left(flights, head.flights)
-            file.write(text_of(lines[bisect_left(flights, first) : stop]))
+            file.write(older)
             head.spans[mote] = start, file.tell()
-            file.write(text_of(lines[stop:]))
+            file.write(newer)
     return head
 
 

@@ -4,15 +4,19 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
+from functools import cache, partial
 from math import inf
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
+from frostline.atomic_write import draft_path
 from frostline.drone.archive import Archive, MoteRow, Readings
+from frostline.drone.archive.sharing import shared_out
+from frostline.drone.archive.with_office import WithOffice
 from frostline.errors import UserError, writing
 from frostline.exports.boreholes import Flag, LeftOut, site_ids
-from frostline.exports.bulk import ReadingsTable, write_health, write_tsp
-from frostline.exports.drafts import TEMPERATURES, Drafts
+from frostline.exports.bulk import ReadingLines, ReadingsTable, write_health, write_tsp
+from frostline.exports.drafts import TEMPERATURES, Drafts, Known
 from frostline.exports.earlier import Head, Kept
 from frostline.exports.metadata import SurveyMetadata
 from frostline.exports.profiles import profiles_of
@@ -21,6 +25,18 @@ from frostline.formats.probe import ProbeLayout, probe_at
 
 if TYPE_CHECKING:
     from frostline.exports.parquet import Temperatures
+
+
+_Found = tuple[dict[str, int], Sequence[Flag]]  # in one borehole: its counts, and its flags
+
+
+class _Part(NamedTuple):
+    """What one mote adds to an export. A worker may have made it, and has then drafted its own files."""
+
+    files: Known
+    counts: dict[str, int]
+    flags: Sequence[Flag]
+    lines: ReadingLines | None
 
 
 class ByMote:
@@ -57,12 +73,19 @@ class ByMote:
                 stack.enter_context(writing(files.folder / TEMPERATURES))
                 self._temperatures = Temperatures(files.draft(TEMPERATURES), probe.depths_m)
                 stack.enter_context(closing(self._temperatures))
-            for mote in self._chosen.among(archive.sources()):
+            sources = self._chosen.among(archive.sources())
+            stack.push(partial(self._drop_drafts, sources))
+            # Workers cannot share one Parquet file, or the connection to an office's file.
+            read = [] if self._temperatures or isinstance(archive, WithOffice) else [archive.tables]
+            parts = shared_out(lambda mote: self._part_of(motes[mote], names[mote], table), sources, read)
+            stack.callback(parts.close)
+            for mote, part in zip(sources, parts, strict=True):
                 say(f"writing readings and boreholes: mote {mote:,} of {len(motes):,}")
-                if probe:
-                    self._renew_borehole(motes[mote], names[mote], probe)
-                if table:
-                    table.add(self._read(mote, max(table.from_s, self._chosen.from_s), self._chosen.until_s))
+                files.adopt(part.files)
+                self.counts.update(part.counts)
+                self.flags += part.flags
+                if table and part.lines:
+                    table.add(part.lines)
             # The survey's own depths must not keep other payloads from being exported.
             has_profiles = any(map(self.counts.get, ("boreholes", "clashing", "undated")))
             if self.counts["other_payloads"] and not has_profiles and probe != probe_at(archive.depths_m()):
@@ -72,15 +95,33 @@ class ByMote:
             if self._temperatures:
                 files.note(TEMPERATURES, None if self.flags else source)
             say("writing readings.csv and health.csv")
-            # The first mostly waits for the disk and for numpy.
-            head = stack.enter_context(ThreadPoolExecutor(1)).submit(table.finish) if table else None
+            # The first mostly waits for the disk and for numpy, so a thread does it meanwhile.
+            helper = stack.enter_context(ThreadPoolExecutor(1))
+            begin = cache(lambda: helper.submit(table.finish) if table else None)
             if self._chosen.among(archive.last_health()) and not files.keep("health.csv", source):
                 path, kept = files.draft("health.csv"), files.head_of("health.csv")
-                its_head = write_health(archive, self._metadata, path, self._chosen, kept, files.head_s)
+                its_head = write_health(
+                    archive, self._metadata, path, self._chosen, kept, files.head_s, begin
+                )
                 files.note("health.csv", source, head=its_head)
-            if table and head:
+            if table and (head := begin()):
                 files.note("readings.csv", source, table.counts, head.result())
                 self.counts.update(table.counts)
+
+    def _drop_drafts(self, motes: Sequence[int], failure: object, *_: object) -> None:
+        """After a failure, remove the drafts of which workers may not have told."""
+        for mote in motes if failure else ():
+            for name in self._names_of(mote):
+                with suppress(OSError):
+                    draft_path(self._files.folder / name).unlink()
+
+    def _part_of(self, row: MoteRow, name: str, table: ReadingsTable | None) -> _Part:
+        probe, chosen = self._metadata.probe, self._chosen
+        counts, flags = self._renew_borehole(row, name, probe) if probe else ({}, [])
+        lines = None
+        if table:
+            lines = table.lines_of(self._read(row.mote, max(table.from_s, chosen.from_s), chosen.until_s))
+        return _Part(self._files.known_of(self._names_of(row.mote)), counts, flags, lines)
 
     def _read(self, mote: int, from_s: float, until_s: float) -> Readings:
         last, first_s, stop_s, readings = self._last_read
@@ -92,16 +133,15 @@ class ByMote:
     def _names_of(self, mote: int) -> list[str]:
         return [f"boreholes/mote-{mote}.{suffix}" for suffix in self._suffixes]
 
-    def _renew_borehole(self, row: MoteRow, name: str, probe: ProbeLayout) -> None:
+    def _renew_borehole(self, row: MoteRow, name: str, probe: ProbeLayout) -> _Found:
         own, its_version = self._names_of(row.mote), self._archive.version_of(row.mote)
         kept = [made for one in own if (made := self._files.keep(one, its_version))]
         if len(kept) == len(own) and not self._temperatures:
-            self.counts.update(kept[0].counts)
-        else:
-            needs_all = self._temperatures or len(own) > 1
-            self._write_borehole(row, name, probe, None if needs_all else self._files.head_of(own[0]))
+            return kept[0].counts, []
+        needs_all = self._temperatures or len(own) > 1
+        return self._write_borehole(row, name, probe, None if needs_all else self._files.head_of(own[0]))
 
-    def _write_borehole(self, row: MoteRow, name: str, probe: ProbeLayout, kept: Kept | None) -> None:
+    def _write_borehole(self, row: MoteRow, name: str, probe: ProbeLayout, kept: Kept | None) -> _Found:
         (mote, x_m, y_m, *_), metadata, files = row, self._metadata, self._files
         left_out: LeftOut = Counter()
         # A profile is chosen by its own time, unless nothing relates that to the survey's hours.
@@ -110,8 +150,7 @@ class ByMote:
         profiles = profiles_of(readings, metadata, probe, left_out)
         is_plain = not (left_out or profiles.unusual)
         if kept and not (is_plain and (profiles.times_s > kept.head.last_s).all()):
-            self._write_borehole(row, name, probe, None)
-            return
+            return self._write_borehole(row, name, probe, None)
         if metadata.start:
             profiles = profiles.between(*(metadata.start.timestamp() + at_s for at_s in self._chosen[:2]))
         counts = {str(key): count for key, count in left_out.items()}
@@ -136,5 +175,4 @@ class ByMote:
                 self._temperatures.add(mote, profiles, metadata)
             for one in own:  # flags are found anew each time, and may depend on the present
                 files.note(one, None if profiles.flags else self._archive.version_of(mote), counts, head)
-        self.counts.update(counts)
-        self.flags += profiles.flags
+        return counts, profiles.flags

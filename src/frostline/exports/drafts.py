@@ -2,7 +2,7 @@
 
 import filecmp
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from importlib.metadata import version
 from pathlib import Path
@@ -51,6 +51,8 @@ TEMPERATURES = "temperatures.parquet"
 _PARQUET = "readings.parquet", "hours.parquet", "health.parquet", TEMPERATURES
 _FOOTER_BYTES = 16_384
 _NOT_ALWAYS = "health", "links", "missing", "flags"  # tables that an export leaves out if they would be empty
+
+Known = dict[str, tuple[Path, Made | None]]  # by name: where a file's content is, and its note
 
 
 class Drafts:
@@ -119,6 +121,19 @@ class Drafts:
         self._made[name] = Made(
             digest_of(self._options, source), (0, 0), dict(sorted((counts or {}).items())), head
         )
+
+    def known_of(self, names: Iterable[str]) -> Known:
+        """What has been drafted or kept of these files, for a worker to tell its parent."""
+        paths = ((name, self.folder / name) for name in names)
+        return {
+            name: (self.places[path], self._made.get(name)) for name, path in paths if path in self.places
+        }
+
+    def adopt(self, known: Known) -> None:
+        for name, (place, made) in known.items():
+            path = self.folder / name
+            self.places[path] = place if place == path else self._draft_of(path)
+            self._made |= {name: made} if made else {}
 
     def renew(self, name: str, source: object, write: Callable[[Path], None]) -> None:
         if not self.keep(name, source):

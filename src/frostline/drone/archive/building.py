@@ -2,14 +2,17 @@
 
 import sqlite3
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
+from functools import partial
 from math import inf, nextafter
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
 
 from frostline.drone.archive.blocks import TIME
-from frostline.drone.archive.series import FLIGHT, SERIES, Closer, HourCounts, united
+from frostline.drone.archive.series import FLIGHT, SERIES, Closer, HourCounts, blocks_of, united
+from frostline.drone.archive.sharing import in_chunks, shared_out
 from frostline.drone.archive.tables import COLUMNS, DERIVED, Row, Tables, create_tables, keep_checksums
 from frostline.drone.archive.updates import Archive
 from frostline.drone.coverage import Cover
@@ -25,11 +28,22 @@ class Contents(NamedTuple):
     tables: dict[str, list[Row]]  # those of `SMALL`
     sources: list[int]
     rows_of: Callable[[str, int], Iterable[Row]]  # by series and source. A row may come twice
+    read: Sequence[Tables] = ()  # all that `rows_of` reads, if workers may call it
+
+
+class _Part(NamedTuple):
+    """What some sources add to an archive."""
+
+    blocks: list[list[Row]]
+    loose: dict[str, list[Row]]  # by series
+    hours: dict[int, list[int]]  # as in `HourCounts`
+    brought: Counter[int]  # readings, by flight
+    heard_s: dict[int, float]  # by flight: its last report
 
 
 @contextmanager
 def new_archive(path: Path) -> Iterator[Archive]:
-    """It is written in one commit, and is not synced."""
+    """It is not synced, and is whole only once this ends."""
     with closing(sqlite3.connect(path, isolation_level=None)) as connection:
         connection.execute("PRAGMA synchronous = OFF")
         create_tables(connection)
@@ -38,6 +52,12 @@ def new_archive(path: Path) -> Iterator[Archive]:
         archive.tables.require(*COLUMNS)
         with archive.saving():
             yield archive
+        if path.is_file():  # it now stands still, so workers can read it
+            archive.tables.open_again = partial(
+                sqlite3.connect, f"{path.absolute().as_uri()}?immutable=1", uri=True
+            )
+            archive.summarise_apart()
+        with archive.saving():
             archive.settle()
         connection.execute("PRAGMA journal_mode = WAL")
 
@@ -52,16 +72,18 @@ def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: N
     closer, settled = Closer(tables), archive.settled_flights()
     brought, heard_s = Counter[int](), dict[int, float]()
     loose: dict[str, list[Row]] = {table: [] for table in SERIES}
-    for done, mote in enumerate(contents.sources, 1):
-        readings, reports = both = [united(table, contents.rows_of(table, mote)) for table in SERIES]
-        hours.add(readings)
-        brought.update(row[FLIGHT["readings"]] for row in readings)
-        for _, flight, at_s, *_ in reports:
+    done, chunks = 0, in_chunks(contents.sources)
+    parts = shared_out(partial(_part_of, contents, settled), chunks, contents.read)
+    for chunk, part in zip(chunks, parts, strict=True):
+        hours.pool(part.hours)
+        brought.update(part.brought)
+        for flight, at_s in part.heard_s.items():
             heard_s[flight] = max(at_s, heard_s.get(flight, -inf))
-        for table, rows in zip(SERIES, both, strict=True):
-            closed = set(closer.close(table, mote, rows, settled, is_first=True))
-            loose[table] += (row for row in rows if row not in closed)
-        progress(done, len(contents.sources))
+        for made in part.blocks:
+            closer.add(made)
+        for table in SERIES:
+            loose[table] += part.loose[table]
+        progress(done := done + len(chunk), len(contents.sources))
     closer.finish()
     hours.save(tables)
     for table in SERIES:  # in order of time, so that a page which is lost touches few hours
@@ -70,6 +92,22 @@ def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: N
     heard_s = {flight: filed_s.get(flight, at_s) for flight, at_s in heard_s.items()}
     tables.insert("landings", ((one, heard_s.get(one), brought[one]) for one in sorted({*brought, *heard_s})))
     number_without_holes(tables, contents.sources)
+
+
+def _part_of(contents: Contents, settled: int, motes: Sequence[int]) -> _Part:
+    part, hours = _Part([], {table: [] for table in SERIES}, {}, Counter(), {}), HourCounts()
+    for mote in motes:
+        readings, reports = both = [united(table, contents.rows_of(table, mote)) for table in SERIES]
+        hours.add(readings)
+        part.brought.update(map(itemgetter(FLIGHT["readings"]), readings))
+        for report in reports:
+            part.heard_s[report[1]] = max(report[TIME], part.heard_s.get(report[1], -inf))
+        for table, rows in zip(SERIES, both, strict=True):
+            made, closed = blocks_of(table, mote, rows, settled, is_first=True)
+            part.blocks.append(made)
+            in_blocks = set(map(id, closed))
+            part.loose[table] += [row for row in rows if id(row) not in in_blocks]
+    return part._replace(hours=dict(hours))
 
 
 def number_without_holes(tables: Tables, sources: list[int]) -> None:

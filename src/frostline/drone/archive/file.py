@@ -176,12 +176,21 @@ def _reading(path: Path, survey: Survey | None, progress: Progress) -> Iterator[
             _, sound = stack.enter_context(examining(path, survey, progress))
             return stack.enter_context(closing(open_as_it_is(sound)))
 
+        def open_again() -> sqlite3.Connection | None:
+            connection = open_as_it_is(path)
+            with suppress(OSError):
+                if os.path.samestat(path.stat(), os.fstat(file.fileno())):
+                    return connection
+            connection.close()
+            return None
+
         try:
             if not _has_todays_header(file) or (is_still and size_of(beside(path, LOG))):
                 raise Damaged
             connection = open_as_it_is(path) if is_still else _join_the_flight(path)
             tables = Tables(stack.enter_context(closing(connection)))
             tables.second = stack.enter_context(closing(open_as_it_is(path))) if is_still else None
+            tables.open_again = open_again if is_still else None
             require_sound_start(tables)
             tables.mend, tables.require_unchanged = sound_copy, require_unchanged
         except Damaged:

@@ -20,6 +20,7 @@ from frostline.drone.archive.blocks import MEMBERS_MAX, TIME
 from frostline.drone.archive.record import Record, fingerprint_of, of_another_survey, remembered
 from frostline.drone.archive.rows import HealthRow, MoteRow, Readings, with_the_one_before
 from frostline.drone.archive.series import FLIGHT, SERIES
+from frostline.drone.archive.sharing import in_chunks, shared_out
 from frostline.drone.archive.summaries import VERSION, Basis, Summary, sum_of_times
 from frostline.drone.archive.tables import SUM_MASK, Row, Tables, checksum
 from frostline.drone.archive.true_times import Flights, Period, TrueTimes, periods_of
@@ -258,14 +259,36 @@ class Queries(Record):
     @remembered()
     def summaries(self) -> dict[int, Summary]:
         """The up-to-date summary of each source, by mote."""
-        kept, flights = self._kept_summaries(), self.flights()
+        return self._summaries_of(self.sources())
+
+    def summarise_apart(self) -> None:
+        """Bring the kept summaries up to date, on several cores if the archive is large."""
+        kept = self._kept_summaries()
+
+        def work(motes: Sequence[int]) -> dict[int, KeptSummary]:
+            self._summaries_of(motes)
+            return {mote: one for mote in motes if (one := self._kept_summaries().get(mote))}
+
+        for some in shared_out(work, in_chunks(self.sources()), [self.tables]):
+            kept.update(some)
+
+    @remembered()
+    def _basis(self) -> Basis:
+        flights = self.flights()
         finished = {one.flight for one in flights if one.finished}
         fetched_s = {one.flight: self._flights().fetched_by_s(one.flight) for one in flights}
-        basis = Basis(
+        return Basis(
             self.windows(), self.numbered_s(), self.landings_s(), finished, self._after_damage(), fetched_s
         )
-        totals, summaries = [self.tables.totals(table) for table in SERIES], {}
-        for mote in self.sources():
+
+    @remembered()
+    def _loose_totals(self) -> list[dict[int, int]]:
+        return [self.tables.totals(table) for table in SERIES]
+
+    def _summaries_of(self, motes: Iterable[int]) -> dict[int, Summary]:
+        kept, basis = self._kept_summaries(), self._basis()
+        totals, summaries = self._loose_totals(), {}
+        for mote in motes:
             one, its_totals = kept.get(mote, KeptSummary()), tuple(some.get(mote, 0) for some in totals)
             if one.basis != self._basis_of(mote, one) or one.summary.longest_s > basis.windows.longest_s:
                 one = KeptSummary()

@@ -5,8 +5,10 @@ them. A pending reading therefore stays loose. Rows here are plain tuples, with 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain
 from math import inf
+from operator import itemgetter
 from typing import Any
 from zlib import crc32
 
@@ -51,6 +53,11 @@ class HourCounts(defaultdict[int, list[int]]):
             counts[2] = (counts[2] + sign * digest) & SUM_MASK
             counts[3] += sign * crc32((row[STATE] + row[BATCH]).encode(), digest)
 
+    def pool(self, other: Mapping[int, list[int]]) -> None:
+        for hour, (readings, pending, ids, states) in other.items():
+            was = self[hour]
+            self[hour] = [was[0] + readings, was[1] + pending, (was[2] + ids) & SUM_MASK, was[3] + states]
+
     def save(self, tables: Tables) -> None:
         tables.connection.executemany(_ADD_TO_HOUR, ((hour, *self[hour]) for hour in sorted(self)))
 
@@ -64,22 +71,32 @@ class Closer:
 
     def close(self, table: str, mote: int, rows: Iterable[Row], settled: int, is_first: bool) -> list[Row]:
         """Return those that have gone into blocks. Flights from `settled` on may still change theirs."""
-        final = [row for row in rows if row[FLIGHT[table]] < settled]
-        if table == "readings":
-            final = sorted((row for row in final if row[STATE] == "sealed"), key=as_taken)
-        else:
-            final.sort(key=lambda row: row[FLIGHT[table]])
-        groups = blocks.in_blocks(table, mote, final, is_first)
-        made = [blocks.block_of(table, mote, group) for group in groups]
+        made, closed = blocks_of(table, mote, rows, settled, is_first)
+        self.add(made)
+        return closed
+
+    def add(self, made: list[Row]) -> None:
         self._tables.insert("blocks", made)
         self._unguarded += made
         if len(self._unguarded) >= 4 * blocks.MEMBERS_MAX * blocks.STRIDE_MIN:
             self.finish()
-        return [row for group in groups for row in group]
 
     def finish(self) -> None:
         self._tables.insert("parities", blocks.parities_of(self._unguarded))
         self._unguarded = []
+
+
+def blocks_of(
+    table: str, mote: int, rows: Iterable[Row], settled: int, is_first: bool
+) -> tuple[list[Row], list[Row]]:
+    """The blocks that `Closer.close` would write, and their rows."""
+    at = FLIGHT[table]
+    if table == "readings":
+        final = sorted([row for row in rows if row[at] < settled and row[STATE] == "sealed"], key=as_taken)
+    else:
+        final = sorted([row for row in rows if row[at] < settled], key=itemgetter(at))
+    groups = blocks.in_blocks(table, mote, final, is_first)
+    return [blocks.block_of(table, mote, group) for group in groups], list(chain.from_iterable(groups))
 
 
 def closed_blocks(tables: Tables, table: str, mote: int, from_s: float, until_s: float = inf) -> list[Row]:
@@ -90,15 +107,22 @@ def closed_blocks(tables: Tables, table: str, mote: int, from_s: float, until_s:
 
 def columns_of(tables: Tables, table: str, mote: int, from_s: float = -inf, until_s: float = inf) -> Columns:
     """All the mote's rows of these times, and perhaps others, in no certain order."""
+    return joined(table, *stored_of(tables, table, mote, from_s, until_s))
+
+
+def stored_of(
+    tables: Tables, table: str, mote: int, from_s: float = -inf, until_s: float = inf
+) -> tuple[list[Row], list[Row]]:
+    """The blocks and the loose rows that `columns_of` joins."""
     if (from_s, until_s) == (-inf, inf) and not tables.is_checked("blocks", mote):  # so one pass does both
         loose, closed = tables.rows(table, mote), tables.rows("blocks", mote)
         if not tables.is_a_copy:  # or else they may be from before and after the mending
-            return joined(table, (block for block in closed if block[1] == table), loose)
+            return [block for block in closed if block[1] == table], loose
     tables.require_part(table, mote)
     tables.require_part("blocks", mote)
     where = f"mote = ? AND {COLUMNS[table][TIME]} BETWEEN ? AND ?"
     loose = tables.some(table, where, mote, from_s, until_s)
-    return joined(table, closed_blocks(tables, table, mote, from_s, until_s), loose)
+    return closed_blocks(tables, table, mote, from_s, until_s), loose
 
 
 def joined(table: str, closed: Iterable[Row], loose: Iterable[Row]) -> Columns:

@@ -145,6 +145,8 @@ class Tables:
         self.connection = connection
         self.is_a_copy = is_a_copy  # which is known to be whole
         self.second: sqlite3.Connection | None = None  # to a file that stands still, for another thread
+        # For a worker (sharing.py): one more connection to such a file, unless that has been replaced.
+        self.open_again: Callable[[], sqlite3.Connection | None] | None = None
         self.mend: Callable[[], sqlite3.Connection] | None = None
         self.require_unchanged: Callable[[], None] = lambda: None  # by a program that heeds no lock
         self._checked: set[str | Part] = set(checked)

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from frostline.drone.archive import saves, series
+from frostline.drone.archive import blocks, saves, series
 from frostline.drone.archive.building import SMALL, Contents, Progress, fill, new_archive
 from frostline.drone.archive.checking import is_signed
 from frostline.drone.archive.earlier import lacks_checksums
@@ -236,6 +236,10 @@ class _Merge:
         self._flights = {key: self._one_flight(key, copies) for key, copies in doubted.items()}
         self.voided = sum(self._one_flight(key, plain[key]) != row for key, row in self._flights.items())
         self.numbers = {key: number for number, key in enumerate(in_order_flown(self.tips, self._flights))}
+        self._numbers_of = {
+            one: {own: self.numbers[key] for own, key in enumerate(one.keys) if key in self.numbers}
+            for one in self._all
+        }
         if lost := {one.file for one in self._inputs if one.may_hide_flights} - whole.keys():
             self.tips = [one.with_lost_flights(sorted(lost)) for one in self.tips]
         self.orders = combined(self.tips, self.numbers, survey)
@@ -283,35 +287,57 @@ class _Merge:
                     yield *row[:STATE], "sealed", sealed[row[0]], row[-1]
 
         sources = sorted({mote for one in self._all for mote in one.archive.sources()}.union(decoded))
-        return Contents(tables | self._motes(), sources, rows_of)
+        return Contents(tables | self._motes(), sources, rows_of, [one.archive.tables for one in self._all])
 
     def _declared(self, table: str) -> list[Row]:
         told = ((one.is_checked, one.tables[table]) for one in self._inputs if one.tables[table])
         return max(told, key=lambda pair: (pair[0], len(pair[1]), pair[1]), default=(False, []))[1]
 
-    def _series_of(self, one: _Input, table: str, mote: int) -> Iterator[Row]:
-        at = FLIGHT[table]
-        for row in series.rows_of(one.archive.tables, table, mote):
-            yield *row[:at], self.numbers[one.keys[row[at]]], *row[at + 1 :]
+    def _series_of(self, inputs: Iterable[_Input], table: str, mote: int) -> list[Row]:
+        """The rows that these archives have, with their flights' merged numbers.
+
+        Most blocks are from before the teams parted, and each of those is unpacked only once.
+        """
+        at, rows = FLIGHT[table], list[Row]()
+        seen: dict[Row, tuple[list[int], list[int]]] = {}  # by block: its flights, as stored and as merged
+        for one in inputs:
+            closed, loose = series.stored_of(one.archive.tables, table, mote)
+            numbers, fresh = self._numbers_of[one], []
+            for block in closed:
+                stored, merged = seen.get(block, ((), None))
+                if [numbers[flight] for flight in stored] != merged:
+                    fresh.append(columns := blocks.columns_in(block))
+                    stored = list(set(columns[at]))
+                    seen[block] = stored, [numbers[flight] for flight in stored]
+            for columns in *fresh, series.joined(table, (), loose):
+                columns[at] = [numbers[flight] for flight in columns[at]]
+                rows += zip(*columns, strict=True)
+        return rows
 
     def _readings_of(self, mote: int, decoded: list[Row]) -> list[Row]:
         def of(is_checked: bool) -> list[Row]:
-            some = (one for one in self._all if one.is_checked == is_checked)
-            return [row for one in some for row in self._series_of(one, "readings", mote)]
+            return self._series_of(
+                (one for one in self._all if one.is_checked == is_checked), "readings", mote
+            )
 
         rows = of(is_checked=True)
         for more in filter(None, (of(is_checked=False), decoded)):  # which count only where they know more
             known = {row[0]: _knowledge_of(row) for row in sorted(rows, key=_knowledge_of)}
             rows += [row for row in more if _knowledge_of(row) > known.get(row[0], ())]
         # A flipped bit may have got a checksum at an upgrade. The MAC then tells which copy is true.
-        values = {row[0]: row[:STATE] for row in rows}
-        disputed = {row[0] for row in rows if row[:STATE] != values[row[0]]}
+        last = {row[0]: row for row in rows}
+        disputed = {
+            row[0] for row in rows if (other := last[row[0]]) is not row and row[:STATE] != other[:STATE]
+        }
         return [row for row in rows if row[0] not in disputed or is_signed(self._survey, row)]
 
-    def _reports_of(self, mote: int) -> Iterator[Row]:
-        told = [(one.is_checked, row) for one in self._inputs for row in self._series_of(one, "health", mote)]
-        checked = {row[1] for is_checked, row in told if is_checked}
-        return (row for is_checked, row in told if is_checked or row[1] not in checked)
+    def _reports_of(self, mote: int) -> list[Row]:
+        checked, others = (
+            self._series_of((one for one in self._inputs if one.is_checked == is_checked), "health", mote)
+            for is_checked in (True, False)
+        )
+        flights = {row[1] for row in checked}
+        return checked + [row for row in others if row[1] not in flights]
 
     def _pooled(self, table: str, has_flight: bool = False) -> Iterator[Row]:
         for one in self._inputs:

@@ -1,0 +1,107 @@
+"""Workers share the motes of a large archive, and give what one process gives."""
+
+import os
+import shutil
+import signal
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from frostline import forks
+from frostline.drone.archive import blocks, open_archive, sharing
+from frostline.errors import UserError
+from frostline.exports import by_mote
+from frostline.formats.probe import ProbeLayout
+from tests.support.bench import SIX
+from tests.support.commands import frostline
+from tests.support.desk import Desk
+from tests.support.small_mesh import contents
+
+PROBE = ProbeLayout([0, 1])
+
+
+def share(patch: pytest.MonkeyPatch) -> list[int]:
+    """Have three workers share any archive. Return a list that grows with each piece of work."""
+    shared, in_order = [], forks.in_order
+    patch.setattr(sharing, "SHARED_FROM_BYTES", 0)
+    patch.setattr(forks, "cores", lambda: 3)
+    patch.setattr(forks, "in_order", lambda *given: shared.append(1) or in_order(*given))
+    return shared
+
+
+def log(desk: Desk, count: int) -> None:
+    for number in range(count):
+        desk.awake()[number % 6].offer(PROBE.pack([number / 10, -1], None))
+        desk.wait(130)
+
+
+@pytest.fixture
+def desk(tmp_path: Path, monkeypatch) -> Desk:
+    """Two teams' archives, with blocks from before they parted."""
+    monkeypatch.setitem(blocks.ROWS_PER_BLOCK, "readings", 4)
+    desk = Desk(tmp_path, monkeypatch, (*SIX, "-k", 30, "--depths", "0,1"))
+    desk.provision()
+    desk.start(*range(6))
+    log(desk, 90)
+    desk.fly("--trust-clock")
+    shutil.copytree(tmp_path / "drone", tmp_path / "backup")
+    log(desk, 12)
+    desk.fly_with_the_backup()
+    log(desk, 12)
+    desk.fly()
+    return desk
+
+
+def totals_of(folder: Path) -> set[tuple]:
+    with closing(sqlite3.connect(folder / "archive.sqlite")) as connection:
+        return set(connection.execute("SELECT * FROM totals"))
+
+
+@pytest.mark.slow
+def test_a_merge_and_its_exports_are_the_same(desk: Desk, monkeypatch) -> None:
+    def merge_and_export(name: str) -> tuple[object, object]:
+        folder = shutil.copytree(desk.folder / "drone", desk.folder / name)
+        frostline("export", folder, "--out", folder / "exports")
+        frostline("archive", "merge", desk.survey, desk.folder / "backup", "--out", folder)
+        frostline("export", folder, "--out", folder / "exports")
+        files = contents(folder / "exports")
+        return totals_of(folder), {name: files[name] for name in files if name.endswith(".csv")}
+
+    alone = merge_and_export("alone")
+    shared = share(monkeypatch)
+    assert merge_and_export("shared") == alone
+    assert len(shared) >= 6 and "boreholes/mote-5.csv" in alone[1]
+    assert any(name == "blocks" for name, *_ in alone[0])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_worker_that_fails_leaves_no_file(desk: Desk, monkeypatch, is_killed: bool) -> None:
+    def write_or_fail(profiles, metadata, name, *rest):
+        size = write(profiles, metadata, name, *rest)
+        if name.endswith("4") and os.getpid() != parent:
+            if is_killed:
+                os.kill(os.getpid(), signal.SIGKILL)
+            raise UserError("the disk is full")
+        return size
+
+    write, parent = by_mote.write_tsp, os.getpid()
+    share(monkeypatch)
+    monkeypatch.setattr(by_mote, "write_tsp", write_or_fail)
+    with pytest.raises(UserError, match="was killed" if is_killed else "is full"):
+        frostline("export", desk.folder / "drone", "--out", desk.folder / "exports")
+    assert not contents(desk.folder / "exports")
+
+
+@pytest.mark.slow
+def test_no_worker_reads_a_file_that_has_taken_the_archives_place(desk: Desk, monkeypatch) -> None:
+    shared = share(monkeypatch)
+    with open_archive(desk.folder / "drone/archive.sqlite") as archive:
+        counts = archive.reading_counts()
+        (desk.folder / "backup/archive.sqlite").replace(archive.path)
+        found = sharing.shared_out(
+            lambda mote: len(archive.columns_of(mote).at_s), range(6), [archive.tables]
+        )
+        assert dict(enumerate(found)) == counts and not shared
