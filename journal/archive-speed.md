@@ -100,3 +100,27 @@ The peers are of `benchmarks.archive_engines` on the same year, once, with one t
 
 **So `fly`, `load` as one table and a first `export` miss their aims at that load,** and a mote's page with ten years takes 3.7 times that of two days, by the medians. These runs do not show the second pass's gain, since the earlier ones had a third of the load.
 To merge two archives of a year took 408 s in 213 MB, once. Ten years of a site took 9.7 s for `status` and 17 s for `export`, and one year 1.5 and 2.4 s, at a load of 160.
+
+## Several cores
+A merge of two teams' archives of a year, each with one flight of its own, took 252 s on one core. `benchmarks/long_survey.py merge` makes that case. No one step was the cause, in a merge or in an export. These are seconds of processor by py-spy, once each, with 30 to 50 runnable processes on 32 cores.
+
+| a merge, with each common block unpacked once | | an export | |
+| --- | --: | --- | --: |
+| the sources' summaries, made again from every row | 97 | unpacking readings | 13 |
+| compressing the new blocks | 33 | the boreholes' files | 8 |
+| unpacking and uniting the rows | 28 | the lines of `readings.csv` | 6 |
+| the index of hours | 17 | sorting and writing those, in a thread | 9 |
+| writing to SQLite | 10 | `health.csv` | 11 |
+| checking the two archives | 5 | checking the archive | 3 |
+
+Nearly all of that is done for each mote by itself. So both commands now share the motes of an archive over 32 MB among up to eight forked workers, each with connections of its own (`drone/archive/sharing.py`). Every table's checksum, and every exported file, is the same as before.
+
+| | one process, before | two workers | the parent's own processor time |
+| --- | --: | --: | --: |
+| merge | 252 s | 118 s | 20 s |
+| export | 46 s | 31 s | 21 s |
+
+To unpack a block only once when both archives have it took the uniting from 12 s to 6 s, in an archive of a seventh the size.
+
+**Not done.** A merge could pass the blocks from before the teams parted straight through. It would then have to trust each archive's index and summaries where it now makes them again, and a summary cannot be continued where two teams' flights interleave. That left about 90 s by the profile, for much more code.
+An archive that a flight is writing, or that had to be mended as it was read, is still done by one process. So are an export's readings with an office's file or with Parquet.
