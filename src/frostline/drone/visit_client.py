@@ -353,8 +353,6 @@ class VisitClient:
             rosters.clocks.note_setting(self.mote, self.report.wall_s, sync.earliest_s)
         if not is_recorded:
             return
-        if not is_another and self.mote not in rosters.members.retired:
-            yield from self._hand_sizing()
         if has_missed_a_visit := is_replaced or self._lacks_a_saved_visit(self.freshness.visited_s):
             self._note_replaced()
         self.voids_last_visit = is_new or has_missed_a_visit or is_twin or is_another
@@ -376,6 +374,8 @@ class VisitClient:
         self._met_s = min(rosters.devices.replaced_s.get(self.mote, 0), date_of(context.now_s()))
         if not (is_strange or is_twin):
             self._own_horizon_s = rosters.members.horizon_s(self.mote, self.freshness.roster_version)
+        if not is_another and self.mote not in rosters.members.retired:
+            yield from self._hand_sizing()
 
     def _first_requests(self, check: BackupCheck) -> list[Request]:
         """The requests for what a real drone must know before it hands anything over."""
