@@ -10,7 +10,7 @@ from functools import partial
 
 import pytest
 
-from frostline.mote.events import DamageFound, FlashFailed, KeyChanged, RoundDecided, RoundJoined
+from frostline.mote.events import DamageFound, FlashFailed, KeyChanged, Resized, RoundDecided, RoundJoined
 from frostline.testbed.traces import records
 from micro.interpreter import REPLAY, WHOLE_HEAP_KB, Failed, under_cpython, under_micropython
 from tests.support.micro.hard_life import YEAR_HOURS, record
@@ -26,7 +26,7 @@ def test_a_leaf_a_relay_and_an_owner_do_under_micropython_all_that_they_did(micr
     leaf, *_, relay = sorted(others, key=children.__getitem__)
     assert sealed[owner] and children[relay] > children[leaf]
     befell = {type(event) for mote, event in events if mote in (leaf, relay, owner)}
-    assert befell >= {DamageFound, FlashFailed, KeyChanged}
+    assert befell >= {DamageFound, FlashFailed, KeyChanged, Resized}
 
     chosen = [traces[mote] for mote in (leaf, relay, owner)]
     with ThreadPoolExecutor() as pool:

@@ -253,7 +253,7 @@ def change(survey_file: Path, readings_per_hour: int | None, window_hours: int |
     Examples:
       frostline survey change glacier --site glacier/site.toml
       frostline survey change glacier --thermistors 5 --every 5min
-      frostline survey change glacier --visited 2months
+      frostline survey change glacier --visited 6weeks
     """
     from frostline.device.files import write_private
     from frostline.device.ledger import sole_provisioner

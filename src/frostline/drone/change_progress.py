@@ -37,18 +37,18 @@ class ChangeProgress(NamedTuple):
     def lines(self, name: Callable[[Sequence[int]], str]) -> Iterator[str]:
         """`name` lists some of many motes."""
         settings, having = describe_sizing(Sizing(*self[:3])), len(self.motes_with)
-        waits = [f"the window stays {self.promised_window_hours:,} hours"]
-        waits *= self.promised_window_hours < self.window_hours
+        is_short = self.promised_window_hours < self.window_hours
+        waits = f"The window stays {self.promised_window_hours:,} hours until"
         if self.motes_without:
             yield f"settings: {having:,} of {having + len(self.motes_without):,} motes have {settings}"
             step = "the next flight hands them out"
             if having:
                 step = f"fly over motes {name(self.motes_without)}, or call the roll if they are dead"
-            yield f"  -> {step}. Until all have them, {' and '.join(['log no more than before', *waits])}"
+            yield f"  -> {step}. Until all have them, log no more than before" + f". {waits} then" * is_short
         else:
             yield f"settings: all {having:,} motes have {settings}"
-            if waits:
-                yield f"  -> {waits[0]} until a flight lands with a trusted clock and the newest archive"
+            if is_short:
+                yield f"  -> fly again. {waits} a flight lands with a trusted clock and the newest archive"
         for one in self.unfitting:
             yield (
                 f"settings: another file of this survey has {describe_sizing(Sizing(*one))}, which does"

@@ -33,7 +33,7 @@ FAULTS = [
     {"at": 3.7, "kind": "skew", "fraction": 0.3, "hours": -0.5},
     {"at": 4.6, "kind": "partition", "fraction": 0.5, "until": 5.3},
 ]
-FLIGHTS = [{"at": 4.2, "new_key": True}, {"at": 5.5}]
+FLIGHTS = [{"at": 4.2, "new_key": True, "change": {"window_hours": 50}}, {"at": 5.5}]
 
 
 def full_flash(config):
