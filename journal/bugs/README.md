@@ -427,6 +427,8 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [M47: a mote refused short readings with most of its flash free](m47-short-readings.md)
 - [M51: after lost blocks and two boots, new readings passed for spread](m51-stale-positions.md)
 - [S29: relays dropped the readings of a busy source](s29-a-busy-source-on-lossy-links.md)
+- [S48: a leader closed its page without the half that had just come back](s48-closed-without-the-other-half.md)
+- [S49: a burst on lossy links sealed slowly](s49-a-burst-on-lossy-links.md)
 - [K31: the sum of a relay's tables leaves out receipts and offers](k31-what-the-sum-leaves-out.md)
 - [`check` took a roster for stored on a flash that took no writes](check-took-a-roster-for-stored.md)
 - [S28: a refill skipped pages that a slow clock had named](s28-slow-names-are-not-refilled.md)

@@ -9,16 +9,13 @@ from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.cars import cars_of
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.pages.rounds import PageRounds
-from tests.support.known import known_bug, promised
 from tests.support.mote.schedules import traffic
 from tests.support.ram_tables import held_by_waves, long_buffers, packed_bytes
 from tests.support.small_mesh import small_mesh
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(
-    ("loss", "is_reckless"), [(0.0, False), pytest.param(0.15, False, marks=known_bug("S49")), (0.15, True)]
-)
+@pytest.mark.parametrize(("loss", "is_reckless"), [(0.0, False), (0.15, False), (0.15, True)])
 def test_a_full_page_and_all_that_is_sent_of_it_fit_in_what_the_other_tables_leave(
     tmp_path, monkeypatch, loss, is_reckless
 ):
@@ -47,10 +44,8 @@ def test_a_full_page_and_all_that_is_sent_of_it_fit_in_what_the_other_tables_lea
     others = sum(packed_bytes(mote.config, mote.shape).values()) - HELD_BYTES_MAX
     sealed = sum(bool(entry.sealed_at_s) for entry in run.ledger)
     assert max(weights) <= 64 * 1024 - others
-    assert is_reckless or sealed >= 225  # as many as S49 leaves
-    with promised():
-        assert max(weights) > 0.8 * HELD_BYTES_MAX
-        assert is_reckless or sealed == 450
+    assert max(weights) > 0.8 * HELD_BYTES_MAX
+    assert is_reckless or sealed == 450
 
 
 @pytest.mark.parametrize("seed", range(5))

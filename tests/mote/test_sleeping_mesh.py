@@ -13,7 +13,6 @@ from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import HOUR_S
 from frostline.sim.simulator import Simulator
 from tests.support.in_step import out_of_step
-from tests.support.known import known_bug, promised
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import CORNER, MOTES, breaches, play_mesh, small_mesh
 
@@ -90,7 +89,6 @@ def test_a_quarter_that_was_cut_off_for_days_rejoins(tmp_path: Path) -> None:
 
 
 @pytest.mark.long
-@known_bug("S48")
 def test_two_halves_that_heal_out_of_phase_meet_across_one_link(tmp_path: Path) -> None:
     half = MOTES // 2
     places = [(mote % 4 + 4 * (mote // half), mote % half // 4) for mote in range(MOTES)]
@@ -112,11 +110,8 @@ def test_two_halves_that_heal_out_of_phase_meet_across_one_link(tmp_path: Path) 
         basin={"layout": str(tmp_path / "motes.csv")},
         radio={"links": str(tmp_path / "links.csv"), "model": "cc2420"},
     )
-    breached = breaches(tmp_path / "run")
-    assert set(breached) <= {"7"}
+    assert not breaches(tmp_path / "run")
     assert max(waits_hours(tmp_path / "run", 7, 9.4)) < 1.5
-    with promised():
-        assert not breached
 
 
 @pytest.mark.long

@@ -31,7 +31,7 @@ from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.mote.openings import LATEST, SORTIES_MAX
-from frostline.mote.pages import branch, courier, rounds, search, stakes, ways
+from frostline.mote.pages import branch, courier, rounds, scouts, search, stakes, ways
 from frostline.mote.pages.callers import ASKED_MAX
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.refill import asking
@@ -278,7 +278,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Branch._last_peers": SmallTable(2 * (branch._CHILDREN_MAX + rounds._STRANGERS_MAX), 16),
         "Flood._waiting": SmallTable(waves * peers, 6 + 16),
         "Courier.transfers": SmallTable(transfers, 16 + 32 + 48 + 4 * 32 + 64),
-        "Courier._detours": SmallTable(courier._DETOURS_MAX, 30 + 2 * 16),
+        "Scouts._ways": SmallTable(scouts._WAYS_MAX, 30 + 2 * 16),
         "Search._trails": SmallTable(search._TRAILS_MAX, 30 + 3 * 16),
         "Courier._arrived": SmallTable(courier._ARRIVED_MAX, 32),
         "Ways._lists": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX * (16 + 7)),
@@ -320,6 +320,7 @@ def _columns(peers: int) -> dict[str, int]:
         "PageRounds._strangers",
         "Transfer._hops",
         "Transfer._before",
+        "Scout.askers",
         "Child.candidates",
         "Courier.sharers",
     )

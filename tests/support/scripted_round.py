@@ -10,6 +10,7 @@ from frostline.formats.cargo import reading_in
 from frostline.formats.frames import Hello, RoundName
 from frostline.formats.marks import HOLDS, PLACES_MAX, ids_in, parse_parts
 from frostline.formats.reading import sign_reading
+from frostline.formats.scouts import Scout, parse_scout
 from frostline.formats.waves import CERTAIN, Forecast, Offer, Outcome, Report, Terms, Wave
 from frostline.mote import thin_bound
 from frostline.mote.pages.cars import cars_of
@@ -27,6 +28,7 @@ PARSERS: dict[type, Callable[[bytes], Any]] = {
     Offer: waves.parse_offer,
     Outcome: waves.parse_outcome,
     waves.Links: waves.parse_links,
+    Scout: parse_scout,
 }
 
 

@@ -3,7 +3,7 @@
 A frame's *way* is its message's origin, its own sender and receiver, and the message's target, each once.
 That of a `Fragment` is its sender and up to three receivers, or else `CHILDREN`.
 
-byte 0    24, plus the place of its kind in `KINDS`
+byte 0    23, plus the place of its kind in `KINDS`
 byte 1    the motes on the way (4 bits), the helpers that have had it (3), and the sender's place (1)
 way       the ids of all but the sender, from the origin to the target, in two bytes each
 body      of a message: 0 or `UNANSWERED` and the message, or its count of fragments, digest, tag and head
@@ -17,6 +17,7 @@ from typing import Final
 
 from frostline.coding.primitives import compare_digest
 from frostline.formats.limits import FRAME_BYTES, FRAME_MAC_BYTES, mac
+from frostline.formats.scouts import Scout
 from frostline.formats.waves import Links, Offer, Outcome, Report, Seek, Wave
 
 
@@ -28,9 +29,9 @@ class Missing:
     """The kind of hop that answers a message, with its digest and a bit for each fragment yet to come."""
 
 
-KINDS: Final[tuple[type, ...]] = Wave, Report, Offer, Outcome, Links, Fragment, Missing, Seek
+KINDS: Final[tuple[type, ...]] = Scout, Wave, Report, Offer, Outcome, Links, Fragment, Missing, Seek
 HELPERS_MAX: Final = 7
-FIRST_KIND: Final = 24  # after those of frames.py, and before those of csl.py
+FIRST_KIND: Final = 23  # after those of frames.py, and before those of csl.py
 UNANSWERED: Final = 255  # the link layer's acknowledgement will do
 IF_MISSING: Final = 64  # beside a count of fragments: answer only if some have not come
 DIGEST_BYTES: Final = 4

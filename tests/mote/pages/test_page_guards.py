@@ -144,7 +144,7 @@ def test_branches_beyond_detours_listen_when_the_next_turn_begins(tmp_path):
         branches = {mote: branch_of(core) for mote, core in simulator.mesh.cores.items() if branch_of(core)}
         newest = max(one.wave.turn for one in branches.values())
         for mote, one in branches.items():
-            if one.wave.turn == newest and one.terms and one._courier.helper_for(one.parent):
+            if one.wave.turn == newest and one.terms and one._courier.scouts.helper_for(one.parent):
                 by_detour[mote] = newest
             elif by_detour.get(mote, newest) < newest:
                 del by_detour[mote]

@@ -38,13 +38,14 @@ from frostline.formats.waves import (
 from frostline.mote.events import DropReason, LeaveReason, LinkDropped, RoundLeft
 from frostline.mote.pages.child import REPORT_EVERY_S, SILENCE_S, WANTS_MAX, Child
 from frostline.mote.pages.context import Context, whole_pieces
-from frostline.mote.pages.courier import Courier, Transfer
+from frostline.mote.pages.courier import SEEK_FOR_MOTES, Courier, Transfer
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.lifted import kept_max, restored
 from frostline.mote.pages.marks import Marks
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, affordable, fresh_in, number_of
 from frostline.mote.pages.timetable import HEIRS, Timetable, passed_on
+from frostline.mote.pages.weather import SAMPLE_MOTES
 
 _CHILDREN_MAX: Final = 48  # as many as a mote has neighbours
 _PARTS_BYTES_MAX: Final = 900  # in a report. With its cargo, that fits a message
@@ -478,6 +479,8 @@ class Branch:
                 other.note_replaced()
         child = known[0] if known else self._add_child(sender, report.nonce)
         child.take_report(report)
+        if report.sums and not self.terms and self.motes() >= SAMPLE_MOTES:
+            self._courier.ways.take_sums(self.sums())
         self.visited_s = max(self.visited_s, report.visited_s)
         if self._transfer:
             self._transfer.note_waiting(self.motes())
@@ -508,7 +511,7 @@ class Branch:
             self._offers, self._has_more_offers = offer.number, offer.has_more
         self._overtaken_offers, now_s = max(self._overtaken_offers, 0), self._mote.now_s()
         self._served_until_s = (
-            now_s + self._courier.ways.slowness * SILENCE_S
+            now_s + (1 + self._courier.ways.slowness) * SILENCE_S // 2
             if self._has_more_offers or self._overtaken_offers
             else 0
         )
@@ -721,8 +724,9 @@ class Branch:
             self._has_rest, self._has_part = self._has_news(), False
             report.has_more = int(self.is_busy or self._has_rest)
         self._is_awaited, self._reported_s = bool(report.has_more), self._mote.now_s()
+        is_last = not report.has_more and self.motes() < SEEK_FOR_MOTES
         self._transfer = Transfer(
-            self._courier, self.parent, Report, report.pack(), self._on_reported, is_last=not report.has_more
+            self._courier, self.parent, Report, report.pack(), self._on_reported, is_last=is_last
         )
         self._transfer.note_waiting(self.motes())
 
@@ -771,8 +775,10 @@ class Branch:
 
     def _spare_frames(self) -> int:
         """Those that this wave may use. Where turns overlap, earlier pages have the first claim."""
-        kept = _KEPT_FRAMES * (2 + self._courier.ways.is_fading) // 2
-        return max(self._mote.radio.budget.bulk_left() - kept - self.owed_before(self), 0)
+        budget = self._mote.radio.budget
+        kept = _KEPT_FRAMES * (1 + self._courier.ways.is_foggy)
+        freed = budget.freed_within(self._mote.crossing_s) if self._courier.ways.slowness > 1 else 0
+        return max(budget.bulk_left() + freed - kept - self.owed_before(self), 0)
 
     def affords(self, unsent_weight: int = 0) -> int:
         """The readings of full length that this mote can pass on, as can each large relay below it.
@@ -830,7 +836,7 @@ class Branch:
     def _cost_percent(self) -> int:
         """The frames that it takes to serve the children, for each hundred that the page fills."""
         whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
-        is_fading = self._courier.ways.slowness > 1  # so fewer trains are shared, and some go twice
+        is_fading = self._courier.ways.is_fading and self._courier.ways.is_sparse  # so few trains are shared
         frames, shared = 1, 0
         large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]
         is_apart = sum([one.lacks_percent(self._passed_weight()) for one in large]) <= _APART_PERCENT
@@ -851,4 +857,4 @@ class Branch:
                 frames, shared = frames + tries - shared, 50 if is_fading else _HEARD_PERCENT
             else:
                 frames += part * tries // 100
-        return frames + frames // 5 * is_fading
+        return frames

@@ -230,7 +230,7 @@ class Child:
             offer.pack(),
             self._on_end,
             bulk=data,
-            is_last=not offer.has_more,
+            is_last=not offer.has_more and self.motes() < SEEK_FOR_MOTES,
             is_of_the_page=is_batch,
         )
         self._transfer.note_waiting(self.motes())

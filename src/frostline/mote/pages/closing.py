@@ -15,9 +15,7 @@ from frostline.formats.reading import MAC_BYTES, source_of
 from frostline.formats.share import HEAD_BYTES_MAX, SLICES_MAX, SUMS_MAX, WIDTH_BYTES_MAX
 from frostline.formats.waves import (
     ABLE,
-    CALLS,
     CERTAIN,
-    DETOURED,
     DOUBTING,
     EARNING,
     FRESH,
@@ -27,8 +25,6 @@ from frostline.formats.waves import (
     OLD,
     SUDDEN,
     TAG_BYTES,
-    TRIES,
-    UNHEARD,
     WEAR,
     Forecast,
     Terms,
@@ -44,6 +40,7 @@ from frostline.mote.pages.page import BATCHES_MAX, SUMS_BYTES_MAX, receipts_max,
 from frostline.mote.pages.places import gaps_among, places_for
 from frostline.mote.pages.stakes import affordable, age_minutes, fresh_in, urgent_in
 from frostline.mote.pages.tally import Tally
+from frostline.mote.pages.weather import SAMPLE_MOTES, is_fading, is_foggy, is_sparse
 from frostline.mote.seal_bound import spare_for_zeros, usual_slack
 from frostline.mote.store.spreading import has_grown
 from frostline.mote.thin_bound import PART_BYTES_MAX, Plan
@@ -58,9 +55,9 @@ _MISSED_SHARE: Final = 25  # of the motes: likewise
 _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
 _STRAINED_SHARE: Final = 6  # of a page. Relays that can afford fewer readings are short of frames
-_SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many are out
-_FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are fading
-_FOGGY_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker
+_LEAST_SHARE: Final = 4  # of a page, which goes in flicker whatever the relays say
+_KNOWING_SAMPLES: Final = 4  # in a mesh of so many, the relays that limit a page have seen the weather
+_FOGGY_TIMES: Final = 3  # as many frames as in fair weather
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
 _BACKLOG_MINUTES: Final = 3 * 60  # a younger reading may have only missed a few turns, which left it room
 _LIST_BYTES_FACTOR: Final = 3  # a list and the counts that come back for it take so many times its length
@@ -71,11 +68,6 @@ _GAP_MIN: Final = 16  # nor is one of fewer places
 def has_reboots(branch: Branch) -> bool:
     sums = branch.sums()
     return _NEW_SHARE * (sums[NEW] - 1) > sums[MOTES] and branch.wave.turn > 1
-
-
-def has_poor_links(branch: Branch) -> bool:
-    sums = branch.sums()
-    return sums[TRIES] > _FOGGY_TRIES * sums[MOTES]
 
 
 class Closing:
@@ -300,14 +292,13 @@ class Closing:
         return min(1 + (usual_bytes + store.spare_bytes()) // store.room.batch_bytes, fitting)
 
     def _is_sparse(self) -> bool:
-        return _SPARSE_SHARE * (self._sums[UNHEARD] - 1) > self._sums[CALLS]
+        return is_sparse(self._sums, self._branch.wave.forecast.is_sparse)
 
     def _is_fading(self) -> bool:
-        return self._is_sparse() and _FADING_SHARE * self._sums[DETOURED] > self._sums[MOTES]
+        return is_fading(self._sums, self._branch.wave.forecast.is_sparse)
 
     def _is_foggy(self) -> bool:
-        """Where links have always been poor, the link layer allows for it, and few calls go unheard."""
-        return self._is_sparse() and has_poor_links(self._branch)
+        return is_foggy(self._sums, self._branch.wave.forecast.is_sparse)
 
     def _whole(self) -> int:
         """About so many pieces of this page are as long as its batches."""
@@ -315,14 +306,16 @@ class Closing:
         return whole_pieces(self._mote.config, 23 * coding.unknowns // (25 * coding.sums) if coding else 0)
 
     def _affords(self) -> int:
-        """Relays have reckoned with the weather of the last turn, and with shares as thin as it had."""
+        """Relays have reckoned with shares as thin as the last turn's, and small ones with its weather."""
         affords = self._branch.affords() * CARGO_BYTES // self._weight
         expected = whole_pieces(self._mote.config, self._branch.wave.forecast.whole)
         affords = affords * (expected + min(self._whole(), expected)) // (2 * expected)
-        if self._is_foggy() and not self._branch.wave.forecast.is_foggy:
-            return affords // 3
-        has_worsened = self._is_fading() and not self._branch.wave.forecast.is_fading
-        return affords * (5 - 2 * has_worsened) // 5
+        if self._is_fading() and not self._is_foggy():  # a relay that runs dry soon has earlier frames back
+            return max(affords, self._page_readings // _LEAST_SHARE)
+        was_foggy = self._branch.wave.forecast.is_foggy
+        if self._sums[MOTES] >= _KNOWING_SAMPLES * SAMPLE_MOTES or self._is_foggy() == bool(was_foggy):
+            return affords
+        return affords // _FOGGY_TIMES if self._is_foggy() else affords * (1 + (not self._is_sparse()))
 
     def _lacks_frames(self) -> bool:
         wanted = max(2 * len(self._branch.cargo), self._page_readings // _STRAINED_SHARE)
@@ -355,7 +348,8 @@ class Closing:
         mote, sums, tally = self._mote, self._sums, self._tally
         if self._is_crowded or self._is_strained():
             return False
-        if self.can_seal and self._affords() < min(len(self._branch.cargo), self._page_readings // 2):
+        least = self._page_readings // (_STRAINED_SHARE if self._is_fading() else 2)  # where trees differ
+        if self.can_seal and self._affords() < min(len(self._branch.cargo), least):
             return False  # each turn takes frames of the relay that has too few
         offered = sums[FRESH] * self._branch.wave.forecast.fresh // CERTAIN
         if offered > 2 * self._page_readings and mote.has_overlaps:
@@ -389,7 +383,7 @@ class Closing:
         load, wear = sums[LOAD] // sums[MOTES], sums[WEAR] // sums[MOTES]
         reach = tally.members - tally.absent()
         # Or each turn would wait for fewer than the last, and the next would miss those who are restarting.
-        if self.can_seal and (self._branch.is_busy or self._has_reboots):
+        if self.can_seal and (self._branch.is_busy or self._has_reboots or self._is_sparse()):
             reach = max(reach, min(self._branch.wave.forecast.reach, tally.members))
         is_foggy = int(self._is_foggy())
         forecast = Forecast(

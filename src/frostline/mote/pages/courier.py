@@ -1,13 +1,15 @@
 """Getting a message of any length to a neighbour, over the link or round it.
 
 The receiver answers a message with the fragments that it lacks, unless the link's acknowledgement says as
-much. Until that is none, the sender tries the link, then a few helpers, then pauses and begins again. A
-helper takes the whole message and does the same. Nothing tells the origin, which would halve the pace.
-If many motes wait and no helper will do, it searches for a longer way (search.py).
+much. Until that is none, the sender tries the link, and after a pause tries it again. Meanwhile its scouts
+look for a helper that can reach the receiver (scouts.py). A helper takes the whole message and does the same.
+Nothing tells the origin, which would halve the pace.
+If many motes wait and no scout comes back, it searches for a longer way (search.py).
 A message may arrive twice, out of order or never, and the round allows for each.
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import TYPE_CHECKING, Final
 
 from frostline.coding.primitives import Random, crc32
@@ -31,9 +33,12 @@ from frostline.formats.hops import (
     Missing,
 )
 from frostline.formats.limits import FRAME_BYTES
-from frostline.formats.waves import Report, Seek
+from frostline.formats.malformed import Malformed
+from frostline.formats.scouts import Scout, parse_scout
+from frostline.formats.waves import Outcome, Report, Seek
 from frostline.mote.link.mac import Parcel
 from frostline.mote.pages.cars import cars_of
+from frostline.mote.pages.scouts import Scouts
 from frostline.mote.pages.search import Search
 from frostline.mote.pages.ways import Ways
 
@@ -43,24 +48,34 @@ if TYPE_CHECKING:
 
 AWAKE_S: Final = 0.5  # between samples, while calls are expected at any moment
 ASLEEP_S: Final = 8.0  # at most
-_SEEK_AFTER_S: Final = 25  # without progress. A helper, which cannot tell who waits, takes twice as long
+_SCOUT_AFTER_S: Final = 12  # of calls in vain, if many motes wait and the link layer has yet to give up
+_SCOUT_SOON_S: Final = 4  # likewise, if there is reason to think that the link has faded
+_SCOUT_GAP_S: Final = 8  # between scoutings for one message. It grows by half as much each time
+_MEEK_SCOUTINGS: Final = 3  # for a message that few motes wait for, which trouble no busy relay
+_SEEK_AFTER_S: Final = 40  # without progress
+_FADING_SEEK_TIMES: Final = 6  # as long, where most fades end by themselves and a long way soon breaks
 SEEK_FOR_MOTES: Final = 12  # at least, since a search costs a hundred motes ten frames each
 _HELPS_FOR_S: Final = 30  # after a frame, by when its answer has come back
 _GIVE_UP_S: Final = 240  # without progress, which most flickers do not last
+_OUTCOME_GIVE_UP_S: Final = 90  # since its receiver may have gone to sleep, and the next wave tells it too
 _GIVE_UP_MAX_S: Final = 720  # if many motes wait for it
 _PAUSE_MIN_S: Final = 6  # after all ways have failed. It grows by as much each time
 _PAUSE_MAX_S: Final = 30
+# Of the time without progress. Tries that have long been in vain must not spend a relay's frames.
+_PAUSED_SHARE: Final = 4
+_STALLED_PAUSE_MAX_S: Final = 90
 _PATIENCE_MS: Final = 100  # for an answer, where nothing acknowledges. Late answers raise it
 _PATIENCE_MAX_MS: Final = 30_000  # where neighbours are slow too
 _PATIENT_TIMES: Final = 3  # as long as an answer has lately taken
 _BACKED_OFF_MS: Final = 10_000  # beyond which repeats lengthen no wait
 _SLACK_TRIES: Final = 4  # for which the round's own waits allow
 SHARER_MS: Final = 300  # of patience for each that shares a train, since all their answers queue behind it
+_QUEUED_MS: Final = 20  # likewise for each other message, since it may wait its turn to be sent
 _REPLY_S: Final = 6  # where motes sleep: a reply that is lost is tried again at later samples
 # The round may compute for seconds. So it is told of a frame only once the radio has its next order,
 _ORDER_S: Final = 0.012
 _ANSWER_S: Final = 0.045  # or has sent the answer and has the order after that
-_HUSHED_FRAGMENTS: Final = 4  # a receiver notices even the loss of all of so few, so its silence is an answer
+_HUSHED_FRAGMENTS: Final = 3  # a receiver notices even the loss of all of so few, so its silence is an answer
 _HUSHED_S: Final = 20  # for which their sender waits to be told of any that are missing
 _HUSHED_TRIES: Final = 155  # in hundredths. Where calls take more, silence says too little
 _LONG_FRAGMENTS: Final = 5  # which cost more to send another way than to ask after
@@ -70,19 +85,26 @@ _USUAL_TRIES_MAX: Final = 500  # in hundredths, since a link that loses half bot
 _IN_VAIN_MAX: Final = 6  # trains in a row that bring nothing, after which the next is not sent at once
 _HASTY_TRIES: Final = 3  # of a call, after which a faded link is likelier than loss
 _BRIEF_MAX: Final = 32  # messages at once, beyond which no stranger is answered
-_BLIND_HELPERS_MAX: Final = 3  # that each pay for all of a long message, before it waits for a search
+_GUESSES: Final = 2  # helpers in a row that a first scout may pick from the lists. Later ones pick one more
 _HELPED_MAX: Final = 16  # messages at once,
 _HELPED_FRAGMENTS_MAX: Final = 3 * FRAGMENTS_MAX  # and their fragments
 _HELPER_FRAMES_MIN: Final = 200  # that a helper keeps for its own work
+_BUSY_FRAMES: Final = 750  # spent or owed, beyond which it helps only if nobody else has
 _ARRIVING_MAX: Final = 6  # long messages
 _ARRIVING_FRAGMENTS_MAX: Final = 72  # of those, so that one and a half of the longest fit
 _ARRIVED_MAX: Final = 8  # whose digests are kept, in case the last answer was lost
 
-_DETOURS_MAX: Final = 8  # whose helpers are kept,
-_DETOUR_KEPT_S: Final = 60  # for about as long as a link stays faded
 # Where links fade all are awake, and another way is quicker than the link layer's last tries.
-_HASTY_PAUSE_MAX_S: Final = 18
-_PATIENT_PASSES: Final = 4  # in one of so many the link has them all, in case the neighbour has dozed off
+# But now and then the link is tried as if the neighbour had dozed off, and every other time it has all its
+# tries, in case the two clocks have parted.
+_SLEEPY_PASSES: Final = 2
+_WATCHED_TIMES: Final = 5  # as many, where each is a single try
+_WATCH_EVERY_S: Final = 6  # between those, and twice as long if few motes wait
+_WATCHED_SHARE: Final = 12  # like `_PAUSED_SHARE`
+
+
+def _ignore(_: bool) -> None:
+    pass
 
 
 class Courier:
@@ -99,12 +121,13 @@ class Courier:
         self.rng = rng
         self.ways = Ways(radio, rng)
         self.search = Search(radio, timers, self.ways)
+        self.scouts = Scouts(self)
         self.wave_for: Callable[[int], bytes] = lambda _: b""  # that in which a mote is an awaited child
         self.is_served_by: Callable[[int], bool] = lambda _: False  # that mote, which has more to offer
+        self.owed_frames: Callable[[], int] = lambda: 0  # that the mote expects to spend as a relay
         # Of RAM, for the mote's own messages. Readings on their way up make way for so many bytes.
         self.free_bytes: Callable[[int], int] = lambda _: 0
         self.sharers: list[int] = []  # of the last shared train, until their transfers have begun
-        self._detours: dict[int, tuple[int, int]] = {}  # by target: until when that helper is tried first
         self.transfers: list[Transfer] = []  # at most a few for each neighbour and wave
         self.patience_ms = _PATIENCE_MS
         self.detoured = 0  # messages that helpers have brought it
@@ -123,7 +146,7 @@ class Courier:
     def share(self, bulk: bytes, motes: list[int]) -> None:
         """Send it once for all of them, if the link layer can. A `Transfer` of it to each must follow."""
         layer = self.radio.layer
-        motes = [mote for mote in motes if not self.helper_for(mote)]
+        motes = [mote for mote in motes if not self.scouts.helper_for(mote)]
         cars = cars_of(bulk, 0, CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES, crc32(bulk) & 0xFF, -1)
         if len(motes) < 2 or not 0 < len(cars) <= self.radio.budget.bulk_left():
             return
@@ -186,13 +209,29 @@ class Courier:
         is_steady = self.ways.slowness == 1 and not self.ways.is_sparse and self.usual_tries < _HUSHED_TRIES
         return self.radio.layer.acknowledges and is_steady
 
+    def is_flickering(self) -> bool:
+        """Whether all motes are awake, and a link that is silent will soon be good again."""
+        return self.radio.layer.acknowledges and self.ways.slowness > 1 and not self.ways.is_foggy
+
     def hasty_tries(self) -> int:
         return _HASTY_TRIES * (1 + self.ways.is_foggy)
 
-    def helper_for(self, mote: int) -> list[int]:
-        """The helper that has lately carried a message from or to this mote, as a list of one or none."""
-        until_s, helper = self._detours.get(mote, (0, 0))
-        return [helper] if self.timers.now_s < until_s else []
+    def send_scout(self, to: int, scout: Scout, on_end: Callable[[bool], None] | None = None) -> None:
+        if len(self.transfers) < _BRIEF_MAX // 2:
+            are_awake = self.ways.slowness > 1  # or else each try takes the neighbour to sample more slowly
+            tries = self.hasty_tries() - (are_awake and not scout.is_back)
+            Transfer(self, to, Scout, scout.pack(), on_end or _ignore, True, b"", AWAKE_S * are_awake, tries)
+
+    def will_help(self, fragments: int, is_pressed: bool) -> bool:
+        """Whether it would take a message of so many for another mote. If so, it listens for that.
+
+        The frames of a busy relay limit the page, so it must be pressed.
+        """
+        if not is_pressed and self.radio.budget.spent() + self.owed_frames() > _BUSY_FRAMES:
+            return False
+        if can_help := self._can_help([one for one in self.transfers if one.helpers], fragments):
+            self.radio.layer.expect_calls("helping", AWAKE_S, 0, _HELPS_FOR_S)
+        return can_help
 
     def seek(self, target: int) -> None:
         if self.search.may_begin():
@@ -202,7 +241,7 @@ class Courier:
 
     def answer_seek(self, origin: int) -> None:
         if self.may_answer(origin, Seek) and (via := self.search.via(origin)):
-            self.note_way(origin, via[0])
+            self.scouts.note_way(origin, via[0])
             Transfer(self, origin, Seek, Seek(self.radio.mote, self.radio.mote).pack())
 
     def take_seek(self, sender: int, seek: Seek) -> bool:
@@ -291,7 +330,7 @@ class Courier:
             parcel.wants_reply, parcel.tries = missing > 0, self.hasty_tries() * self.ways.is_fading
             radio.post(parcel, sender)
         if origin != radio.mote:
-            self.note_way(origin, sender)
+            self.scouts.note_way(origin, sender)
             if hop.kind is Seek and len(hop.way) > 2:
                 self.search.note_answer(origin, sender)
         if target != radio.mote:
@@ -304,7 +343,7 @@ class Courier:
             self._undelivered.append((origin, hop.kind, message))
             self.timers.within(_ORDER_S if count == UNANSWERED else _ANSWER_S, self._deliver_all)
         elif message:
-            self._deliver(origin, hop.kind, message)
+            self._hand_over(origin, hop.kind, message)
 
     def _can_help(self, helped: "list[Transfer]", fragments: int) -> bool:
         held = sum([one.count for one in helped]) + fragments
@@ -313,17 +352,16 @@ class Courier:
         has_room = not fragments or self.radio.layer.train_room(room) == room
         return has_room and len(helped) < _HELPED_MAX and held <= _HELPED_FRAGMENTS_MAX and has_frames
 
-    def note_way(self, origin: int, sender: int) -> None:
-        if origin == sender:
-            self._detours.pop(origin, None)
-        elif self.helper_for(origin) != [sender]:
-            if len(self._detours) >= _DETOURS_MAX:
-                self._detours.clear()
-            self._detours[origin] = int(self.timers.now_s) + _DETOUR_KEPT_S, sender
-
     def _deliver_all(self) -> None:
         while self._undelivered:
-            self._deliver(*self._undelivered.pop(0))
+            self._hand_over(*self._undelivered.pop(0))
+
+    def _hand_over(self, origin: int, kind: type, message: bytes) -> None:
+        if kind is Scout:
+            with suppress(Malformed):
+                self.scouts.take(origin, parse_scout(message))
+        else:
+            self._deliver(origin, kind, message)
 
     def _assemble(self, origin: int, count: int, rest: bytes, is_own: bool) -> tuple[bytes, int]:
         """The message, if it has just become whole, and a bit for each fragment that is missing."""
@@ -437,16 +475,21 @@ class Transfer:
         self._opening = message
         self._sharers = is_shared * (len(courier.transfers) + len(courier.sharers))  # at most
         self._hops = [to]  # the neighbours that have yet to be tried in this pass
-        if not (is_brief or is_shared or self.helpers > 1):
-            self._hops = [one for one in courier.helper_for(to) if one not in self._before] + self._hops
-        if came_by and (sought := self._sought()):
-            self._hops = sought
+        if not (is_brief or is_shared):
+            self._hops = self._known_way() + self._hops
+        # A helper, which cannot tell who waits, takes twice as long.
         self._seek_after_s = 2 * _SEEK_AFTER_S if came_by and kind is not Seek else 0  # or 0, for never
+        self._scoutings = self._scouts_s = 0  # how many there have been, and when the next may be
+        self._is_awaited = came_by is not None and self.count >= _LONG_FRAGMENTS  # by many motes
         self.hop = -1  # the one that is being tried, if any is
         self._unanswered = 1  # tries since the last answer, by any hop
         self._give_up_s = min(_GIVE_UP_S + 40 * self.count, _GIVE_UP_MAX_S) if came_by else _GIVE_UP_S
+        if kind is Outcome and courier.ways.slowness > 1:
+            self._give_up_s = _OUTCOME_GIVE_UP_S
         self._missing = self._tries = self._passes = self._in_vain = 0
-        self._has_sent_fragments = self._has_arrived = self._has_sought_helpers = False
+        self._has_sent_fragments = self._has_arrived = False
+        self._is_heard = False  # by the neighbour that is being tried
+        self._has_reached = False  # the target, in an earlier pass
         self._progress_s = int(courier.timers.now_s)
         self._parcel: Parcel | None = None
         courier.transfers.append(self)
@@ -454,23 +497,60 @@ class Transfer:
 
     def note_waiting(self, motes: int) -> None:
         self._give_up_s = min(_GIVE_UP_S + 4 * motes, _GIVE_UP_MAX_S)
-        self._seek_after_s = _SEEK_AFTER_S * (motes >= SEEK_FOR_MOTES)
+        self._is_awaited, courier = motes >= SEEK_FOR_MOTES, self._courier
+        self._seek_after_s = _SEEK_AFTER_S * self._is_awaited
+        is_holding_up = self._is_awaited or (motes > 1 and self.kind is Report)  # whose receiver is awake
+        may_be_fading = courier.ways.is_fading and courier.ways.slowness == 1  # but no forecast says so yet
+        if (is_holding_up or may_be_fading) and self._has_link_acks and self in courier.transfers:
+            is_suspect = self._is_awaited and (may_be_fading or courier.scouts.has_gone_round(self.to))
+            after_s = _SCOUT_SOON_S if is_suspect else _SCOUT_AFTER_S
+            courier.timers.within(after_s * courier.rounds(), self._scout_if_unheard)
 
     def note_found(self) -> None:
         """A search has shown a way, which may take all the helpers that a message can have."""
         self.helpers, self._before = min(self.helpers, 1), self._before[:1]
-        if self.hop < 0:
-            self._hops = self._sought() + self._hops
+        for via in self._courier.search.via(self.to):
+            self.take_way(via)
+
+    def take_way(self, via: int) -> None:
+        """Go by a neighbour that has just reached the target, unless the one that is being tried answers."""
+        is_free = self.hop < 0 or (self.hop == self.to and not self._is_heard)
+        may_go = via == self.to or self.helpers < HELPERS_MAX
+        if is_free and may_go and via != self.hop and not (self.is_brief or self._has_arrived):
+            self._hops = [via] + [self.to] * (via != self.to)
             self._try_next_hop(self._has_link_acks)
 
-    def _sought(self) -> list[int]:
-        """The next hop of the way that a search has shown, unless the message has just come from there."""
-        found = self._courier.search.via(self.to) if self.helpers < HELPERS_MAX else []
-        return [one for one in found if one not in self._before[1:]]
+    def _known_way(self) -> list[int]:
+        """The helper to try before the link, as a list of one or none. It is never one that had it before.
+
+        A helper follows the way that a search has shown, unless ways last too short a time for that.
+        """
+        courier = self._courier
+        found = courier.scouts.helper_for(self.to)
+        if self.helpers and not found and (self.kind is Seek or not courier.ways.is_sparse):
+            found = courier.search.via(self.to)
+        return [one for one in found if one not in self._before + [self.to] and self.helpers < HELPERS_MAX]
+
+    def _scout_if_unheard(self) -> None:
+        if not self._is_heard and self.hop in (self.to, -1):
+            self._scout()
+
+    def _scout(self) -> None:
+        now_s = int(self._courier.timers.now_s)
+        if now_s >= self._scouts_s and self.count <= self._courier.radio.budget.bulk_left():
+            self._scoutings += 1
+            self._scouts_s = now_s + _SCOUT_GAP_S * (1 + self._scoutings // 2) * self._courier.rounds()
+            scout = Scout(self.to, [], self.count, HELPERS_MAX - self.helpers, _GUESSES)
+            scout.is_pressing = int(self._scoutings > (1 if self._is_awaited else _MEEK_SCOUTINGS))
+            scout.guesses += scout.is_pressing
+            self._courier.scouts.send(scout, self._before, self._is_awaited)
+            if self._is_awaited and self._has_link_acks:  # whose tries may take a minute
+                self._courier.timers.after(self._scouts_s - now_s + 1, self._scout_if_unheard)
 
     def stop(self) -> None:
         if self in self._courier.transfers:
             self._courier.transfers.remove(self)
+            self._courier.timers.cancel(self._scout_if_unheard)
             self._end_try()
 
     def _end_try(self) -> None:
@@ -486,7 +566,7 @@ class Transfer:
 
     def take_answer(self, sender: int, missing: int) -> None:
         missing &= (1 << self.count) - 1
-        self._is_hushed = False
+        self._is_hushed, self._is_heard = False, True
         if not self._has_link_acks:
             self._courier.note_tries(self._unanswered, 4)
             self._unanswered, self._tries = 1, 0
@@ -529,9 +609,8 @@ class Transfer:
             parcel.cars, parcel.wants_reply, parcel.on_end = cars, self._is_answered, self._on_called
             if self.hop == self.to:
                 parcel.period_s, parcel.tries = self._effort
-            is_patient = self.hop == self.to and self._passes % _PATIENT_PASSES == _PATIENT_PASSES - 1
-            if courier.ways.is_fading and not (self.is_brief or is_patient):
-                parcel.period_s, parcel.tries = AWAKE_S, courier.hasty_tries()
+            if courier.ways.slowness > 1 and not self.is_brief:
+                parcel.period_s, parcel.tries = self._hasty_effort()
         else:
             for car in cars:
                 courier.radio.post(
@@ -539,6 +618,7 @@ class Transfer:
                 )
             self.sendings, self.sent_s = self.sendings + 1, courier.timers.now_s
             patience_ms = max(courier.patience_ms, courier.radio.answer_ms, SHARER_MS * self._sharers)
+            patience_ms = max(patience_ms, _QUEUED_MS * len(courier.transfers))
             patience_ms = max(patience_ms, int(2_000 * courier.radio.layer.latency_s(self.hop)))
             wait_ms = patience_ms * (2 + self._tries) // 2  # since repeats slow all down
             if not courier.radio.is_addressed:  # where each call must wake a mote, they would jam the channel
@@ -546,13 +626,29 @@ class Transfer:
             courier.timers.after(wait_ms / 1_000, self._look)
         courier.radio.post(parcel, self.hop)
 
+    def _hasty_effort(self) -> tuple[float, int]:
+        """A parcel's `period_s` and `tries`, where links fade.
+
+        In flicker a link that has failed is *watched*, with a single try in each pass.
+        """
+        courier, passes = self._courier, self._passes + 1 if self.hop == self.to else 1
+        sleepy = _SLEEPY_PASSES * (_WATCHED_TIMES * (1 + self._is_awaited) if courier.is_flickering() else 1)
+        if not passes % sleepy:
+            return (
+                (ASLEEP_S, 1 if courier.is_flickering() else courier.hasty_tries())
+                if passes % (2 * sleepy)
+                else self._effort
+            )
+        is_watched = passes > 1 and courier.is_flickering() and not self._is_heard
+        return AWAKE_S, 1 if is_watched else courier.hasty_tries()
+
     def _on_called(self) -> None:
         """The link layer is done with the parcel."""
         parcel, wait_s = self._parcel, _ORDER_S
         if parcel and self.count >= _LONG_FRAGMENTS and self._passes < 2:
             self._courier.ways.note_calls(self.hop, parcel.is_acknowledged, parcel.misses)
         if parcel and parcel.is_acknowledged:
-            self.ack_note = parcel.ack_note
+            self.ack_note, self._is_heard = parcel.ack_note, True
             if parcel.misses < _HASTY_TRIES:
                 self._courier.note_tries(1 + parcel.misses, 4)
             if self._is_hushed:
@@ -566,14 +662,16 @@ class Transfer:
         self._tries += 1
         self._unanswered += 1
         if self._has_link_acks:
-            most = (1 if self.is_brief else self._courier.rounds()) * (1 + has_left)
+            is_once = self.is_brief or (self._passes > 0 and not self._is_heard)
+            most = (1 if is_once else self._courier.rounds()) * (1 + has_left)
             most = max(most, _LONG_TRIES) if has_left and self.count >= _LONG_FRAGMENTS else most
         else:
-            most = _BARE_TRIES * self._courier.usual_tries // 100
+            most = (_HASTY_TRIES if self.kind is Scout else _BARE_TRIES) * self._courier.usual_tries // 100
         needs_answer = self._is_answered and not self._is_hushed
         is_done = self.hop >= 0 and not needs_answer and (has_left or not self._has_link_acks)
         if self._has_arrived or is_done:
-            self._courier.note_way(self.to, self.hop)
+            if self.hop == self.to:
+                self._courier.scouts.note_way(self.to, self.to)
             self._end(True)
         elif self._is_overdue():
             if self._on_end:
@@ -587,35 +685,25 @@ class Transfer:
             self._try_next_hop(self._has_link_acks)
 
     def _try_next_hop(self, with_fragments: bool) -> None:
-        courier = self._courier
+        """A target that may have some of the fragments from an earlier pass is first asked which."""
+        courier, stalled_s = self._courier, int(self._courier.timers.now_s) - self._progress_s
         self._end_try()
-        is_far = 0 < self.helpers < HELPERS_MAX and not courier.radio.neighbours.is_usable(self.to)
-        if is_far and self._hops[:1] == [self.to] and not self._passes:
-            self._hops.pop(0)
-        if not (self._hops or self._has_sought_helpers or self.helpers == HELPERS_MAX):
-            but = [] if self._passes else self._before  # by now their links may work again
-            self._hops = courier.ways.helpers(self.to, but, self.helpers < HELPERS_MAX - 2)
-            self._hops += [one for one in self._before[-1:] if is_far and one not in self._hops]
-            if (
-                self.helpers >= _BLIND_HELPERS_MAX
-                and self.count >= _LONG_FRAGMENTS
-                and not courier.ways.is_sparse
-            ):
-                self._hops = []
-            if (sought := self._sought()) and sought != [self.to]:
-                others = [one for one in self._hops if one not in sought and self._passes > 1]
-                self._hops = sought + others
-            self._has_sought_helpers = True
+        self._has_reached |= self._is_heard and self.hop == self.to
+        self._is_heard = False
         if self._hops:
             self.hop, self._tries, self._missing = self._hops.pop(0), 0, (1 << self.count) - 1
-            self._try(with_fragments)
+            self._try(with_fragments and not (self._has_reached and self.hop == self.to))
+            return
+        self._passes += 1
+        times = _FADING_SEEK_TIMES if courier.ways.slowness > 1 else 1 + courier.ways.is_fading
+        if 0 < times * self._seek_after_s <= stalled_s:
+            self._seek_after_s *= 0 if self.helpers and self.count < _LONG_FRAGMENTS else 3
+            courier.seek(self.to)
+        self.hop, self._hops = -1, [self.to]
+        if courier.is_flickering():
+            pause_s = max(_WATCH_EVERY_S * (2 - self._is_awaited), stalled_s // _WATCHED_SHARE)
         else:
-            self._passes += 1
-            if 0 < self._seek_after_s <= int(courier.timers.now_s) - self._progress_s:
-                self._seek_after_s *= 0 if self.helpers and self.count < _LONG_FRAGMENTS else 3
-                courier.seek(self.to)
-            self.hop, self._hops, self._has_sought_helpers = -1, [self.to], False
-            pause_s = min(
-                _PAUSE_MIN_S * self._passes, _HASTY_PAUSE_MAX_S if courier.ways.is_fading else _PAUSE_MAX_S
-            )
-            courier.timers.after(pause_s // 2 + courier.rng.randrange(pause_s), self._look)
+            pause_s = max(min(_PAUSE_MIN_S * self._passes, _PAUSE_MAX_S), stalled_s // _PAUSED_SHARE)
+        pause_s = min(pause_s, _STALLED_PAUSE_MAX_S)
+        courier.timers.after(pause_s // 2 + courier.rng.randrange(pause_s), self._look)
+        self._scout()

@@ -15,7 +15,7 @@ _SPREAD_MS: Final = 2_200  # at random, or half of all calls collide
 _RETRY_MS: Final = 2_700  # for each further try that a call and its answer take over that link
 _LISTENING_PACE: Final = 4  # times as fast, where no call waits for a sample
 _RETRIES_MAX: Final = 330  # in hundredths
-_LONE_MS: Final = 4_000  # where links fade, for one that may have no helper
+_LONE_MS: Final = 12_000  # where links fade, for one with no helper. Each helper leaves a quarter of it
 # A mote that has spent more than the usual waits for a *toll*, so that the next trunk goes round it.
 _LOAD_FRAMES: Final = 240  # of the last hour, which cost a second
 _FRAMES_IN_8000_BYTES: Final = 56  # of cargo, that each further try of a page would add to those
@@ -35,6 +35,7 @@ _AGAIN_S: Final = 20  # until calls that failed are made again, and twice as lon
 _SERVED_BYTES_MAX: Final = 50_000  # an hour
 _APART_MS: Final = 1_500
 _PASSES: Final = 3
+_WELL_LINKED: Final = 4  # neighbours in common, of which hardly all are out at once
 _GONE_HOURS: Final = 2  # of silence, where a living neighbour is overheard in every turn
 
 
@@ -108,7 +109,7 @@ class Flood:
             link_ms = _RETRY_MS * retries // 100 + _toll_ms(frames, _LOAD_FRAMES, 4, _LOAD_MAX_MS)
             if link_ms > _AWAITED_MS and mote.has_overlaps:
                 link_ms -= mote.rng.randrange(link_ms * _UNEVEN_PERCENT // 100)
-            link_ms += _LONE_MS if ways.is_fading and ways.is_lone(neighbour) else 0
+            link_ms += _LONE_MS >> 2 * ways.in_common(neighbour) if ways.is_fading else 0
             wait_ms = _HOP_MS + link_ms + wear_ms
             self._waiting.append(((wait_ms + mote.rng.randrange(_SPREAD_MS)) // pace, neighbour))
             if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
@@ -167,11 +168,18 @@ class Flood:
             not has_arrived
             and neighbour not in self._failed + self._spare
             and len(self._failed) < self._mote.radio.neighbours.capacity  # strangers are called too
-            and self._passes < _PASSES + self._courier.ways.slowness - 1
+            and self._passes < self._passes_for(neighbour)
         ):
             self._failed.append(neighbour)
             self._mote.timers.within(_AGAIN_S * self._passes, self._call_again)
         self._settle(neighbour)
+
+    def _passes_for(self, neighbour: int) -> int:
+        """Where links fade, one that has other neighbours in common with this mote has mostly joined."""
+        ways = self._courier.ways
+        if ways.slowness == 1 or ways.is_foggy or (shared := ways.in_common(neighbour)) < _WELL_LINKED // 2:
+            return _PASSES + ways.slowness - 1
+        return 1 + (shared < _WELL_LINKED)
 
     def _call_again(self) -> None:
         self._passes += 1

@@ -11,13 +11,14 @@ from frostline.formats.reading import tick_of
 from frostline.formats.waves import ABLE, TWINS_MAX, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
-from frostline.mote.pages.closing import Closing, has_poor_links, has_reboots
+from frostline.mote.pages.closing import Closing, has_reboots
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
 from frostline.mote.pages.listing import Listing, can_hold, is_held
 from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
 from frostline.mote.pages.tally import Tally
 from frostline.mote.pages.timetable import Timetable
+from frostline.mote.pages.weather import has_poor_links
 from frostline.mote.store.spreading import has_grown
 from frostline.mote.thin_bound import spare_holders
 
@@ -123,7 +124,7 @@ class Owner:
         if branch.is_busy or counted > self._counted + mote.config.quorum // 100:
             self._counted, self._news_s = counted, mote.now_s()
         forecast = branch.terms.forecast if branch.terms else self._forecast
-        is_slow = forecast.is_fading or has_poor_links(branch)
+        is_slow = forecast.is_fading or has_poor_links(branch.sums())
         still_s = (_FADING_STILL_S if is_slow else _STILL_S) + branch.slack_s()
         is_still = mote.now_s() >= self._news_s + still_s
         if not mote.roster.is_standing(branch.wave.roster_version, branch.wave.roster_mark):
@@ -148,7 +149,7 @@ class Owner:
     def _gather(self, branch: Branch, tally: Tally, is_still: bool) -> None:
         mote = self._mote
         # Then a report may take minutes, and a branch's sums be far ahead of its marks and readings.
-        is_poor = has_poor_links(branch) or branch.slack_s() > 0
+        is_poor = has_poor_links(branch.sums()) or branch.slack_s() > 0
         heard = tally.heard() if is_poor else tally.members - tally.absent()
         short = min(self._forecast.reach, tally.members) - heard
         # After reboots the same motes are apt to be last in each turn, so none is spared at first.
@@ -164,11 +165,11 @@ class Owner:
         is_late = mote.now_s() >= self._began_s + _CLOSE_BY_S
         if not (is_all or is_still or is_late):
             return
-        if not (is_all or is_late) and branch.wave.repeat and self._hopes_for_more(tally):
+        closing = self._new_closing(branch, tally)
+        if not (is_all or is_late or closing.can_seal) and branch.wave.repeat and self._hopes_for_more(tally):
             if mote.now_s() > branch.joined_s + 2 * mote.crossing_s and self._may_repeat(branch):
                 self.flood()
             return
-        closing = self._new_closing(branch, tally)
         if is_all and short > 0 and self._forecast.can_seal and not (closing.can_seal or is_late):
             is_all = False  # since it cannot spare even so few
             if not is_still:
@@ -212,7 +213,8 @@ class Owner:
         """
         mote, timetable = self._mote, self._timetable
         has_time = 1 < self._turn == timetable.turn and timetable.due_in_s() > 2 * mote.crossing_s
-        return has_time and bool(self._forecast.can_seal) and tally.absent() >= mote.config.quorum
+        has_left = tally.absent() >= min(mote.config.quorum, tally.members // 2)
+        return has_time and bool(self._forecast.can_seal) and has_left
 
     def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
         can_seal = bool(page.terms.forecast.can_seal) and tally.members >= self._mote.config.quorum

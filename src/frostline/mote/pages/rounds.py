@@ -3,10 +3,11 @@
 timetable.py  when a turn is due;  owner.py, closing.py, tally.py  a turn at its owner
 branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a branch;  marks.py  its sets
 stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
-courier.py    getting a message to a neighbour;  ways.py, search.py  round a link that fails
+courier.py    getting a message to a neighbour;  ways.py, scouts.py, search.py  round a link that fails
 pace.py       a shorter period under load;  alarm.py  a turn that a source starts for its own readings
 groups.py     counting newcomers while nothing seals
 late.py       voting on pages that were stored earlier;  claims.py  asking for that;  listing.py  leading it
+weather.py    what the sums of a branch say of the weather
 lifted.py     leaving out of a batch what the child has already
 """
 
@@ -84,6 +85,7 @@ class PageRounds(Round):
         self._hinted: tuple[int, ...] = ()
         mote.radio.layer.ack_note = 1  # in no wave
         self._courier.wave_for, self._courier.is_served_by = self._wave_for, self._is_served_by
+        self._courier.owed_frames = lambda: sum([one.owed_frames() for one in self._branches])
         mote.radio.layer.train_room, self._courier.free_bytes = self._train_room, self._free_bytes
 
     @staticmethod

@@ -32,6 +32,8 @@ _OFFERED_MIN: Final = 128  # for which earlier offers are forgotten, though thei
 CENSUSES_MAX: Final = 2  # that await their pages' outcomes. A page whose census is forgotten may cost a copy
 _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One may have passed a mote by
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
+_LATE_S: Final = 150 * 60  # a younger one is *late*, and may still seal within three hours
+_LATE_TIMES: Final = 4  # so much likelier to go than any other old reading, and counted as so many
 _OVERTAKEN_S: Final = 25 * 60  # before its source's newest, from which a fresh reading goes in every turn
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
 _HELD_BACK_CROSSINGS: Final = 3  # and so much longer
@@ -203,7 +205,11 @@ class Stakes:
             is_old = not is_young if forecast.can_seal else mote.source.is_stored(one)
             (old if is_old else fresh if is_young and not one.is_fetched else second).append(one)
         fetched = len([one for one in second if one.is_fetched])
-        sums[FRESH], sums[OLD] = len(fresh) + len(second) - fetched, len(old) + fetched
+        late_s = mote.state.now_s - _LATE_S
+        late = [one for one in reversed(old) if forecast.can_seal and one.created > late_s]
+        old = [one for one in old if not (late and one.created > late_s)]
+        sums[FRESH] = len(fresh) + len(second) - fetched
+        sums[OLD] = len(old) + fetched + _LATE_TIMES * len(late)
         if 2 * len(fresh) > len(chosen):  # so those from the middle are fresh too
             sums[FRESH] += left_out
         most = max(mote.page_readings // mote.config.deployed, _URGENT_MIN)
@@ -227,7 +233,10 @@ class Stakes:
         second.reverse()
         if second or not forecast.can_seal:
             ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in self._admit(second, forecast.fresh)]
-        ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in self._admit(old, forecast.old)[: self._old_max]]
+        late = self._admit(late, _LATE_TIMES * forecast.old)[: self._old_max] if late else []
+        old = self._admit(old, forecast.old)[: self._old_max - len(late)]
+        ranked += [(_IS_OLD | _NEWEST_FIRST, one) for one in late]
+        ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in old]
         return ranked[: max(OFFERED_MAX - len(held), _OFFERED_MIN)]
 
     def _make_room(self, readings: int, newest: _Stake) -> None:

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING, Final
 
 from frostline.coding.primitives import Random
 from frostline.formats.waves import Forecast
+from frostline.mote.pages.weather import is_fading, is_foggy, is_sparse
 
 if TYPE_CHECKING:
     from frostline.mote.link.transceiver import Transceiver
@@ -18,6 +19,7 @@ _GOOD_PERCENT: Final = (
 _POOR_FLOODS: Final = 6  # in one of so many, a link that promise 7 does not count on is tried
 _RENEWED_FLOODS: Final = 16  # in one of so many, a neighbour is asked for its list again
 _FADING_SLOWNESS: Final = 3
+_ASKED_PERCENT: Final = 55
 _JITTER: Final = 120  # a hop's cost, so that each round of tries takes other ways
 
 
@@ -38,6 +40,15 @@ class Ways:
         self.is_fading, self.is_foggy = bool(forecast.is_fading or forecast.is_foggy), bool(forecast.is_foggy)
 
         self.is_sparse, self.slowness = bool(forecast.is_sparse), _FADING_SLOWNESS if self.is_fading else 1
+
+    def take_sums(self, sums: list[int]) -> None:
+        """A large branch shows this turn's weather, for which its relay has to pay.
+
+        Its `slowness` stays as its neighbours have it, and so it does not cease to listen for them either.
+        """
+        was_sparse = self.is_sparse
+        self.is_sparse, self.is_foggy = is_sparse(sums, was_sparse), is_foggy(sums, was_sparse)
+        self.is_fading |= self.is_foggy or is_fading(sums, was_sparse)
 
     def percent(self, neighbour: int) -> int:
         """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
@@ -88,10 +99,9 @@ class Ways:
         best = self.own_list() if found else {}
         return sorted([mote for mote in found if mote in best and self._is_working(mote)])
 
-    def is_lone(self, neighbour: int) -> bool:
-        """Whether the two are known to have no neighbour in common."""
-        listed = self._lists.get(neighbour)
-        return listed is not None and not any(one in self._lists for one in listed)
+    def in_common(self, neighbour: int) -> int:
+        """How many neighbours the two are known to have in common."""
+        return len([one for one in self._lists if self._between(one, neighbour)])
 
     def has_list(self, neighbour: int) -> bool:
         return neighbour in self._lists
@@ -139,6 +149,14 @@ class Ways:
                 doubt += 2 * _JITTER * (via in self.heavy)
                 found.append((cost_of(first) + min(costs) + doubt, via))
         return [via for _, via in sorted(found)[:_HELPERS_TRIED]]
+
+    def strangers_to(self, target: int, but: list[int]) -> list[int]:
+        """Good neighbours in a random order. Lists leave out some links, so any of them may have a way."""
+        links = self.own_list(self.is_fading)
+        found = [
+            one for one in sorted(links) if links[one] >= _ASKED_PERCENT and one != target and one not in but
+        ]
+        return self._rng.sample(found, len(found))
 
 
 def cost_of(percent: int) -> int:

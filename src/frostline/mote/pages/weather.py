@@ -1,0 +1,38 @@
+"""What a branch's sums say of the weather. The leader puts its verdict in the forecast for the next turn."""
+
+from typing import Final
+
+from frostline.formats.waves import CALLS, DETOURED, MOTES, TRIES, UNHEARD
+
+SAMPLE_MOTES: Final = 100  # from which a relay trusts its own branch's sums more than the forecast
+_SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many are out
+_FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are fading
+_POOR_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker, and 170 in fog
+# A fog may come after most motes have counted their tries. Fewer then do, if so many calls go unheard.
+_FOGGY_TRIES: Final = 148
+_FOGGY_SHARE: Final = 6
+
+
+def has_poor_links(sums: list[int]) -> bool:
+    return sums[TRIES] > _POOR_TRIES * sums[MOTES]
+
+
+def is_sparse(sums: list[int], was_sparse: int) -> bool:
+    """Whether many good links are out. A wave that finds the motes asleep counts no calls."""
+    if not sums[CALLS]:
+        return bool(was_sparse) or _SPARSE_SHARE * (sums[DETOURED] - 1) > sums[MOTES]
+    return _SPARSE_SHARE * (sums[UNHEARD] - 1) > sums[CALLS]
+
+
+def is_fading(sums: list[int], was_sparse: int) -> bool:
+    """Whether links come and go within a turn."""
+    return is_sparse(sums, was_sparse) and _FADING_SHARE * sums[DETOURED] > sums[MOTES]
+
+
+def is_foggy(sums: list[int], was_sparse: int) -> bool:
+    """Whether all links lose most calls.
+
+    Where they have always been poor, the link layer allows for it, and few calls go unheard.
+    """
+    has_begun = sums[TRIES] > _FOGGY_TRIES * sums[MOTES] and _FOGGY_SHARE * sums[UNHEARD] > sums[CALLS]
+    return is_sparse(sums, was_sparse) and (has_poor_links(sums) or has_begun)
