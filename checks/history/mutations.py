@@ -4,6 +4,7 @@ import copy
 
 from checks.history.judge import judge
 from checks.history.mutations_of_changes import OF_CHANGES
+from checks.history.mutations_of_costs import OF_COSTS
 from checks.history.mutations_of_landslides import OF_LANDSLIDES
 from checks.history.mutations_of_the_office import OF_THE_OFFICE
 from checks.history.record import OF_A_TWIN
@@ -255,6 +256,7 @@ def _overlook_a_team(record):
 # Each needs a record with such clients.
 OF_CLIENTS = {
     **OF_CHANGES,
+    **OF_COSTS,
     **OF_LANDSLIDES,
     **OF_THE_OFFICE,
     "D26 no copy or merge is falsely complete": _spoil("view", {"how": "merge"}, readings=[]),

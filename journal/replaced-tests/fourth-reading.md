@@ -16,3 +16,12 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | 50977af4 | S40's test is no longer expected to fail | Stricter. It has the same scenario, and allows no breach |
 | 1bcce7ee | `office/test_core` | The ceiling of 6,000 bytes is back |
 | de3f179f | `test_changed_seasons`: one mote logs all, for two | The workload of a new test changed. The old one passes on the new code, so nothing was hidden, and one source fills its flash sooner |
+| d41793c0 | The checker's rule for dead sources moved to `p3_outliving.py`; `test_sealing`, `test_offers` | The old rule is the same, line for line, beside a stricter one. The tests now name each breach exactly, and the old edges of the six hours are still told apart |
+| 8cc250f5 | `test_page_flight` switches the abridged index off | The same ratio. With it on, the first flight reads so little that the ratio would no longer measure the frontier. That test no longer plays the default drone |
+| 83cac484 | `hard_life` changes the window too | More workload, and one more event is demanded |
+| | `checks/test_history`: a pending reading is owed after 90 minutes | Stricter, for the new promise. The edge at three hours stays. The reader made this change |
+
+## Not as strict
+| commit | test or rule | what the change hid | since then |
+| --- | --- | --- | --- |
+| d0c61e0b | S30's test came to pass its point once erased readings were `fetched`, and S30 was listed as a limit of the design | Those readings still never seal, which promises 3 and 7 owe. Two assertions even required that | **Restored** in d41793c0. S30 is open, and two tests are expected to fail until the readings seal |

@@ -189,15 +189,17 @@ def test_numbers_leave_no_room_for_a_silence(tmp_path: Path) -> None:
     assert found == {"D34 consecutive readings leave no silence"}
 
 
-def test_a_pending_reading_is_owed_by_a_quorum_after_three_hours(tmp_path: Path) -> None:
+def test_a_pending_reading_is_owed_by_a_quorum_after_90_minutes_and_after_three_hours(tmp_path: Path) -> None:
     def probed_at(hour: float) -> set[str]:
         probe = event(hour, "probe", motes=[1, 2], visited=[1, 2], taken=[hour * 6, hour], folder=".")
         return breaches(
             tmp_path, more=[event(1, "submit", mote=0, payload="cd", reply={"reading": "s"}), probe]
         )
 
-    assert probed_at(3.9) == set()
-    assert probed_at(4.1) == {"C34 pending readings outlive their source"}
+    sooner = {"C49 pending readings spread in 90 minutes"}
+    assert probed_at(2.4) == set()
+    assert probed_at(2.6) == probed_at(3.9) == sooner
+    assert probed_at(4.1) == {"C34 pending readings outlive their source"} | sooner
 
 
 def test_no_jump_lets_a_reading_be_named_by_its_stamp(tmp_path: Path) -> None:

@@ -5,6 +5,7 @@ from checks.history.rules import (
     archive,
     budgets,
     changes,
+    costs,
     flying,
     held,
     keeping,
@@ -33,6 +34,7 @@ _SUBJECTS = (
     changes,
     quorums,
     sealing,
+    costs,
     budgets,
 )
 RULES = [rule for subject in _SUBJECTS for rule in subject.RULES]
