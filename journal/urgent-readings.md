@@ -36,6 +36,20 @@ A mote that is called in its sleep has heard no neighbour's rate of sampling, an
 
 **Sixteen minutes for every alarm while a relay is short of frames.** Among 3,000 motes some relay often is. A reading waited 6 minutes for its turn and sealed in 18.8, and could have taken 28. The first alarm now goes at once.
 
+**Calling sleepers that a rival has woken.** When 17 sensors mark a reading at one instant, two to ten of them start rival floods. The wave that wins called every neighbour at its sleeping rate, though the losing wave had woken it, and the last motes joined after 100 s.
+A mote that changes to a rival wave now calls at the waking rate, and at the sleeping rate only if that fails. The table is of 12 basins of 25 motes, with 20 others in brackets.
+
+| minutes for those 17 readings | median | basins in which one took over 3 |
+| --- | --: | --: |
+| as it was | 2.9 (2.7) | 10 of 12 (15 of 20) |
+| more tries for each call, or an earlier second pass | 2.8 | 10 to 12 of 12 |
+| the source that starts first wins | 2.2 | 6 of 12 |
+| and sources wait twice as long at random | 1.9 | 3 of 12 |
+| only the losing tree's neighbours are called quickly | 2.1 | 4 of 12 |
+| **all are called quickly** | **1.3 (1.3)** | **2 of 12 (0 of 20)** |
+
+On 20 further basins the median was 1.3 and the longest 2.7. Among 1,000 motes, the last of 20 alarms at one instant sealed in 7.5 and 8.1 minutes on two basins, where it had taken 12.8 and 20.4.
+
 **A period of 120 s while relays have frames to spare.** The median wait in the event fell from 2.3 minutes to 2.1, and the longest not at all. Not kept.
 
 ## Results

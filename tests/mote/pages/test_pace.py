@@ -97,6 +97,16 @@ def test_urgent_readings_seal_in_three_minutes_among_25_motes_whose_radios_sleep
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2])
+def test_and_so_do_many_at_one_instant_whose_sources_start_rival_rounds(tmp_path, seed):
+    ground = {"basin": {"motes": 25, "shape": "reference"}, "radio": {"shadowing": "rough", "model": "board"}}
+    rows = [(1.3, mote, 1) for mote in range(17)]
+    simulator = played(tmp_path, rows, 1.4, motes=25, quorum=12, holders=8, seed=seed, **ground)
+    waits_s = sorted(one.sealed_at_s - one.offer.at_s for one in simulator.ledger)
+    assert waits_s[8] < 120 and waits_s[-1] < 180
+
+
+@pytest.mark.slow
 def test_an_urgent_reading_gets_another_round_if_its_leader_dies(tmp_path):
     """Both sources start a round, and the one whose round wins dies before it has closed its page."""
     simulator = site(tmp_path, [(1.3, 5, 1), (1.3, 6, 1)], 2)

@@ -78,6 +78,7 @@ class Flood:
         self._spare: list[int] = []  # neighbours to which there is another way, and so one pass will do
         self._passes = 1
         self._period_s = 0.0  # between the samples of those that it calls, or 0 if it cannot tell
+        self._are_woken = False  # they were asleep, but a rival wave has most likely called them since
 
     def start(self, wave: Wave, peers: list[int], owed_frames: int) -> None:
         """Its `peers` in the last tree are called however their links seem, since those spanned the mesh."""
@@ -88,7 +89,7 @@ class Flood:
             else AWAKE_S
         )
         if forecast.is_asked and not wave.repeat:
-            self._period_s = ASLEEP_S
+            self._period_s, self._are_woken = ASLEEP_S, mote.now_s() > mote.pace.joined_s
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = max(mote.radio.budget.spent() + owed_frames - forecast.load, 0) if wave.depth else 0
@@ -128,7 +129,7 @@ class Flood:
     def _call_next(self) -> None:
         tries = self._courier.hasty_tries() + (not self._courier.ways.is_fading)
         while self._waiting and self._waiting[0][0] <= self._at_ms:
-            self.call(self._waiting.pop(0)[1], self._period_s, tries)
+            self.call(self._waiting.pop(0)[1], AWAKE_S if self._are_woken else self._period_s, tries)
         if self._waiting:
             self._mote.timers.after((self._waiting[0][0] - self._at_ms) / 1_000, self._call_next)
             self._at_ms = self._waiting[0][0]
@@ -185,7 +186,8 @@ class Flood:
         self._passes += 1
         is_last = self._passes >= _PASSES and not self._courier.ways.is_fading
         while self._failed:
-            self.call(self._failed.pop(), DOZING_S, 0 if is_last else self._courier.hasty_tries())
+            period_s = ASLEEP_S if self._are_woken else DOZING_S
+            self.call(self._failed.pop(), period_s, 0 if is_last else self._courier.hasty_tries())
 
     def note_joined(self, neighbour: int) -> None:
         """It is in this wave, and needs no call."""
