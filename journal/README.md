@@ -74,6 +74,7 @@ Of designs that have been replaced:
 - [A page is counted under one roster](one-roster-for-a-page.md)
 - [A page is stored once, and seals later by votes alone](late-seal.md)
 - [After a partition, the backlog is stored again](no-top-ups.md)
+- [What is promised of a landslide](landslide-promises.md)
 - [The bytes and frames of a page](bytes-of-a-page.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Why small sites carried so little](small-sites-at-speed.md)

@@ -80,3 +80,26 @@ The round of pages makes 2.2 an hour, not 1.1, and each has a head, a row and a 
 | and a section has 32 pages, not 16; `--seed 7`, and 2.2 pages an hour in both | 411 | 3,568 |
 
 Longer sections cost a mote that has missed a page twice as many heads. The benchmark's motes miss none.
+
+## At the top rate
+The target is 30 minutes of radio for 48 hours at 6,000 readings an hour, with a decoder that keeps up. The benchmark now takes its pages' period from the round, which makes 816 pages, and has the lean shares of calm weather.
+Its motes can miss pages. In a simulated run of 3,000 motes at 2,400 readings an hour they missed 0.04% of them, so 0.05% is used.
+
+`python -m benchmarks.thin_flight 48 --k 6000 --lean --missed 0.0005`, one run each:
+
+| seconds | in all | shares | own readings | their index | outlines, rows and heads | waits |
+| --- | --: | --: | --: | --: | --: | --: |
+| as it was, with no page missed | 1,858 | 1,076 | 210 | 108 | 166 | 213 |
+| **an abridged index of own readings,** on another seed | **1,784** | 1,077 | 212 | 30 | 172 | 206 |
+| the same, with 0.5% missed | 1,842 | 1,078 | 210 | 30 | 221 | 219 |
+| 12,000 records of 28 bytes an hour | 1,877 | 1,107 | 233 | 51 | 187 | 212 |
+
+Every mote used to list each of its own readings, though the drone had nearly all of them from the pages. The drone now names the numbers that it has, and the mote gives one checksum for each run of them (`formats/own_index.py`).
+If a checksum differs, the drone asks for the whole index, so nothing rests on its guess. That takes no further exchange otherwise.
+
+The drone's processor took 157 s for the 288,000 readings, which is under a tenth of the radio's time, and 215 s for the short records. It decodes between two requests, and its longest pause was 6 s, or 10. That time is not in the table.
+
+The shares are 58% of the flight, and within a tenth of what their payloads need in full frames. These would bring the short records under 30 minutes too, and were not built, since no survey is accepted at that rate:
+
+- Shares and rows without the two bytes of each item's head, whose lengths the drone knows: about 65 s.
+- Own readings without the six bytes that their index has already given: about 30 s.
