@@ -15,7 +15,6 @@ from frostline.mote.store import registers
 from frostline.record.mote_events import read_mote_events
 from frostline.sim.simulator import Simulator
 from tests.support.in_step import out_of_step, out_of_step_by
-from tests.support.known import known_bug, promised
 from tests.support.small_mesh import (
     CORNER,
     MOTES,
@@ -179,9 +178,7 @@ def test_a_mote_whose_clock_jumped_while_it_was_down_finds_the_time(
     "faults",
     [
         [{"kind": "crash", "until": 7.5}],
-        pytest.param(
-            [{"kind": "crash", "until": 3.4}, {"kind": "skew", "hours": 0.4321}], marks=known_bug("S47")
-        ),
+        [{"kind": "crash", "until": 3.4}, {"kind": "skew", "hours": 0.4321}],
         [{"kind": "rollback", "until": 3.4, "to": 0.5}],
     ],
     ids=["stale", "jumped", "rolled back"],
@@ -194,8 +191,7 @@ def test_a_region_whose_hints_bear_each_other_out_rejoins(
     apart = out_of_step_by(simulator, until + 1.5)
     simulator.run()
     assert not breaches(tmp_path)
-    with promised():
-        assert not apart
+    assert not apart
 
 
 def test_a_mote_that_had_lost_the_time_before_a_reboot_is_not_held_up_by_its_hint(tmp_path: Path) -> None:

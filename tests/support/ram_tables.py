@@ -292,6 +292,8 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
     if config.link_layer == DEFAULT_SLEEPING:
         listed["Sampler._expectations"] = SmallTable(_SAMPLING_REASONS, 3 + 2 * 30)
         listed["Sampler._waits_until"] = SmallTable(CHANNELS_USED, 30)
+        # A level for each peer.
+        listed["Station.awaited"] = listed["Station.partners"] = SmallTable(PEERS_MAX, 3)
         listed["SendTrain.motes"] = listed["SendTrain.untold"] = SmallTable(2 * PEERS_MAX, 5)
         # The steps of the order that the radio has, and of those that were given to replace it.
         listed["Csl._steps"] = SmallTable(ORDERS_MAX, 6 + 30 + 13 + 2 * 6)

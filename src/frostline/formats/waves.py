@@ -87,6 +87,7 @@ class Forecast:
         self.is_overloaded = 0  # more wait than can seal in time, so the newest go first
         self.is_foggy = is_foggy  # all links lose most calls, so another is no better
         self.is_asked = 0  # as a wave has it: a source has started this turn before it was due
+        self.is_quiet = 0  # as a wave has it: the turn may take its time, and so saves energy
         self.is_strained = 0  # relays are short of frames, so sources should seldom do that
         self.period_s = 0  # that a heavy load has set, or 0 for the usual one (mote/pages/pace.py)
         self.whole = 0  # about so many pieces were as long as the page
@@ -95,7 +96,7 @@ class Forecast:
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
         flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6
-        flags |= self.is_asked << 7 | self.is_strained << 8 | bool(self.period_s) << 9
+        flags |= self.is_asked << 7 | self.is_strained << 8 | bool(self.period_s) << 9 | self.is_quiet << 10
         flags |= self.annex << _ANNEX_SHIFT
         fields = [flags, self.reach, self.fresh, self.old, self.load, self.wear, self.whole]
         return pack_integers(fields + _if_any(self.period_s))
@@ -110,6 +111,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
     forecast.is_overloaded, forecast.is_sparse = flags >> 3 & 1, flags >> 4 & 1
     forecast.is_early, forecast.is_sudden = flags >> 5 & 1, flags >> 6 & 1
     forecast.is_asked, forecast.is_strained = flags >> 7 & 1, flags >> 8 & 1
+    forecast.is_quiet = flags >> 10 & 1
     forecast.period_s = sum(reader.integers(flags >> 9 & 1))
     forecast.whole, forecast.annex = whole, flags >> _ANNEX_SHIFT
     return forecast

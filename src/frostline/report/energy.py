@@ -32,6 +32,7 @@ _MEANINGS = {
     "standby": "a sample of the channel every 7.5 s, by which the drone reaches a mote",
     "awaiting": "faster samples, while a round is due",
     "sampling": "faster samples, during a round",
+    "meeting": "samples for the drone and for neighbours in the tree, during a quiet round",
     "helping": "fast samples, while a message may come round a failed link",
     "unsteady": "fast samples, near a clock that keeps jumping",
     "woken": "staying on after a sample, for a call or for a frame that is another's",

@@ -105,6 +105,22 @@ def test_sides_whose_clocks_were_moved_apart_while_they_were_cut_off_meet_again(
     assert not unreached(field.wait(6 * HOUR_S), line(4))
 
 
+def test_a_lost_neighbour_is_looked_for_where_the_jump_of_another_would_have_put_it(
+    board: Board | None,
+) -> None:
+    """Motes 0 and 1 jump together, and the link between 0 and 2 is out while they sweep."""
+    field = settled(clique(3), board).wait(3 * HOUR_S)
+    field.lose(lambda sender, receiver: {sender, receiver} == {0, 2})
+    for mote in 0, 1:
+        field.air.skew(mote, ODD_S)
+    for _ in range(8):
+        for node in field.wait(HOUR_S / 2).nodes.values():
+            node.layer.note_connected(lacks_motes=False)  # as rounds would, so that nobody searches
+        if field.now_s > 4.2 * HOUR_S:
+            field.heal()
+    assert not unreached(field, clique(3))
+
+
 def test_the_dead_cost_their_neighbours_little(board: Board | None) -> None:
     field = settled(clique(6), board).wait(3 * HOUR_S)
     for mote in range(2, 6):

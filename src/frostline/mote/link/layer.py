@@ -28,6 +28,7 @@ class LinkLayer:
     hint_fields: ClassVar[int] = 0  # the length of its `time_hint`
     acknowledges: ClassVar[bool] = False  # a `Parcel`, which it tries until then, and carries with its cars
     shares_bursts: ClassVar[bool] = False  # see `share`
+    keeps_meetings: ClassVar[bool] = False  # see `meet`
     overhears: ClassVar[bool] = True  # a frame that is for others usually arrives too
 
     def __init__(self, context: LinkContext) -> None:
@@ -67,6 +68,12 @@ class LinkLayer:
 
     def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
         """Listen about so often, from then and for so long."""
+
+    def meet(self, awaited: dict[int, float], partners: dict[int, float], for_s: float) -> None:
+        """For so long, listen for each of the `awaited` neighbours, with so many seconds between samples.
+
+        Each of the `partners` is taken to listen so for this mote. This replaces the last such request.
+        """
 
     def note_connected(self, lacks_motes: bool) -> None:
         """The mote has just reached most of the mesh."""

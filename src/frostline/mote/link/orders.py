@@ -27,7 +27,7 @@ def air_ticks(payload_bytes: int) -> int:
 WAKE_TICKS: Final = ticks(WAKE_S)
 TURN_TICKS: Final = ticks(TURN_S)
 SAMPLE_TICKS: Final = ticks(SAMPLE_S)
-LAP_SLOTS: Final = 64  # into which the lap of an uneven `Sampling` is cut
+LAP_SLOTS: Final = 128  # into which the lap of an uneven `Sampling` is cut
 
 
 class Sampling:
@@ -36,7 +36,7 @@ class Sampling:
     It is on the n-th of `channels`, which repeat. It listens for `window_s`, unless it senses something.
 
     With `slots` the samples are uneven, and `period` is their mean. A *lap* is one turn through the channels,
-    and each channel's sample begins at its slot, which is so many 64ths into the lap.
+    and each channel's sample begins at its slot, which is so many 128ths into the lap.
     """
 
     def __init__(

@@ -133,7 +133,7 @@ class Branch:
         stakes.note_joined(wave)
         self.visited_s = stakes.hearsay.to_tell_in(wave.turn)  # or the latest that a child has told
         self._reported_s = self.joined_s
-        self._is_awaited = True  # by its parent
+        self._is_awaited = self._was_awaited = True  # by its parent, now and before the last report
         self._has_earned = False
         self._has_part = False  # of a child's news, and so much that it should go on at once
         self._has_rest = False  # that the last report had no room for
@@ -205,6 +205,9 @@ class Branch:
         """Its neighbours in this tree and, until that has grown, in the last."""
         peers = [self.parent] + [child.id for child in self._children] + self._last_peers * (not self.terms)
         return sorted({one for one in peers[:_CHILDREN_MAX] if one != self._mote.config.mote})
+
+    def children(self) -> list[Child]:
+        return self._children
 
     def note_superseded(self) -> None:
         """Only the newest wave is asked for its peers."""
@@ -327,6 +330,10 @@ class Branch:
         return self._transfer is not None or (
             self._is_awaited and not self.is_cut_off and self.wave.depth > 0
         )
+
+    def is_late(self) -> bool:
+        """Whether its parent does not wait for the report that is on its way, or for the next."""
+        return not (self._was_awaited if self._transfer else self._is_awaited)
 
     def is_over(self) -> bool:
         """Whether nothing depends on it any more. It still serves those who come late."""
@@ -723,6 +730,7 @@ class Branch:
             self._fill(report)
             self._has_rest, self._has_part = self._has_news(), False
             report.has_more = int(self.is_busy or self._has_rest)
+        self._was_awaited = self._is_awaited
         self._is_awaited, self._reported_s = bool(report.has_more), self._mote.now_s()
         is_last = not report.has_more and self.motes() < SEEK_FOR_MOTES
         self._transfer = Transfer(

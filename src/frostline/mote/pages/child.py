@@ -93,6 +93,10 @@ class Child:
             return self._stalls_s
         return self._recall_s or self._awaited_until_s
 
+    def awaits_offer(self) -> bool:
+        """Whether it listens for one: it has reported all, or has had the first of several."""
+        return not self._knows_outcome and (not self._has_more or self._offers > 1)
+
     def keeps_up(self, now_s: int) -> bool:
         return self.is_ready and not (self._transfer and now_s >= self._stalls_s)
 

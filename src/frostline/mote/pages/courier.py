@@ -327,7 +327,9 @@ class Courier:
         if count != UNANSWERED and (missing or not is_hushed):
             answer = digest + (missing.to_bytes(MISSING_BYTES, "little") if missing else b"")
             parcel = self.parcel_of(Hop(Missing, [radio.mote, sender], 0, answer))
-            parcel.wants_reply, parcel.tries = missing > 0, self.hasty_tries() * self.ways.is_fading
+            # The next of several long messages then comes as a reply, and need not wait for a sample.
+            parcel.wants_reply = missing > 0 or is_long
+            parcel.tries = self.hasty_tries() * self.ways.is_fading
             radio.post(parcel, sender)
         if origin != radio.mote:
             self.scouts.note_way(origin, sender)

@@ -25,6 +25,9 @@ _UNEVEN_PERCENT: Final = 30
 _WEAR_MJ: Final = 300  # of the last days, which do so with three eighths of the usual wear added
 _WEAR_MAX_MS: Final = 20_000
 _NEAR_DEPTH: Final = 2  # within which wear costs nothing, or one relay might get the whole tree
+# A quiet turn can afford longer ways round, and a relay for the whole tree.
+_QUIET_WEAR_MJ: Final = 100  # with a fifth of the usual wear added
+_QUIET_WEAR_MAX_MS: Final = 40_000
 _AWAITED_MS: Final = 4_000  # a later call seldom finds a child, if there is another way to it
 _TRYING_MS: Final = 20_000  # after which a call is not waited for. Its child would come late
 _JOIN_MS: Final = 2_000  # after the last call, for a first report, where radios do not acknowledge
@@ -62,6 +65,7 @@ class Flood:
         on_note: Callable[[int, int], None],
     ) -> None:
         self.is_busy = True
+        self.is_quiet = False  # the turn is, and the link layer keeps meetings (meetings.py)
         self.calls = 0  # over good links that worked when last tried
         self._unanswered: list[int] = []  # of those
         self._settled_s = mote.now_s() + _SETTLE_S
@@ -93,8 +97,8 @@ class Flood:
         mote.radio.neighbours.refresh()
         typical = int(100 * mote.radio.neighbours.typical_prr)
         load = max(mote.radio.budget.spent() + owed_frames - forecast.load, 0) if wave.depth else 0
-        wear_mj = mote.wear_mj() - forecast.wear if wave.depth > _NEAR_DEPTH else 0
-        wear_ms = _toll_ms(wear_mj, _WEAR_MJ + 3 * forecast.wear // 8, 16, _WEAR_MAX_MS)
+        self.is_quiet = bool(forecast.is_quiet) and mote.radio.layer.keeps_meetings and not wave.repeat
+        wear_ms = self._wear_toll_ms(wave)
         usual = min(mote.config.readings_per_hour * mote.period_s // HOUR_S, mote.page_readings)
         page_frames = usual * (mote.page_weight // mote.page_readings) * _FRAMES_IN_8000_BYTES // 8_000
         pace = _LISTENING_PACE if mote.radio.layer.overhears else 1
@@ -125,6 +129,18 @@ class Flood:
             self._spare += [one for one in ways.silent if one not in self._spare + peers]
         self._call_next()
         self._settle(-1)
+
+    def _wear_toll_ms(self, wave: Wave) -> int:
+        """A quiet turn spares more motes, until its flood runs short of time, as where most seem worn."""
+        mote, usual_mj, toll_ms = self._mote, wave.forecast.wear, 0
+        excess_mj = mote.wear_mj() - usual_mj
+        if wave.depth > _NEAR_DEPTH:
+            toll_ms = _toll_ms(excess_mj, _WEAR_MJ + 3 * usual_mj // 8, 16, _WEAR_MAX_MS)
+        left_s = 3 * mote.crossing_s // 4 - (mote.period_s - wave.due_in_s)
+        if self.is_quiet and wave.depth and left_s > 0:
+            most_ms = min(1_000 * left_s, _QUIET_WEAR_MAX_MS)
+            toll_ms = max(toll_ms, _toll_ms(excess_mj, _QUIET_WEAR_MJ + usual_mj // 5, 16, most_ms))
+        return toll_ms
 
     def _call_next(self) -> None:
         tries = self._courier.hasty_tries() + (not self._courier.ways.is_fading)
@@ -205,7 +221,8 @@ class Flood:
             self._mote.timers.within(max(self._settled_s - self._mote.timers.now_s, join_s), self._finish)
 
     def _finish(self) -> None:
-        if self.is_busy and self.unheard() and not self._courier.ways.is_sparse:
+        # In a quiet turn one such neighbour has most likely gone back to sleep.
+        if self.is_busy and self.unheard() > self.is_quiet and not self._courier.ways.is_sparse:
             self._courier.ways.is_fading = True  # so that the first turn of a bad spell is not slow
         self.is_busy = False
         self._on_done()

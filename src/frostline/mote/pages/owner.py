@@ -61,6 +61,9 @@ class Owner:
         self._forecast = last.copy()
         self._forecast.can_seal, self._forecast.is_early = can_seal, int(timetable.is_early)
         self._forecast.is_asked, self._period_s = int(is_asked), mote.pace.longest_s(last)
+        self._forecast.is_quiet = int(
+            mote.pace.is_quiet(self._forecast, mote.now_s()) and not stakes.failures
+        )
         self._began_s = self._news_s = self._looked_s = mote.now_s()
         self._short_s = 0  # when too few had last reported
         self._counted = 0  # marks, at that news

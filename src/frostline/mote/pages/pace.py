@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 USUAL_PERCENT: Final = 85  # of a page, so that chance seldom overfills one
 _SUSTAINED_CROSSINGS: Final = 2  # between turns on average, so that their calls take a third of a budget
 _BURST_TURNS: Final = 3  # that may come sooner than that
+_QUIET_CROSSINGS: Final = 3  # that a quiet turn may take,
+_QUIET_MIN_S: Final = 10 * 60  # and at least so long, since a busy small site has no frames to spare
 _HEAVY_PERCENT: Final = 200  # of k, above which the period shrinks
 _STILL_HEAVY_PERCENT: Final = 150  # of k, above which a period that has shrunk stays short
 _CHANCE_READINGS: Final = 8  # by which a small survey's turn may exceed that by chance
@@ -72,6 +74,18 @@ class Pace:
             is_first = is_urgent and self.joined_s >= self._asked_s + self._hurried_s
             gap_s = gap_s if is_first else self._hurried_s
         return max(self.joined_s + gap_s, self._paid_s - _BURST_TURNS * self._shortest_s)
+
+    def is_quiet(self, forecast: "Forecast", now_s: int) -> bool:
+        """Whether a turn that starts now, with that forecast, may take its time to save energy.
+
+        The last turn must have met no trouble and called for no hurry. A slow turn must also be over before
+        an heir would take it to have failed, which is after the hurried period.
+        """
+        has_trouble = forecast.is_fading or forecast.is_foggy or forecast.is_sparse or not forecast.can_seal
+        is_hurried = forecast.is_early or forecast.is_asked or forecast.is_overloaded or forecast.period_s
+        is_on_time = self.joined_s >= 0 and abs(now_s - self.joined_s - self._usual_s) < self._usual_s // 6
+        has_time = self._hurried_s >= max(_QUIET_CROSSINGS * self._crossing_s, _QUIET_MIN_S)
+        return is_on_time and has_time and not (has_trouble or is_hurried)
 
     def has_spare_flash(self) -> bool:
         """Whether the flash has room for extra turns.

@@ -5,6 +5,7 @@ branch.py     a mote in a wave;  flood.py  passing it on;  child.py  serving a b
 stakes.py     the mote's own readings, shares and votes;  order.py  their order;  page.py  the coding
 courier.py    getting a message to a neighbour;  ways.py, scouts.py, search.py  round a link that fails
 pace.py       a shorter period under load;  alarm.py  a turn that a source starts for its own readings
+meetings.py   whom the radio listens for in a quiet turn
 groups.py     counting newcomers while nothing seals
 late.py       voting on pages that were stored earlier;  claims.py  asking for that;  listing.py  leading it
 weather.py    what the sums of a branch say of the weather
@@ -42,6 +43,7 @@ from frostline.mote.pages.child import RELAYED_MIN, SILENCE_S
 from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, Context, usual_period_s
 from frostline.mote.pages.courier import ASLEEP_S, AWAKE_S, Courier, Transfer
 from frostline.mote.pages.flood import DOZING_S
+from frostline.mote.pages.meetings import add_meetings
 from frostline.mote.pages.owner import Owner
 from frostline.mote.pages.stakes import Stakes, number_of
 from frostline.mote.pages.timetable import HINT_FIELDS, Timetable
@@ -464,13 +466,17 @@ class PageRounds(Round):
 
     def _on_step(self) -> None:
         periods = [period for period in [self._period_for(branch) for branch in self._branches] if period]
-        period_s, now_s, for_s = min(periods) if periods else 0.0, self._mote.now_s(), 0
-        if periods:
-            is_waiting = any(
-                one.is_busy or one.awaits_offer() or (one.motes() >= RELAYED_MIN and not one.is_over())
-                for one in self._branches
-            )
-            for_s = _SAMPLES_FOR_S if is_waiting else _VOTED_SAMPLES_FOR_S
+        period_s, now_s = min(periods) if periods else 0.0, self._mote.now_s()
+        awaited: dict[int, float] = {}
+        partners: dict[int, float] = {}
+        for_s = _VOTED_SAMPLES_FOR_S
+        for one in self._branches:
+            if one.flood.is_quiet:
+                add_meetings(one, self._mote.config.quorum, now_s, awaited, partners)
+            if one.is_busy or one.awaits_offer() or (one.motes() >= RELAYED_MIN and not one.is_over()):
+                for_s = _SAMPLES_FOR_S
+        self._mote.radio.layer.meet(awaited, partners, for_s)
+        for_s *= bool(periods)
         if period_s != self._sampling[0] or (periods and abs(now_s + for_s - self._sampling[1]) > 60):
             self._sampling = period_s, now_s + for_s
             self._mote.radio.layer.expect_calls("sampling", period_s or AWAKE_S, 0, for_s)
@@ -480,6 +486,8 @@ class PageRounds(Round):
     def _period_for(self, branch: Branch) -> float:
         """Between the samples that this wave needs, or 0 if it needs none."""
         ways, is_waiting = self._courier.ways, branch.is_busy or branch.awaits_offer()
+        if branch.flood.is_quiet:  # so its meetings do for the rest
+            return AWAKE_S if ways.is_fading or branch.flood.is_busy else 0.0
         # A mote that was called in its sleep takes its parent to sample as it does itself.
         was_asleep = bool(branch.wave.forecast.is_asked) and is_waiting
         if ways.is_fading or was_asleep or (branch.is_busy and not branch.terms):

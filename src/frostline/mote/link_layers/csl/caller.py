@@ -44,9 +44,11 @@ _REPEATS_MAX: Final = 3  # of each try on a poor link, which is enough where hal
 BRIEF_TRIES: Final = 2  # where it matters little, or has failed before
 _UNSTEADY_FAILURES: Final = 3  # in a row, until which a keep-alive also tries whether that is the reason
 _FRESH_TIMED_TRIES: Final = 4  # where clocks keep jumping, but the neighbour has just been heard
+_MEETING_TRIES: Final = 4  # of which one goes to a standby sample, in case the neighbour keeps no meeting
 _BUSY_TRIES: Final = 4  # that find the channel busy count as one, or jamming would hold frames for ever
 _FOLLOWED_FAILURES: Final = 2  # in a row, after which a collision is an unlikely reason for silence
 _FUTILE_SHARE: Final = 0.45  # of what the link delivers on its best channel
+_FOLLOWED_SHARE: Final = 0.8  # likewise. With less, the next meeting is a better try than a follow-up sample
 _UNTIMED_SPREAD: Final = 8  # periods, so that calls which need no aim seldom overlap
 _GUARD_ERRORS: Final = 2.0  # standard deviations of a sample's time that a first try spans, either way
 _PREAMBLE_STRETCH: Final = 1.4  # a first try spans less by so much, if that spares it the wake-up frames
@@ -84,7 +86,10 @@ class Caller:
         station = self.station
         known = station.peers.table
         motes = [mote for mote in motes if mote in known]
-        period = period_of(max([station.sampler.level_of(known[mote]) for mote in motes] + [0]))
+        levels = [
+            station.meeting_level(known[mote]) or station.sampler.level_of(known[mote]) for mote in motes
+        ]
+        period = period_of(max(levels + [0]))
         channel = best_for_all([known[mote].channels for mote in motes])
         free: float | None = station.clock.now + min(_NOTICE_PERIODS * period + 4 * GAP, _NOTICE_MAX)
         while free is not None:
@@ -164,10 +169,16 @@ class Caller:
             is_told = first is not None and first.period_s > 0
             is_known = (is_told or station.sampler.knows_level(peer)) and not peer.failures
             level = min(level + (tries // 2 if is_known else 2 * tries), STANDBY)
+        meeting = station.meeting_level(peer)
+        is_meeting = meeting > 0 and (queue.tries + 1) % _MEETING_TRIES > 0 and not is_last
+        if meeting:
+            level = meeting if is_meeting else STANDBY
         left = 0  # of the follow-up samples
         if queue.slow_try_at > -inf:
             left = int((queue.slow_try_at - earliest) // _FOLLOW_UP_PERIOD) + FOLLOW_UP_SAMPLES
-        queue.is_slow = left <= 0 and level >= SLOW
+        # Siblings collide at a meeting too. The first call on an idle link comes at a time of its own.
+        is_slow = peer.channels.share_on(DRONE_CHANNEL) > _FOLLOWED_SHARE if is_meeting else level >= SLOW
+        queue.is_slow = left <= 0 and is_slow and (bool(first) or queue.has_missed)
         channel = DRONE_CHANNEL
         if left > 0:
             period = _FOLLOW_UP_PERIOD
@@ -177,21 +188,26 @@ class Caller:
             if queue.has_missed or peer.failures:  # or two callers would meet at every sample
                 samples = min(_BACK_OFF // period, _BACK_OFF_SAMPLES)
                 earliest += period * station.rng.randrange(max(samples, 2))
-            if level < STANDBY and not (peer.is_unsteady or station.jumps.is_unsteady):
+            if is_meeting:
+                channel = peer.meeting
+            elif level < STANDBY and not (peer.is_unsteady or station.jumps.is_unsteady):
                 channel, period = self._choose_channel(peer, queue, level, earliest)
         error = peer.clock.error_at(earliest + period)
         guard, shift = error * _GUARD_ERRORS, 0.0
-        if tries or peer.failures:
+        is_known_well = guard < _PREAMBLE_STRETCH * PREAMBLE_GUARD  # so a first miss is a loss or a collision
+        if tries > is_known_well or peer.failures:
             doubt = min(tries - 1 + _DOUBTS * peer.failures, _DOUBTS) / _DOUBTS
             error = max(error, doubt * _DOUBTED_RATE * (earliest - peer.clock.at))
             error = max(error, doubt * _IDLE_ERROR * peer.clock.is_assumed)
             guard = error * _GUARD_ERRORS * (1 + tries / 3 + peer.failures / 2)
             guard = max(guard, REBOOT_ERROR) if is_last and peer.failures <= 1 else guard
-        elif guard < _PREAMBLE_STRETCH * PREAMBLE_GUARD:
+        elif is_known_well:
             guard = min(guard, PREAMBLE_GUARD)
         if guard > GUARD_FREE or peer.failures:
             most = self._keep_alive.widest_guard(peer)
             shift = station.rng.gauss(0, 1.5 * error) if guard > most else 0.0
+            if jump := station.peers.shared_jump(peer):
+                guard, shift = max(guard, REBOOT_ERROR), shift - jump
             is_steady = not (peer.is_unsteady or station.jumps.is_unsteady)
             guard = min(guard, most, inf if is_steady else period / 2)
             if left <= 0 and guard > _WIDE_GUARD:
@@ -325,7 +341,8 @@ class SendCall(Step):
             messages,
             not self._wants_reply,
         )
-        call.meeting = self._peer.channels.meeting if goes_on else 0
+        # Where motes keep meetings, a flood's callee may become a partner at once.
+        call.meeting = self._peer.channels.meeting if goes_on or station.partners else 0
         self._caller.callee.soundings.add_to(call, self._peer, room)
         frame = pack_call(station.key, station.mote, mote, call)
         purpose = "calling" if messages or train else "keep-alive"

@@ -7,6 +7,7 @@ link. The turn follows from the link clock alone, so nobody needs to be told of 
 A *lap* is half a standby period, and each channel has a slot of its own in the lap. The slower a mote
 samples, the fewer slots it uses, until only the drone's channel is left. Two neighbours that have more to say
 to each other, such as a parent and its child, therefore agree on a *meeting* channel and sample that too.
+A mote that expects only certain neighbours samples just their meeting channels, besides the drone's.
 """
 
 from math import inf
@@ -20,8 +21,10 @@ from frostline.mote.link_layers.csl.timing import DENSE, STANDBY, period_of
 LAP: Final = period_of(STANDBY - 1)
 AWAKE: Final = 3  # the level at which a lap has just one sample on each channel
 _SLOT: Final = LAP // LAP_SLOTS
-# The slot of each channel. All but the drone's are odd, so that its faster samples fall between them.
-_SLOTS: Final = 0, 9, 19, 27, 37, 45, 55, 63
+# The slot of each channel. All are even, so that two laps have room for them too. They fall between the drone
+# channel's faster samples, and no two are a multiple of 32 apart, so each can come four times in a lap.
+_SLOTS: Final = 0, 18, 38, 54, 74, 90, 110, 126
+NO_MEETINGS: Final = bytes([STANDBY + 1] * CHANNELS_USED)  # as the level of each channel
 _EACH: Final = tuple(range(CHANNELS_USED))
 _ALL: Final = 0b1111_1111
 _CHANNELS_AT: Final = 1, _ALL, _ALL, _ALL, 0b0101_0101, 0b0001_0001, 1, 1  # by level
@@ -76,10 +79,24 @@ def lap_of(level: int, sampled: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
 
 def _fast_lap(level: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
     slots = sorted(list(_SLOTS[1:]) + list(range(0, LAP_SLOTS, period_of(level) // _SLOT)))
-    return tuple([_SLOTS.index(slot) if slot % 2 else DRONE_CHANNEL for slot in slots]), tuple(slots)
+    return tuple([_SLOTS.index(slot) if slot % 4 else DRONE_CHANNEL for slot in slots]), tuple(slots)
 
 
 _FAST_LAPS: Final = {level: _fast_lap(level) for level in range(DENSE + 1, AWAKE)}
+
+
+def with_meetings(
+    channels: tuple[int, ...], slots: tuple[int, ...], meetings: bytes, ticks_a_lap: int
+) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Those samples and more, so that each channel is sampled at its level in `meetings`."""
+    by_slot, slot = dict(zip(slots, channels)), ticks_a_lap // LAP_SLOTS
+    for channel, level in enumerate(meetings):
+        if level <= STANDBY:
+            period = period_of(level)
+            for place in range(phase_of(channel) % period // slot, LAP_SLOTS, period // slot):
+                by_slot[place] = channel
+    slots = tuple(sorted(by_slot))
+    return tuple([by_slot[place] for place in slots]), slots
 
 
 def _delays_of(qualities: bytes) -> bytes:

@@ -41,6 +41,7 @@ _ANSWERED_WITHIN: Final = ticks(3 * 60)  # of a sweep, when the series that answ
 _SWEEP_BEACONS: Final = 3  # for which a mote listens once the sweep has woken it
 _CALL_BACK: Final = ticks(20)  # at random, so that those who heard one beacon seldom call together
 _CALL_BACK_TRIES: Final = 3
+_MET_WITHIN: Final = ticks(20 * 60)  # of a boot with all, a neighbour that has heard this mote calls it
 _MEASURED_FRAMES: Final = 16  # a link with more evidence is not measured again
 
 
@@ -70,6 +71,7 @@ class Discovery:
         began = self._send_series(is_search=True)
         if is_with_all:
             self._soundings.begin(began + SOUNDING_AFTER)
+            self._station.knows_all_until = began + _MET_WITHIN
         now = self._station.clock.now
         self._station.sampler.expect("discovery", DENSE, now, now + CALLING_TICKS)
 

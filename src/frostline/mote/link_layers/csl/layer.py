@@ -69,6 +69,7 @@ class Csl(LinkLayer):
     is_addressed = True
     acknowledges = True
     shares_bursts = True
+    keeps_meetings = True
     overhears = False
     hint_fields = snapshot.FIELDS
 
@@ -179,6 +180,12 @@ class Csl(LinkLayer):
         if self.station.sampler.expect(reason, level_for(period_s), start, start + for_s * TICKS_PER_S):
             self._has_news = True
 
+    def meet(self, awaited: dict[int, float], partners: dict[int, float], for_s: float) -> None:
+        station = self.station
+        if partners or awaited or station.partners or station.awaited:
+            station.partners, station.meets_until = partners, station.clock.now + for_s * TICKS_PER_S
+            self._has_news |= station.listen_for(awaited)
+
     def failures(self, neighbour: int) -> int:
         peer = self.station.peers.table.get(neighbour)
         return peer.failures if peer else 1
@@ -267,7 +274,8 @@ class Csl(LinkLayer):
             if isinstance(step, SendBeacon) and not self._has_listened:
                 self.discovery.poll()
             return
-        if outcome.was_busy or (heard and heard[0].to != ANYONE):
+        is_unexpected = bool(heard) and heard[0].to != ANYONE and heard[0].sender not in station.awaited
+        if outcome.was_busy or (is_unexpected and channel == DRONE_CHANNEL):
             station.sampler.follow_up()
         if heard and (outcome.frames_sent or station.budget.frames_left()):
             self._take_sampled(heard[0], channel)

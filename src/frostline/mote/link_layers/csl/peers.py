@@ -64,6 +64,8 @@ class Peers:
         self.wander = BARE
         self.doubted_at = -inf  # when this mote's clock last may have jumped
         self.own_jump_until = -inf  # after a sweep, in which it may learn by how much
+        self._jump = 0.0  # by which a neighbour's clock was last found to be off,
+        self._jumped_between = inf, -inf  # between its last two stamps
         self.table: dict[int, Peer] = dict_in_order()
         self.on_doubt: Callable[[float], None] = _ignore
 
@@ -128,8 +130,9 @@ class Peers:
 
     def _restart(self, peer: Peer, time: float, offset: float, is_expected: bool) -> None:
         """One of the two clocks has jumped, and only the other neighbours can tell which."""
+        self._jump, self._jumped_between = signed(offset - peer.clock.offset_at(time)), (peer.heard_at, time)
         if time < self.own_jump_until:
-            self._follow_own_jump(peer, offset - peer.clock.offset_at(time))
+            self._follow_own_jump(peer, self._jump)
         elif not is_expected:
             self.on_doubt(peer.heard_at)
         peer.clock.restart(time, offset)
@@ -144,6 +147,16 @@ class Peers:
         for peer in self.table.values():
             if peer is not found and (peer.failures or (is_alone and peer in known)):
                 peer.clock.shift(jump)
+
+    def shared_jump(self, peer: Peer) -> float:
+        """The jump to allow for in this series of calls to a lost neighbour, or 0.
+
+        Clocks may jump together. So if another neighbour's did when this one was lost, every second series
+        looks where the same jump would have put it.
+        """
+        after, before = self._jumped_between
+        is_tried = peer.failures > 0 and peer.failures % 2 == 0
+        return self._jump if is_tried and peer.heard_at < before and peer.lost_at > after else 0.0
 
     def is_kept(self, mote: int) -> bool:
         """Whether the link is worth keeping in step while nothing uses it."""

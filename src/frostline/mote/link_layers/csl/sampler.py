@@ -7,10 +7,18 @@ from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.formats.csl import CHANNELS_USED
 from frostline.formats.ordering import dict_in_order
 from frostline.mote.link.orders import Sampling, ticks
-from frostline.mote.link_layers.csl.channels import AWAKE, LAP, channels_at, lap_of
+from frostline.mote.link_layers.csl.channels import (
+    AWAKE,
+    LAP,
+    NO_MEETINGS,
+    channels_at,
+    lap_of,
+    with_meetings,
+)
 from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.peers import Peer
 from frostline.mote.link_layers.csl.timing import (
+    DENSE,
     FOLLOW_UP,
     FOLLOW_UP_SAMPLES,
     SLOW,
@@ -34,7 +42,10 @@ class Sampler:
         # A level, from when and until when
         self._expectations: dict[str, tuple[int, float, float]] = dict_in_order()
         self._waits_until = [-inf] * CHANNELS_USED  # for a neighbour whose meeting channel that is
+        self._meetings = NO_MEETINGS  # for each channel, the level at which it is sampled for a neighbour,
+        self._meets_until = -inf  # until then
         self._sampled = 0  # a bit for each channel of `sampling`
+        self._met = NO_MEETINGS  # the meetings of `sampling`
         self._awake_since = inf
         self._may_answer = True
         self._clock_changes = -1  # when `sampling` was worked out
@@ -56,6 +67,14 @@ class Sampler:
         self._waits_until[channel] = until
         if not self._sampled >> channel & 1:
             self.changes_at = -inf
+
+    def meet_on(self, meetings: bytes, until: float) -> bool:
+        """Replace the meetings. Return whether that may change the samples that are being taken."""
+        has_changed = meetings != self._meetings or (meetings != NO_MEETINGS and until < self.changes_at)
+        self._meetings, self._meets_until = meetings, until
+        if has_changed:
+            self.changes_at = -inf
+        return has_changed
 
     def follow_up(self) -> None:
         """A slow sample has sensed something, so others may be calling too."""
@@ -85,17 +104,26 @@ class Sampler:
             for channel, until in enumerate(self._waits_until):
                 if now < until:
                     sampled, changes_at = sampled | 1 << channel, min(changes_at, until)
+        meetings = self._meetings if now < self._meets_until and may_answer else NO_MEETINGS
+        if is_meeting := meetings != NO_MEETINGS:
+            changes_at = min(changes_at, self._meets_until)
+            reason = "meeting" if pace == STANDBY else reason
         is_same = period == self.period and sampled == self._sampled and reason == self.sampling.purpose
-        if not is_same or clock.changes != self._clock_changes:
-            self.sampling, self._sampled = self._sampling_of(pace, sampled, reason), sampled
-        self._awake_since = min(self._awake_since, now) if level < STANDBY else inf
+        if not is_same or meetings != self._met or clock.changes != self._clock_changes:
+            self._sampled, self._met = sampled, meetings
+            self.sampling = self._sampling_of(pace, reason)
+        self._awake_since = min(self._awake_since, now) if level < STANDBY or is_meeting else inf
         self._may_answer, self._clock_changes = may_answer, clock.changes
         self.level, self.period, self.changes_at = level, period, changes_at
 
-    def _sampling_of(self, level: int, sampled: int, reason: str) -> Sampling:
+    def _sampling_of(self, level: int, reason: str) -> Sampling:
         clock = self._clock
-        every = period_of(level) if sampled == 1 else LAP
-        channels, slots = ((DRONE_CHANNEL,), ()) if sampled == 1 else lap_of(level, sampled)
+        sampled, has_meetings = self._sampled, self._met != NO_MEETINGS and level > DENSE
+        is_even = sampled == 1 and not has_meetings
+        every = period_of(level) if is_even or level == STANDBY else LAP
+        channels, slots = ((DRONE_CHANNEL,), ()) if is_even else lap_of(level, sampled)
+        if has_meetings:
+            channels, slots = with_meetings(channels, slots, self._met, every)
         first = clock.exact_tick(clock.now - clock.now % every) + 0.5  # the radio rounds down
         return Sampling(channels, first, every / len(channels) / (1 + clock.rate), reason, slots=slots)
 

@@ -46,7 +46,8 @@ _ERRORS: Final = 3  # standard deviations of a probe's time for which a mote lis
 _GUARD_MAX: Final = 28  # ticks, beyond which the radio could not sleep between two probes
 _SWEEPS_MIN: Final = 8  # to which a mote must have listened, for its counts to make a table
 _SILENT_SWEEPS: Final = 6  # with no probe at all, after which the mote stops listening
-_FAINTEST: Final = 0.12  # the delivery of a link that is worth an invitation
+_FAINTEST: Final = 0.12  # the delivery of a link that is worth an invitation,
+_FAINT_ERROR_MAX: Final = ticks(0.03)  # unless its clock is known so badly that each try costs several mJ
 # Channels differ if the tables vary by this many times as much as chance alone would make them, and by a
 # margin more. That allows for the sweeps that a busy mote leaves out, and for having few links.
 _UNLIKE: Final = 1.9
@@ -109,11 +110,7 @@ class Soundings:
             return
         if station.budget.is_half_spent or station.jumps.is_unsteady:
             return
-        peers = [
-            peer
-            for mote, peer in station.peers.table.items()
-            if not peer.failures and station.links[mote].prr_min >= _FAINTEST
-        ]
+        peers = list(filter(self._is_worth_inviting, station.peers.table.values()))
         if now >= self._due_at:
             self._due_at = now + self._every * (0.5 + station.rng.random())
             self._skipped = (self._skipped + 1) % _RARER_IF_ALIKE if self.are_alike else 0
@@ -129,6 +126,12 @@ class Soundings:
         for peer in peers:
             peer.is_uninvited = True
             self._keep_alive.call_back(peer, _TELL_WITHIN * station.rng.random(), _INVITING_TRIES)
+
+    def _is_worth_inviting(self, peer: Peer) -> bool:
+        links = self.station.links
+        is_cheap = peer.clock.error_at(self.station.clock.now) < _FAINT_ERROR_MAX
+        is_faint = links[peer.mote].prr_min >= _FAINTEST and is_cheap
+        return not peer.failures and (is_faint or links.is_usable(peer.mote))
 
     def _ask_for_tables(self, peers: list[Peer]) -> bool:
         """Call those whose tables are missing, since any call asks for them. Return whether there are any."""
@@ -258,7 +261,10 @@ class Soundings:
             link.asleep_share = share = channels.share_on(DRONE_CHANNEL)
             prr_in = self._delivery(channels.heard, peer) or link.prr_in
             prr_out = self._delivery(channels.told, peer) or link.reported
+            best = link.best
             link.recall(prr_in, _RATED_FRAMES, prr_out or (_UNTOLD * share * prr_in if share < 1 else 0.0))
+            if not channels.told:  # the way out may be a guess, and a one-way link would seem to have fallen
+                link.best = best
 
     def _delivery(self, table: bytes, peer: Peer) -> float:
         """By that table, or 0 if there is none."""

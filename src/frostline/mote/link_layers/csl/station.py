@@ -4,17 +4,22 @@ from collections.abc import Sequence
 from math import inf
 from typing import ClassVar, Final
 
+from frostline.formats.cc2420 import DRONE_CHANNEL
 from frostline.formats.csl import Ack, pack_ack
 from frostline.mote.link.context import LinkContext
 from frostline.mote.link.neighbours import percent
 from frostline.mote.link.orders import ticks
 from frostline.mote.link_layers.csl.agenda import Agenda
+from frostline.mote.link_layers.csl.channels import NO_MEETINGS
 from frostline.mote.link_layers.csl.jumps import Jumps
 from frostline.mote.link_layers.csl.link_clock import LinkClock
 from frostline.mote.link_layers.csl.peers import Peer, Peers
 from frostline.mote.link_layers.csl.sampler import Sampler
+from frostline.mote.link_layers.csl.timing import level_for
 
 _MEASURED_FRAMES: Final = 8  # an estimate from fewer is not worth telling
+# Of its reverse: what a link mostly delivers, if the mote listened and heard none of the neighbour's beacons
+_UNHEARD_SHARE: Final = 1 / 3
 _MEETS_FOR: Final = ticks(8 * 60)  # after a call, which is as long as a round mostly lasts
 
 _LINE_BYTES_PER_FRAME = 20  # besides its own: addresses, a tick, and framing
@@ -41,6 +46,10 @@ class Station:
         self.line_s_per_byte = 0.0  # between the processor and its radio
         self.listened_at = -inf  # on the drone's channel, as far as an outcome has shown
         self.sounds_at = -inf  # when its latest sounding begins
+        self.knows_all_until = -inf  # it has just listened to the beacons of all its neighbours
+        self.awaited: dict[int, float] = {}  # by neighbour: how often it samples their meeting channel
+        self.partners: dict[int, float] = {}  # by neighbour: how often that does so for this mote,
+        self.meets_until = -inf  # both until then
         self.ack_note = 0
         # Of its recent acknowledgements. Where loss comes in bursts few are, however poor the links.
         self.acks_lost = 0.0
@@ -64,9 +73,28 @@ class Station:
 
     def agree_on(self, peer: Peer, channel: int, called_at: float) -> None:
         """A call between the two has named that meeting channel."""
+        before = peer.meeting
         if channel:
             peer.meeting, peer.meets_until = channel, called_at + _MEETS_FOR
             self.sampler.wait_on(channel, peer.meets_until)
+        elif called_at > peer.meets_until:
+            peer.meeting = DRONE_CHANNEL
+        if peer.meeting != before and peer.mote in self.awaited:
+            self.listen_for(self.awaited)
+
+    def listen_for(self, awaited: dict[int, float]) -> bool:
+        """Return whether that may change the samples that are being taken."""
+        self.awaited = awaited
+        meetings, known = bytearray(NO_MEETINGS), self.peers.table
+        for mote, period_s in awaited.items():
+            if peer := known.get(mote):
+                meetings[peer.meeting] = min(meetings[peer.meeting], level_for(period_s))
+        return self.sampler.meet_on(bytes(meetings), self.meets_until)
+
+    def meeting_level(self, peer: Peer) -> int:
+        """The level at which the neighbour samples their meeting channel for this mote, or else 0."""
+        period_s = self.partners.get(peer.mote)
+        return level_for(period_s) if period_s and self.clock.now < self.meets_until else 0
 
     def report_on(self, mote: int) -> int:
         """The percentage of its frames that this mote hears, or 0 if unknown."""
@@ -83,7 +111,8 @@ class Station:
             link.frames, link.silent_hours = link.frames + 1, 0
             return
         if percent_out and link.sent < _MEASURED_FRAMES / 2:  # until it is measured, it is as its reverse
-            link.note_burst(_MEASURED_FRAMES * link.reported, _MEASURED_FRAMES)
+            share = _UNHEARD_SHARE if self.clock.now < self.knows_all_until else 1.0
+            link.note_burst(_MEASURED_FRAMES * share * link.reported, _MEASURED_FRAMES)
         link.note_burst(0, 0)  # a call that is lost leaves no trace, so one that comes shows nothing
 
     def ack(self) -> bytes:
