@@ -13,7 +13,7 @@ from frostline.formats.csl import CHANNELS_USED, MESSAGES_BYTES
 from frostline.formats.refusals import SPELLS_MAX
 from frostline.formats.survey import FRAME_BYTES, MoteConfig
 from frostline.formats.visit import NONCE_BYTES
-from frostline.formats.waves import SUMS, TWINS_MAX
+from frostline.formats.waves import AGES, SUMS, TWINS_MAX
 from frostline.mote.batch_shape import BatchShape
 from frostline.mote.events import QUEUED_MAX, MoteEvent
 from frostline.mote.link import budget
@@ -273,6 +273,7 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         ),
         "Stakes._censuses": SmallTable(stakes.CENSUSES_MAX, 56 + 16 + 8 * GROUP_BYTES * (GROUPS_MAX + 1)),
         "PageRounds._branches": SmallTable(waves, 8 * 200),  # its wave, its terms and its counts
+        "Backlog._counts": SmallTable(AGES, 10),
         "Callers._asked": SmallTable(ASKED_MAX, 16 + 30 + 8 * 40),  # a wave, without its outcomes
         # Of the newest wave, and of one that an owner has yet to let go of.
         "Branch._last_peers": SmallTable(2 * (branch._CHILDREN_MAX + rounds._STRANGERS_MAX), 16),

@@ -92,14 +92,20 @@ class Forecast:
         self.period_s = 0  # that a heavy load has set, or 0 for the usual one (mote/pages/pace.py)
         self.whole = 0  # about so many pieces were as long as the page
         self.annex = 0  # for a round that builds on this one (mote/rounds.py), and unused by the default
+        # Only where sources count their backlog (mote/pages/backlog.py). `fresh` is then for the uncounted.
+        self.room = 0  # the readings that relays have lately afforded, or 0 elsewhere
+        self.level = 0  # `CERTAIN` for each class of age that may go whole, and the chance of the next class
+        self.peak = 0  # the most readings that have lately arrived in one turn
 
     def pack(self) -> bytes:
         flags = self.can_seal | self.is_fading << 1 | self.is_foggy << 2 | self.is_overloaded << 3
         flags |= self.is_sparse << 4 | self.is_early << 5 | self.is_sudden << 6
         flags |= self.is_asked << 7 | self.is_strained << 8 | bool(self.period_s) << 9 | self.is_quiet << 10
-        flags |= self.annex << _ANNEX_SHIFT
+        flags |= bool(self.room) << 11 | self.annex << _ANNEX_SHIFT
         fields = [flags, self.reach, self.fresh, self.old, self.load, self.wear, self.whole]
-        return pack_integers(fields + _if_any(self.period_s))
+        return pack_integers(
+            fields + _if_any(self.period_s) + [self.room, self.level, self.peak] * bool(self.room)
+        )
 
     def copy(self) -> "Forecast":
         return _forecast_in(_Reader(self.pack()))
@@ -114,6 +120,8 @@ def _forecast_in(reader: _Reader) -> Forecast:
     forecast.is_quiet = flags >> 10 & 1
     forecast.period_s = sum(reader.integers(flags >> 9 & 1))
     forecast.whole, forecast.annex = whole, flags >> _ANNEX_SHIFT
+    if flags >> 11 & 1:
+        forecast.room, forecast.level, forecast.peak = reader.integers(3)
     return forecast
 
 
@@ -210,8 +218,11 @@ UNHEARD: Final = 9  # of those
 NEW: Final = 10  # motes that have heard no terms since their boots
 TRIES: Final = 11  # in hundredths, that each mote's answered calls have lately taken
 DETOURED: Final = 12  # motes to which a helper has brought a message since they joined
-SUDDEN: Final = 13  # motes by whose clocks this turn came too soon. It is left out if there are none
-SUMS: Final = 14
+SUDDEN: Final = 13  # motes by whose clocks this turn came too soon. From here on, trailing zeros are left out
+ARRIVED: Final = 14  # fresh readings that no turn had counted (mote/pages/backlog.py)
+WAITING: Final = 15  # those that were held back, with a sum for each class of age
+AGES: Final = 4
+SUMS: Final = 19
 
 # What a gateway in a branch wants of a round (mote/pages/gateway_rounds.py).
 WANTS_NEWS: Final = 1  # the list of motes that the leader has heard, and the outcome
@@ -253,9 +264,11 @@ class Report:
         flags |= bool(self.annex) << _ANNEX_SHIFT
         fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
         if self.sums:
-            sums = self.sums if self.sums[SUDDEN] else self.sums[:SUDDEN]
-            counts = len(self.candidates) << 2 | bool(self.visited_s) << 1 | len(sums) - SUDDEN
-            fields += [self.affords, len(self.groups) << 4 | counts] + sums + self.candidates
+            sums = self.sums[:]
+            while len(sums) > SUDDEN and not sums[-1]:
+                sums.pop()
+            counts = len(self.candidates) << 4 | bool(self.visited_s) << 3 | len(sums) - SUDDEN
+            fields += [self.affords, len(self.groups) << 6 | counts] + sums + self.candidates
             fields += _if_any(self.visited_s) + _flat(self.groups)
         late = self.claim + (self.lacking and _with_length(self.lacking))
         late += self.annex and _with_length(self.annex)
@@ -271,10 +284,10 @@ def parse_report(raw: bytes) -> Report:
     report.first, report.batches, report.gateway = first, batches, flags >> 5 & 3
     if flags & 4:
         report.affords, counts = reader.integers(2)
-        report.sums = (list(reader.integers(SUDDEN + (counts & 1))) + [0])[:SUMS]
-        report.candidates = list(reader.integers(counts >> 2 & 3))
-        report.visited_s = sum(reader.integers(counts >> 1 & 1))
-        report.groups = reader.pairs(counts >> 4 & REPORTED_MAX)
+        report.sums = (list(reader.integers(SUDDEN + (counts & 7))) + [0] * SUMS)[:SUMS]
+        report.candidates = list(reader.integers(counts >> 4 & 3))
+        report.visited_s = sum(reader.integers(counts >> 3 & 1))
+        report.groups = reader.pairs(counts >> 6 & REPORTED_MAX)
     report.claim = reader.take(CLAIM_BYTES * (flags >> 7 & 1))
     report.lacking = reader.counts() if flags >> 8 & 1 else b""
     report.annex = reader.take(sum(reader.integers(flags >> _ANNEX_SHIFT & 1)))

@@ -1,13 +1,15 @@
 """Which readings go up the tree when more wait than a page can take."""
 
 from dataclasses import replace
+from random import Random
 
 import pytest
 
 from frostline.formats.cargo import cargo_of, reading_in
 from frostline.formats.marks import HERE
 from frostline.formats.reading import reading_id, sign_reading
-from frostline.formats.waves import CERTAIN, EARNING, FRESH, Forecast, Report
+from frostline.formats.waves import CERTAIN, EARNING, FRESH, SUMS, WAITING, Forecast, Report
+from frostline.mote.pages.backlog import Backlog, admit
 from tests.support.mote_host import PAYLOAD, MoteHost
 from tests.support.scripted_round import (
     CHILD,
@@ -55,14 +57,43 @@ def test_a_relay_lifts_twice_its_part_of_a_page_when_all_loggers_have_read_at_on
 
 
 @pytest.mark.parametrize(
-    ("minutes", "is_overloaded", "goes"), [(40, 0, True), (10, 0, False), (40, 1, False)]
+    ("classes", "is_overloaded", "going"),
+    [(0, 0, []), (2, 0, [0]), (4, 0, [0, 1]), (1, 1, [2])],
+    ids=["none", "the oldest first", "all that were counted", "the newest first under overload"],
 )
-def test_a_reading_from_the_loggers_last_instant_does_not_wait_for_its_chance(minutes, is_overloaded, goes):
+def test_a_source_sends_as_many_readings_as_its_counted_classes_are_admitted(classes, is_overloaded, going):
     host = MoteHost(config=BUSY)
     host.mote.rounds._start_turn = host.mote.rounds._timetable._on_due = lambda: None
     host.mote.rounds._timetable.start()
-    left = host.offer()
-    host.wait(60 * minutes)
-    host.offer()
-    joined(host, forecast=forecast(0, is_overloaded=is_overloaded))
-    assert (left in [reading_id(reading_in(one)) for one in report_of(host).cargo]) == goes
+    readings = [host.offer()]
+    host.wait(40 * 60)
+    readings.append(host.offer())
+    joined(host, forecast=forecast(0, room=400, is_overloaded=is_overloaded))
+    assert not report_of(host).cargo and sum(report_of(host).sums[WAITING:]) == 2
+    readings.append(host.offer())
+    admitting = forecast(0, room=400, level=classes * CERTAIN, is_overloaded=is_overloaded)
+    joined(host, nonce=8, forecast=admitting)
+    sent = {reading_id(reading_in(one)) for one in report_of(host).cargo}
+    assert sent == {readings[at] for at in going}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_each_turn_lifts_one_page_of_a_backlog_and_the_oldest_readings_first(seed):
+    """All of 1,500 loggers read every 20 minutes, and five of them in every turn too."""
+    rng, room, period_s = Random(seed), 400, 300
+    sources = [(Backlog(), []) for _ in range(1_500)]
+    last, waits_s = forecast(0, room=room), []
+    for now_s in range(0, 40 * period_s, period_s):
+        sums, lifted = [0] * SUMS, 0
+        for number, (backlog, created) in enumerate(sources):
+            created += [now_s] * ((now_s % 1_200 == 0) + 3 * (number < 5))
+            own, free = [0] * SUMS, len(created)
+            quota = backlog.quota(free, last, rng.randrange(CERTAIN))
+            waits_s += [now_s - one for one in created[:quota]]
+            del created[:quota]
+            backlog.count(free, [now_s - one for one in created], last, own)
+            sums, lifted = [*map(sum, zip(sums, own, strict=True))], lifted + quota
+        assert lifted < 1.2 * room
+        admit(following := forecast(room=room), last, sums, room, 390)
+        last = following
+    assert len(waits_s) > 0.9 * 39 * 390 and max(waits_s) <= 2 * 1_200

@@ -53,6 +53,7 @@ class TxBudget:
         self._clock = store.clock
         self._telemetry = telemetry
         self._bulk_budget = BULK_BUDGET
+        self.overdraft = 0  # of the frames kept for control, which bulk may take all the same
         self.planned = 0  # frames that the radio may send by itself, and that are charged once it has
         self.proofs = 0  # that the real drone is asking
         self._sent = 0  # since the boot
@@ -121,7 +122,7 @@ class TxBudget:
         return max(_BUDGET - self.spent(), 0)
 
     def bulk_left(self) -> int:
-        return max(self._bulk_budget - self.spent(), 0)
+        return max(self._bulk_budget + self.overdraft - self.spent(), 0)
 
     @property
     def is_half_spent(self) -> bool:
@@ -135,7 +136,7 @@ class TxBudget:
     def allows(self, is_bulk: bool) -> bool:
         """Whether one more frame may go. A refusal is reported once a minute at most."""
         spent = self.spent()
-        if spent < (self._bulk_budget if is_bulk else _BUDGET):
+        if spent < (self._bulk_budget + self.overdraft if is_bulk else _BUDGET):
             return True
         if self._reported_slot != self._slot:
             self._reported_slot = self._slot

@@ -71,6 +71,12 @@ _OWED_CROSSINGS: Final = 3  # after joining a wave, by when its page has come if
 _BURST_MOTES: Final = 60  # in a branch, from which it can tell that loggers read at once
 _BURST_PARTS: Final = 2  # times its part of a page, which it then lifts
 _KEPT_FRAMES: Final = 120  # for serving and for votes, which neither cargo nor a page may take
+_BOLD_KEPT_FRAMES: Final = 100
+_BOLD_READINGS_IN_100_FRAMES: Final = 130  # which is what relays were measured to pass on, and has no margin
+_BOLD_HEARD_PERCENT: Final = 62  # which leaves the margin to forks, whose costs vary most
+_DEFERRED_S: Final = 240  # at most, for which a share waits for that of an earlier page
+_DEFERRED_LOOK_S: Final = 4
+_HEIRS_LEAD_S: Final = 90  # before the next turn is due, from when its leader is told ahead of the page
 _HEEDED_SHARE: Final = 4  # of a quorum. A page is no larger than the relays of so many motes can afford
 
 
@@ -107,7 +113,8 @@ class Branch:
         self._is_chosen = not wave.depth  # under a heavy load, the page is for a gateway in this branch
         self._has_released = False  # the page, for want of RAM
         self._lacks_frames = False  # to pass the page to a gateway, so it looks again as its hour moves on
-        self.owed_before: Callable[[Branch], int] = lambda _: 0  # frames, to the waves before that one
+        self.earlier: Callable[[Branch], list[Branch]] = lambda _: []  # the mote's, of turns before that one
+        self._deferred_until_s = 0  # its share, once that has come
         self.is_stopped = False
         self.is_cut_off = False  # a report has been given up
         self._mote = mote
@@ -170,7 +177,7 @@ class Branch:
 
     def _foreseen_frames(self) -> int:
         """Those that count towards its toll in the flood, besides those that it has spent."""
-        return self.owed_before(self)
+        return self.owed_before()
 
     def _vote(self) -> int:
         """The mote's marks, or 0. Its exceptions are counted before any vote of its own can be seen."""
@@ -216,6 +223,10 @@ class Branch:
     def motes(self) -> int:
         return 1 + sum([child.motes() for child in self._children])
 
+    def largest_child(self) -> int:
+        """The motes of its largest child's branch."""
+        return max([0] + [child.motes() for child in self._children])
+
     def sums(self) -> list[int]:
         sums = self._own_sums
         sums[CALLS], sums[UNHEARD] = self.flood.calls, self.flood.unheard()
@@ -254,7 +265,11 @@ class Branch:
         ):
             return 0
         readings = terms.batches * mote.shape.readings if terms else mote.page_weight // CARGO_BYTES
-        return readings * self._cost_percent() // _READINGS_IN_100_FRAMES
+        percent = self._cost_percent()
+        if terms:  # a child that is being sent batches has no wants
+            unsent = [terms.batches - one.batches for one in self._children if one.batches and one.is_ready]
+            percent += 100 * max([0] + unsent) // max(terms.batches, 1)
+        return readings * percent // _READINGS_IN_100_FRAMES
 
     def has_source(self) -> bool:
         """Whether it wants the outcome. All want a list's, or later leaders would list those pages again."""
@@ -359,7 +374,9 @@ class Branch:
                 self._has_released = True
 
     def release_lifted(self, size: int) -> None:
-        """Those that a batch is least likely to need."""
+        """Those that a batch is least likely to need. A leader has only the keys of its children's."""
+        for child in self._children if not (self.wave.depth or self.terms) else []:
+            size -= child.forget_keys(size)
         self._lifted = first_within(self._lifted, weight_of(self._lifted) - size)
 
     def release_cargo(self, size: int) -> None:
@@ -573,7 +590,9 @@ class Branch:
 
     def step(self) -> None:
         mote, page, own, now_s = self._mote, self.page, self._mote.config.mote, self._mote.now_s()
-        if page and self._wants_piece and page.has_piece(own):
+        has_piece = page is not None and self._wants_piece and page.has_piece(own)
+        is_deferred = has_piece and self._mote.is_busy and self._defers_share(now_s)
+        if page and has_piece and not is_deferred:
             self._wants_piece = False
             self._stakes.take_piece(
                 page, page.take_piece(own, self._is_source), self._as_joined if self._echo else None
@@ -585,6 +604,8 @@ class Branch:
         if self._awaits_whole_page() and now_s >= self._reported_s + _ASK_AGAIN_S and not self._transfer:
             self._say_again()  # since its parent may have given it up
         looks_s = [self._served_until_s] if now_s < self._served_until_s else []
+        if is_deferred:
+            looks_s.append(now_s + _DEFERRED_LOOK_S)
         if self._children:
             self._serve(now_s)
         for child in self._children:
@@ -606,6 +627,20 @@ class Branch:
         else:
             mote.timers.cancel(self.step)
 
+    def _defers_share(self, now_s: int) -> bool:
+        """Whether its share waits for that of an earlier page, which could not follow it (order.py)."""
+        self._deferred_until_s = self._deferred_until_s or now_s + _DEFERRED_S
+        closed = self.terms.before if self.terms and now_s < self._deferred_until_s else []
+        return any(one.wave.name in closed and one.expects_share() for one in self.earlier(self))
+
+    def expects_share(self) -> bool:
+        """Whether the mote's own piece of this page may yet come."""
+        return self._wants_piece and not (self.is_cut_off or self.is_over())
+
+    def owed_before(self) -> int:
+        """The frames that it has yet to spend on the pages of earlier turns."""
+        return sum([one.owed_frames() for one in self.earlier(self)])
+
     def _serve(self, now_s: int) -> None:
         page, outcome = self.page, self._stakes.outcome_of(self.wave.name)
         due_in_s = self._timetable.due_in_s() if self._timetable.turn == self.wave.turn else 0
@@ -620,14 +655,21 @@ class Branch:
         if page and page.terms.has_list and (page.batches or now_s >= self._served_until_s):
             for child in self._children:
                 child.serve_list(page.terms, self._echo, self._stakes.late.list_of(page.name), due_in_s)
+        elif page and self._mote.has_overlaps and not page.terms.has_list and due_in_s < _HEIRS_LEAD_S:
+            for child in self._children:
+                child.serve_heir(page.terms, self._echo, due_in_s)
         ahead, shared = self._share_batches(page, now_s) if page and page.batches else ([], b"")
         for child in self._children if self.terms or outcome else []:
             if child not in ahead and (child.takes_batches or self._may_make_pieces(child, now_s)):
+                child.more_is_coming = now_s < self._served_until_s
                 child.serve(self.terms, self._echo, page, outcome, due_in_s, self.heard, shared)
 
     def _may_make_pieces(self, child: Child, now_s: int) -> bool:
-        """Once all the data has come. Without RAM for a piece, it waits for a sibling's offer to end."""
-        if now_s < self._served_until_s:
+        """Once all the data has come, or enough to fill an offer.
+
+        Without RAM for a piece, it waits for a sibling's offer to end.
+        """
+        if now_s < self._served_until_s and not (self.page and child.has_a_full_offer(self.page)):
             return False
         if not (self.page and child.wants and any(one.holds_ram() for one in self._children)):
             return True
@@ -708,6 +750,8 @@ class Branch:
             return 0
         if not (self._is_awaited or self._has_news()):
             return -1
+        if self._has_a_full_report():
+            return 0
         has_much = self.marks.news() > self._held_max()
         cannot_wait = self._mote.standstill.is_on()  # since no gap ends on a clock that has stopped
         if self._has_part or ((has_much or cannot_wait) and not self.is_busy):
@@ -716,6 +760,10 @@ class Branch:
         if has_much:
             return self._reported_s + _PART_GAP_S * (1 + slowness) // 2
         return self._reported_s + slowness * (REPORT_EVERY_S if self.is_busy else _LATE_GAP_S)
+
+    def _has_a_full_report(self) -> bool:
+        """In a busy survey such cargo goes at once, since the last page may still need the RAM."""
+        return self._mote.is_busy and weight_of(self.cargo) >= _CARGO_BYTES_MAX
 
     def _held_max(self) -> int:
         return max(self._mote.config.quorum // _HELD_UP_SHARE, _HELD_UP_MIN)
@@ -727,8 +775,9 @@ class Branch:
         for child in self._children:
             child.note_echo(self._reports)
         if self._reports > 1:
+            is_stream = self.is_busy and not (self._has_part or self._has_rest) and self._has_a_full_report()
             self._fill(report)
-            self._has_rest, self._has_part = self._has_news(), False
+            self._has_rest, self._has_part = self._has_news() and not is_stream, False
             report.has_more = int(self.is_busy or self._has_rest)
         self._was_awaited = self._is_awaited
         self._is_awaited, self._reported_s = bool(report.has_more), self._mote.now_s()
@@ -784,9 +833,9 @@ class Branch:
     def _spare_frames(self) -> int:
         """Those that this wave may use. Where turns overlap, earlier pages have the first claim."""
         budget = self._mote.radio.budget
-        kept = _KEPT_FRAMES * (1 + self._courier.ways.is_foggy)
+        kept = _BOLD_KEPT_FRAMES if self._is_bold() else _KEPT_FRAMES * (1 + self._courier.ways.is_foggy)
         freed = budget.freed_within(self._mote.crossing_s) if self._courier.ways.slowness > 1 else 0
-        return max(budget.bulk_left() + freed - kept - self.owed_before(self), 0)
+        return max(budget.bulk_left() + freed - kept - budget.overdraft - self.owed_before(), 0)
 
     def affords(self, unsent_weight: int = 0) -> int:
         """The readings of full length that this mote can pass on, as can each large relay below it.
@@ -834,7 +883,12 @@ class Branch:
     def _own_affords(self, unsent_weight: int = 0) -> int:
         most = 2 * self._mote.page_weight // CARGO_BYTES
         spare = max(self._spare_frames() - unsent_weight * self._tries_up() // (100 * FRAGMENT_BYTES), 0)
-        return min(most, _READINGS_IN_100_FRAMES * spare // self._cost_percent())
+        readings = _BOLD_READINGS_IN_100_FRAMES if self._is_bold() else _READINGS_IN_100_FRAMES
+        return min(most, readings * spare // self._cost_percent())
+
+    def _is_bold(self) -> bool:
+        """Whether it plans with little margin, as a busy survey must, and can in calm weather."""
+        return self._mote.is_busy and self._courier.is_calm()
 
     def _passed_weight(self) -> int:
         """Of the readings that it has not dropped, and so that the page may have."""
@@ -845,7 +899,7 @@ class Branch:
         """The frames that it takes to serve the children, for each hundred that the page fills."""
         whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
         is_fading = self._courier.ways.is_fading and self._courier.ways.is_sparse  # so few trains are shared
-        frames, shared = 1, 0
+        frames, shared, heard = 1, 0, _BOLD_HEARD_PERCENT if self._is_bold() else _HEARD_PERCENT
         large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]
         is_apart = sum([one.lacks_percent(self._passed_weight()) for one in large]) <= _APART_PERCENT
         crowd = self._crowd(whole)
@@ -853,6 +907,8 @@ class Branch:
         for child in self._children:
             part = 100 * min(len(child.wants), whole) // whole
             tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
+            if tries < _HELPED_TRIES and self._is_bold():  # calls that collided count against a link too
+                tries = (100 + tries) // 2
             tries = min(tries, _HELPED_TRIES) if self._courier.search.via(child.id) else tries
             tries = max(tries, _FOGGY_TRIES * self._courier.ways.is_foggy)
             if not self._mote.radio.layer.acknowledges:  # asking what is missing takes frames too
@@ -862,7 +918,7 @@ class Branch:
             elif is_apart:
                 frames += (child.lacks_percent(self._passed_weight()) if part == 100 else part) * tries // 100
             elif part > self._shared_percent():
-                frames, shared = frames + tries - shared, 50 if is_fading else _HEARD_PERCENT
+                frames, shared = frames + tries - shared, 50 if is_fading else heard
             else:
                 frames += part * tries // 100
         return frames

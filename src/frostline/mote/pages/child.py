@@ -20,11 +20,13 @@ _RECALL_S: Final = REPORT_EVERY_S + 25  # after which it is called to the wave a
 SILENCE_S: Final = REPORT_EVERY_S + 120  # after which it is not waited for. Most flickers end by then
 RELAYED_MIN: Final = 10  # motes, for a relay to wait long for the outcome
 _STALLED_S: Final = 8  # after which a batch holds up no sibling
+_BUSY_STALLED_S: Final = 25  # since a child that falls out of step needs trains of its own
 _CROWD_TRIES: Final = 10
 WANTS_MAX: Final = 520  # ids. A branch that wants so many takes the whole page, so the rest need no names
 _ECHOES_MAX: Final = 48  # reports of the parent's. A later one echoes what that one did
 _OVERTAKEN_MAX: Final = 8
 _PACKED_BYTES: Final = 100  # of all its fields but the wants
+_FULL_PERCENT: Final = 80
 _DATA_BYTES_MAX: Final = 4_200  # in an offer
 
 
@@ -67,6 +69,7 @@ class Child:
         self.is_sought = False  # since its last report
         self._has_more = True
         self._offers = 0
+        self.more_is_coming = False  # to its parent, and so perhaps more of the pieces that it wants
         self._knows_outcome = False
         self._transfer: Transfer | None = None
         self._await()
@@ -77,6 +80,12 @@ class Child:
     def held_bytes(self) -> int:
         held = _PACKED_BYTES + 2 * len(self.wants) + KEY_BYTES * len(self.kept)
         return held + GROUP_BYTES * len(self.groups) + len(self.claim) + len(self.lacking)
+
+    def forget_keys(self, size: int) -> int:
+        """Free about so many bytes, if it can. Return how many it has."""
+        count = min(-(-max(size, 0) // KEY_BYTES), len(self.kept))
+        self.kept = self.kept[: len(self.kept) - count]
+        return KEY_BYTES * count
 
     def lacks_percent(self, passed_weight: int) -> int:
         """Of a page, at most. A little more than a page may have been lifted, and keys take room too.
@@ -213,6 +222,13 @@ class Child:
             offer.has_more = int(self.takes_batches or bool(self.wants))
             self._send(offer, bool(offer.has_more))
 
+    def serve_heir(self, terms: Terms, echo: int, due_in_s: int) -> None:
+        """Send the bare terms at once, if the next turn's leader is in its branch."""
+        if self.is_ready and not (self._transfer or self._offers) and self._has_heir(terms):
+            offer = self._next_offer(terms, echo, due_in_s)
+            offer.has_more = int(self.takes_batches or bool(self.wants))
+            self._send(offer, bool(offer.has_more))
+
     def _next_offer(self, terms: Terms, echo: int, due_in_s: int) -> Offer:
         echo = min(echo, _ECHOES_MAX)
         echoed = self._echoes[echo - 1] if 0 < echo <= len(self._echoes) else 0
@@ -225,7 +241,8 @@ class Child:
         self._offers, self._has_terms = self._offers + 1, True
         if awaits_report:
             self._await()
-            self._stalls_s = self._mote.now_s() + _STALLED_S
+            is_patient = self._mote.is_busy and self._courier.is_calm()
+            self._stalls_s = self._mote.now_s() + (_BUSY_STALLED_S if is_patient else _STALLED_S)
         data, offer.data = offer.data, b""
         self._transfer = Transfer(
             self._courier,
@@ -303,10 +320,18 @@ class Child:
 
     def _fill_with_pieces(self, offer: Offer, page: Page) -> None:
         ready = [mote for mote in self.wants if page.has_piece(mote)]
-        if pieces := page.pieces_within(ready, self._room(len(ready) * page.piece_bytes)):
+        sent = ready[: len(ready) - self.more_is_coming]  # so that another offer is sure to follow
+        if pieces := page.pieces_within(sent, self._room(len(sent) * page.piece_bytes)):
             served = ready[: len(pieces)]
             self.wants, self.kept = [mote for mote in self.wants if mote not in served], []
             offer.data, offer.has_more = b"".join(pieces), int(len(pieces) < len(ready))
+
+    def has_a_full_offer(self, page: Page) -> bool:
+        """Whether so many of the pieces that it wants have come that they need not wait for the rest."""
+        least = _DATA_BYTES_MAX * _FULL_PERCENT // (100 * page.piece_bytes) + 1
+        if self._transfer or len(self.wants) < least or page.pieces_held() < least:
+            return False
+        return len([mote for mote in self.wants if page.has_piece(mote)]) >= least
 
     def _room(self, wanted: int) -> int:
         """For the data of its next offer. It leaves a third of the free RAM, in case this child is silent."""

@@ -31,6 +31,7 @@ from frostline.formats.waves import (
 )
 from frostline.mote import thin_bound
 from frostline.mote.events import Obstacle
+from frostline.mote.pages.backlog import admit
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.context import Context, whole_pieces
 from frostline.mote.pages.groups import take_census
@@ -61,6 +62,8 @@ _FOGGY_TIMES: Final = 3  # as many frames as in fair weather
 _USUAL_PERIODS: Final = 2  # of traffic, which a page may take on when the flash has nothing to spare
 _BACKLOG_MINUTES: Final = 3 * 60  # a younger reading may have only missed a few turns, which left it room
 _LIST_BYTES_FACTOR: Final = 3  # a list and the counts that come back for it take so many times its length
+_ADMITTED_PERCENT: Final = 108  # of what relays afford on average, since half of the trees afford more
+_HELD_PERCENT: Final = 96  # of a page, for which a leader has RAM while its last reports arrive
 _GAP_SHARE: Final = 8  # of the members. A shorter gap is not worth its bytes in each offer,
 _GAP_MIN: Final = 16  # nor is one of fewer places
 
@@ -205,6 +208,8 @@ class Closing:
         cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
         period_s = self._mote.period_s - max(self._sooner_s(len(cargo)), self._sooner_for(listing))
         terms = Terms(self._forecast(room, len(cargo), period_s))
+        if self._mote.is_busy and self.can_seal:
+            self._admit(terms.forecast, min(self._page_readings, batches * each), period_s)
         terms.forecast.is_strained, terms.forecast.whole = int(self._lacks_frames()), self._whole()
         if (paced_s := self._paced_s(cargo)) < self._mote.period_s:
             terms.forecast.period_s = paced_s
@@ -223,6 +228,16 @@ class Closing:
         terms.max_age_hours = min(-(-max([0] + [age_minutes(one) for one in cargo]) // 60), AGE_HOURS_MAX)
         branch.cargo = []
         return terms, self._pack(terms, cargo)
+
+    def _admit(self, forecast: Forecast, most: int, period_s: int) -> None:
+        """The next turn has other relays, so it is expected to afford what the last few did on average."""
+        last, page = self._branch.wave.forecast, self._page_readings
+        affords = min(max(self._affords(), page // 3), 5 * page // 4)
+        forecast.room = max((2 * (last.room or page) + affords) // 3, 1)
+        usual = self._mote.config.readings_per_hour * period_s // HOUR_S
+        most = min(most, page * _HELD_PERCENT // 100)
+        admitted = max(min(forecast.room * _ADMITTED_PERCENT // 100, most), page // 3)
+        admit(forecast, last, self._sums, admitted, usual)
 
     def _list_for(self, claim: bytes) -> Listing | None:
         with suppress(OSError):

@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 PERIOD_MAX_S: Final = 27 * 60  # two turns may fail, and a reading still seals within 90 minutes
 _PERIOD_MIN_S: Final = 150  # since each turn costs every mote about 20 frames
 _HURRIED_MIN_S: Final = 5 * 60  # by when relays know what the last page will cost them
+_BUSY_PERIOD_S: Final = 15 * 60  # a survey with a shorter period is *busy*: its frames limit its pages
+_OVERDRAFT_FRAMES: Final = 55  # with which a relay that planned too boldly still finishes its page
 HELD_BYTES_MAX: Final = 41_000  # of a mote's 64 KB: all that its waves hold, and all that is arriving
 ARRIVING_BYTES_MIN: Final = 2_400  # of that, which are kept free
 _TREE_BYTES: Final = 2_400  # that an owner's children and their wants mostly take
@@ -78,11 +80,14 @@ class Context:
         self.page_weight = self.page_readings * usual_weight(config.record_bytes)  # of its cargo, in bytes
         self.period_s = period_s
         self.is_heavy = config.readings_per_hour > HEAVY_READINGS_PER_HOUR
-        hurried_s = max(self.period_s * _HURRIED_PERCENT // USUAL_PERCENT, _HURRIED_MIN_S)
+        least_s = min(_HURRIED_MIN_S, 3 * period_s // 4)
+        hurried_s = max(self.period_s * _HURRIED_PERCENT // USUAL_PERCENT, least_s)
         self.sooner_s = max(self.period_s - hurried_s, 0)  # after a turn that left readings behind
         self.crossing_s = 60 + int(4 * sqrt(config.deployed))  # for a flood to cross the basin
         # Whether a turn may begin before the last has been served. Relays then lift readings more sparingly.
         self.has_overlaps = self.period_s - self.sooner_s < 2 * self.crossing_s
+        self.is_busy = self.has_overlaps or self.period_s < _BUSY_PERIOD_S
+        self.radio.budget.overdraft = _OVERDRAFT_FRAMES * (self.is_busy and self.radio.layer.acknowledges)
         # After one that could not seal and left over a page, all of which is due within three hours.
         self.soonest_s = max(
             self.period_s - max(hurried_s // 2, _HURRIED_MIN_S, 4 * self.crossing_s), self.sooner_s

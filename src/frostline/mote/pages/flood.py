@@ -20,6 +20,14 @@ _LONE_MS: Final = 12_000  # where links fade, for one with no helper. Each helpe
 _LOAD_FRAMES: Final = 240  # of the last hour, which cost a second
 _FRAMES_IN_8000_BYTES: Final = 56  # of cargo, that each further try of a page would add to those
 _LOAD_MAX_MS: Final = 60_000
+# In a busy survey every page is as large as its poorest relay allows (journal/filling-the-round.md).
+_BUSY_TOLL: Final = 210, 35_000  # in place of those two
+_SPENT_TOLL: Final = 185, 80_000  # likewise, for a mote that could not pass a page on,
+_SPENT_FRAMES: Final = 370  # since it has fewer frames left
+_BUSY_AWAITED_MS: Final = 8_000  # a later call is not waited for, even if there is no other way
+_OPEN_DEPTH: Final = 2  # within which all good links are called, so that the tree forks at its leader
+_OPEN_PERCENT: Final = 75
+_FIRST_HOP_MS: Final = 2_500  # by when the leader has called all of its neighbours itself
 # Of a long toll, which is left out at random. The first child then calls the others, and no fork forms here.
 _UNEVEN_PERCENT: Final = 30
 _WEAR_MJ: Final = 300  # of the last days, which do so with three eighths of the usual wear added
@@ -102,7 +110,17 @@ class Flood:
         usual = min(mote.config.readings_per_hour * mote.period_s // HOUR_S, mote.page_readings)
         page_frames = usual * (mote.page_weight // mote.page_readings) * _FRAMES_IN_8000_BYTES // 8_000
         pace = _LISTENING_PACE if mote.radio.layer.overhears else 1
+        is_busy = mote.is_busy and not ways.is_fading
+        spread_ms = 1 if is_busy and not wave.depth else _SPREAD_MS
         ways_round = ways.for_a_flood()
+        unit, most_ms = _LOAD_FRAMES, _LOAD_MAX_MS
+        if is_busy:
+            is_spent = wave.depth and mote.radio.budget.bulk_left() < _SPENT_FRAMES + owed_frames
+            unit, most_ms = _SPENT_TOLL if is_spent else _BUSY_TOLL
+            wear_ms += _FIRST_HOP_MS * (wave.depth == 1)
+            for neighbour, percent in ways.own_list().items() if wave.depth <= _OPEN_DEPTH else []:
+                if percent >= _OPEN_PERCENT:
+                    ways_round.setdefault(neighbour, 1)
         for peer in peers or mote.radio.neighbours.worth_calling():  # any may be a child from before a reboot
             ways_round.setdefault(peer, 0)
         for neighbour in sorted(ways_round):
@@ -111,13 +129,14 @@ class Flood:
             percent = min(ways.percent(neighbour), typical)
             retries = min(100 * typical * typical // (percent * percent) - 100, _RETRIES_MAX)
             frames = load + page_frames * retries // 100
-            link_ms = _RETRY_MS * retries // 100 + _toll_ms(frames, _LOAD_FRAMES, 4, _LOAD_MAX_MS)
+            link_ms = _RETRY_MS * retries // 100 + _toll_ms(frames, unit, 4, most_ms)
             if link_ms > _AWAITED_MS and mote.has_overlaps:
                 link_ms -= mote.rng.randrange(link_ms * _UNEVEN_PERCENT // 100)
             link_ms += _LONE_MS >> 2 * ways.in_common(neighbour) if ways.is_fading else 0
             wait_ms = _HOP_MS + link_ms + wear_ms
-            self._waiting.append(((wait_ms + mote.rng.randrange(_SPREAD_MS)) // pace, neighbour))
-            if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or not ways_round[neighbour]):
+            self._waiting.append(((wait_ms + mote.rng.randrange(spread_ms)) // pace, neighbour))
+            is_needed = not (ways_round[neighbour] or (is_busy and wait_ms > _BUSY_AWAITED_MS))
+            if neighbour not in ways.silent and (wait_ms <= _AWAITED_MS or is_needed):
                 self._awaited.append(neighbour)
         self._waiting.sort()
         if len(self._waiting) * mote.state.store.room.hour_bytes > _SERVED_BYTES_MAX:

@@ -7,8 +7,9 @@ new roster, but only before the close: a page is counted under the roster that s
 from collections.abc import Callable
 from typing import Final
 
+from frostline.formats.cargo import CARGO_BYTES, weight_of
 from frostline.formats.reading import tick_of
-from frostline.formats.waves import ABLE, TWINS_MAX, Outcome, Wave
+from frostline.formats.waves import ABLE, AGES, FRESH, TWINS_MAX, WAITING, Outcome, Wave
 from frostline.mote.events import Obstacle, RoundDecided
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.closing import Closing, has_reboots
@@ -24,6 +25,7 @@ from frostline.mote.thin_bound import spare_holders
 
 _REPEATS_MAX: Final = 2  # each costs every mote about 20 frames
 _STILL_S: Final = 45  # with next to no news, after the last child has been given up
+_PRESSED_STILL_S: Final = 8  # for the last few motes, where the next turn waits for this one
 _FADING_STILL_S: Final = 150
 _CLOSE_BY_S: Final = 15 * 60  # whatever is still awaited. A page's name allows for readings up to 30 minutes
 _LOOK_EVERY_S: Final = 10
@@ -130,6 +132,8 @@ class Owner:
         is_slow = forecast.is_fading or has_poor_links(branch.sums())
         still_s = (_FADING_STILL_S if is_slow else _STILL_S) + branch.slack_s()
         is_still = mote.now_s() >= self._news_s + still_s
+        if mote.is_busy and not branch.terms:  # its flood is not waited for where it pays a toll
+            is_still &= mote.now_s() >= branch.joined_s + mote.crossing_s
         if not mote.roster.is_standing(branch.wave.roster_version, branch.wave.roster_mark):
             # A flight may have passed a closed page, on the word of motes that the new roster lacks.
             if not branch.page and self._may_repeat(branch):
@@ -163,7 +167,9 @@ class Owner:
             spared = min(spared, tally.members // _LATE_SHARE)
         if short > spared or not self._forecast.can_seal:  # so more may come
             self._short_s = mote.now_s()
-        has_waited = not branch.is_busy or mote.now_s() >= self._short_s + _STILL_S + branch.slack_s()
+        is_pressed = mote.has_overlaps and not is_poor and self._has_its_cargo(branch)
+        last_s = _PRESSED_STILL_S if is_pressed else _STILL_S
+        has_waited = not branch.is_busy or mote.now_s() >= self._short_s + last_s + branch.slack_s()
         is_all = has_waited and short <= spared
         is_late = mote.now_s() >= self._began_s + _CLOSE_BY_S
         if not (is_all or is_still or is_late):
@@ -187,6 +193,7 @@ class Owner:
             self.flood()
             return
         self._obstacle = closing.obstacle()
+        self._timetable.note_led(100 * branch.largest_child() // branch.motes())
         terms, batches = closing.close(self._stakes.closed_in(self._stripe))
         self._listing = closing.listing
         terms.twins = self._note_twins(tally)
@@ -201,6 +208,13 @@ class Owner:
 
     def _new_closing(self, branch: Branch, tally: Tally) -> Closing:
         return Closing(self._mote, branch, tally, self._stakes.failures > 0, self._period_s)
+
+    def _has_its_cargo(self, branch: Branch) -> bool:
+        """Whether nearly all of the admitted readings have come, or a page of them. Marks travel faster."""
+        sums, mote = branch.sums(), self._mote
+        admitted = sums[FRESH] - sum(sums[WAITING : WAITING + AGES])
+        most_weight = min(mote.page_weight, CARGO_BYTES * branch.affords())
+        return 100 * len(branch.cargo) >= 97 * admitted or 100 * weight_of(branch.cargo) >= 97 * most_weight
 
     def _has_found_more(self, closing: Closing, tally: Tally) -> bool:
         """Than its wave foretold. Sources have kept back what is stored, and newcomers may not stay."""

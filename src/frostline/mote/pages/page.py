@@ -124,6 +124,9 @@ class Page:
     def has_piece(self, mote: int) -> bool:
         return self.is_whole or mote in self._pieces
 
+    def pieces_held(self) -> int:
+        return len(self._pieces)
+
     def take_piece(self, mote: int, is_source: bool = True) -> bytes:
         """The piece of a mote for which `has_piece` is true.
 

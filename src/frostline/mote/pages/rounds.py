@@ -9,6 +9,7 @@ meetings.py   whom the radio listens for in a quiet turn
 groups.py     counting newcomers while nothing seals
 late.py       voting on pages that were stored earlier;  claims.py  asking for that;  listing.py  leading it
 weather.py    what the sums of a branch say of the weather
+backlog.py    admitting one page of readings to each turn of a busy survey
 lifted.py     leaving out of a batch what the child has already
 """
 
@@ -447,7 +448,7 @@ class PageRounds(Round):
         if self._mote.radio.says_hellos:  # the round's own frames measure no link
             self._parts.say_hello(1 + _HELLOS_FOR_A_STRANGER * self._may_be_split())
         branch = self._new_branch(wave, parent, peers)
-        branch.owed_before = self._owed_before
+        branch.earlier = self._earlier
         self._branches.append(branch)
         return branch
 
@@ -456,8 +457,8 @@ class PageRounds(Round):
             self._mote, self._courier, self._stakes, self._timetable, wave, parent, peers, self._on_step
         )
 
-    def _owed_before(self, branch: Branch) -> int:
-        return sum([one.owed_frames() for one in self._branches if one.wave.turn < branch.wave.turn])
+    def _earlier(self, branch: Branch) -> list[Branch]:
+        return [one for one in self._branches if one.wave.turn < branch.wave.turn]
 
     def _drop(self, branches: list[Branch]) -> None:
         for branch in branches:

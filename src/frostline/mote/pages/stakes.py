@@ -14,6 +14,7 @@ from frostline.formats.limits import HOUR_S
 from frostline.formats.marks import HOLDS, SURE
 from frostline.formats.waves import CERTAIN, EARNING, FRESH, OLD, Forecast, Outcome, Terms, Wave
 from frostline.mote.events import RoundEnded
+from frostline.mote.pages.backlog import Backlog
 from frostline.mote.pages.context import Context
 from frostline.mote.pages.groups import Groups
 from frostline.mote.pages.hearsay import Hearsay
@@ -34,7 +35,6 @@ _TOLD_MAX: Final = 2  # outcomes in a wave, and earlier pages in an offer. One m
 _FRESH_S: Final = 75 * 60  # an older reading cannot seal within 90 minutes
 _LATE_S: Final = 150 * 60  # a younger one is *late*, and may still seal within three hours
 _LATE_TIMES: Final = 4  # so much likelier to go than any other old reading, and counted as so many
-_OVERTAKEN_S: Final = 25 * 60  # before its source's newest, from which a fresh reading goes in every turn
 _HELD_BACK_S: Final = 10 * 60  # once offered, so that a slow page is not stored twice,
 _HELD_BACK_CROSSINGS: Final = 3  # and so much longer
 _FADING_CROSSINGS: Final = 4  # and longer still, where links fade
@@ -123,6 +123,7 @@ class Stakes:
         self.may_have_twin = False  # a page has named its id, and no other mote's has heard it alone since
         self._mote = mote
         self._on_missed = on_missed
+        self._backlog = Backlog()
         self._stakes: list[_Stake] = []  # the newest last
         self._censuses: list[tuple[bytes, Census]] = []  # of the last pages that it offered readings to
         self._old_max = OFFERED_MAX  # fewer after none got through, since they may hold up the fresh
@@ -217,16 +218,20 @@ class Stakes:
         fresh = [one for one in fresh if one not in urgent]
         if forecast.is_overloaded:
             fresh.reverse()
-        if forecast.can_seal:
+        if not (is_counting := forecast.can_seal and forecast.room):
+            self._backlog.forget()
+        if is_counting:
+            quota = self._backlog.quota(len(fresh), forecast, mote.rng.randrange(CERTAIN))
+            ages_s = [mote.state.now_s - one.created for one in fresh[quota:]]
+            self._backlog.count(len(fresh), ages_s, forecast, sums)
+            fresh = fresh[:quota]
+            old.reverse()
+        elif forecast.can_seal:
             turn_s = mote.period_s - mote.sooner_s + 60
             newest = [
                 one for one in fresh if forecast.is_overloaded and one.created > mote.state.now_s - turn_s
             ]
-            # A reading that is left from the loggers' last instant does not compete with the next.
-            has_left = fresh and mote.has_overlaps and not forecast.is_overloaded
-            until_s = fresh[-1].created - _OVERTAKEN_S if has_left else 0
-            sure = newest + [one for one in fresh if until_s and one.created < until_s]
-            fresh = sure + self._admit([one for one in fresh if one not in sure], forecast.fresh)
+            fresh = newest + self._admit([one for one in fresh if one not in newest], forecast.fresh)
             old.reverse()
         ranked = [(_URGENT, one) for one in urgent]
         ranked += [(_NEWEST_FIRST if forecast.is_overloaded else _OLDEST_FIRST, one) for one in fresh]

@@ -31,6 +31,8 @@ _CLEAR_SHARE: Final = 40  # of the motes. A smaller branch costs its relay littl
 _WIDE_MOTES: Final = 8_000  # beyond which the middle is twice as many hops across
 _ASKINGS_MAX: Final = 13  # after which a mote with a fast clock starts a turn, whatever it is told
 _UNANSWERED_MAX: Final = 3  # askings in a row, after which it is taken to be alone
+_USUAL_LARGEST_PERCENT: Final = 65  # of the motes, which lie below one child of the leader
+_LINK_PERCENT: Final = 3  # more than that count against it as much as a link counts for it
 _SCORE_MID: Final = 64
 _LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
@@ -59,6 +61,9 @@ class Timetable:
     def __init__(self, mote: Context, on_due: Callable[[], None], ask: Callable[[], None]) -> None:
         self.turn = 0  # of the last wave that it joined
         self.forecast = Forecast(1, mote.roster.size() // mote.config.stripes, CERTAIN, CERTAIN, 0, 0)
+        if mote.has_overlaps:  # the loggers may all have read already
+            self.forecast.room = mote.page_readings
+            self.forecast.fresh = min(CERTAIN * mote.page_readings // mote.config.deployed, CERTAIN)
         self.new_readings = 0  # that the whole mesh offered, by the last terms
         self.callers = Callers()
         self.precedence = 0  # that its own wave would have
@@ -78,6 +83,7 @@ class Timetable:
         self._ask = ask
         self._askings = 0  # since the last wave
         self._unanswered = 0  # of those, in a row
+        self._lopsided = 0  # in links, by which the tree of its own last turn counts against it
         self._nays = 0  # less the ayes, since the last asking
 
     def start(self) -> None:
@@ -239,6 +245,13 @@ class Timetable:
             self._is_fast, self.is_heir = True, False
             self._wait(HEIRS * self._mote.crossing_s + self.election_s())
 
+    def note_led(self, largest_percent: int) -> None:
+        """This mote has led a turn, in which one child had so many of the motes.
+
+        A leader in a pocket has one way out, whose relay must lift the whole page and then fork it.
+        """
+        self._lopsided = (largest_percent - _USUAL_LARGEST_PERCENT) // _LINK_PERCENT * self._mote.is_busy
+
     def candidacy(self, forecast: Forecast) -> list[int]:
         """This mote's bid to lead the next turn, as a report has it, or [] if it does not stand.
 
@@ -250,6 +263,6 @@ class Timetable:
         if mote.standstill.is_on():
             return []
         score = _SCORE_MID + sum([neighbours.is_sound(one) for one in neighbours.table])
-        score -= mote.radio.budget.spent() // _LINK_FRAMES
+        score -= mote.radio.budget.spent() // _LINK_FRAMES + self._lopsided
         score -= max(mote.wear_mj() - forecast.wear, 0) // _LINK_MJ
         return [min(max(score, 0), 2 * _SCORE_MID) * _LINK_POINTS * PLACES_MAX + mote.config.mote]

@@ -179,7 +179,12 @@ class HearTrain(Step):
             link.note_burst(_TRAIN_WEIGHT * len(outcome.heard), _TRAIN_WEIGHT * self._frames)
         if outcome.heard:
             self._callee.deliver(self.peer, self._call, [one.frame for one in outcome.heard], self._ends)
-        elif self._patience >= self._ticks or self._call.hangs_up or len(self._call.messages) > 1:
+        elif (
+            self._frames <= _FRAMES_UNHEARD_MAX
+            or self._patience >= self._ticks
+            or self._call.hangs_up
+            or len(self._call.messages) > 1
+        ):
             self.miss()
 
     def miss(self) -> None:
