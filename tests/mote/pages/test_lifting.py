@@ -88,6 +88,7 @@ def test_each_turn_lifts_one_page_of_a_backlog_and_the_oldest_readings_first(see
         for number, (backlog, created) in enumerate(sources):
             created += [now_s] * ((now_s % 1_200 == 0) + 3 * (number < 5))
             own, free = [0] * SUMS, len(created)
+            own[FRESH] = free
             quota = backlog.quota(free, last, rng.randrange(CERTAIN))
             waits_s += [now_s - one for one in created[:quota]]
             del created[:quota]
