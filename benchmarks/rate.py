@@ -31,7 +31,7 @@ from frostline.cli.main import main
 from frostline.cli.options import jobs_option
 from frostline.compiled import restart_compiled
 from frostline.csv_files import rows_of
-from frostline.formats.survey import Survey
+from frostline.formats.survey import HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import is_accepted
 from frostline.sim.scenario.resolve import resolve_scenario
@@ -167,7 +167,10 @@ def _simulate(case: Case, run: Path, protocol: str) -> Survey:
     def say(hour: float) -> None:
         if int(hour) > len(said):
             said.append(hour)
-            click.echo(f"{case.name}, seed {case.seed}: hour {hour:.0f}", err=True)
+            waiting_s = [one.offer.at_s for one in simulator.ledger if one.state == "pending"]
+            late = sum(hour - at_s / HOUR_S > _IN_TIME_HOURS for at_s in waiting_s)
+            where = f"{case.name}, seed {case.seed}, hour {hour:.0f}"
+            click.echo(f"{where}: {len(waiting_s):,} readings wait, of which {late:,} are late", err=True)
 
     said: list[float] = []
     simulator.run(on_progress=say)
