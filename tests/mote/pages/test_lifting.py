@@ -98,3 +98,16 @@ def test_each_turn_lifts_one_page_of_a_backlog_and_the_oldest_readings_first(see
         admit(following := forecast(room=room), last, sums, room, 390)
         last = following
     assert len(waits_s) > 0.9 * 39 * 390 and max(waits_s) <= 2 * 1_200
+
+
+@pytest.mark.parametrize(("is_overloaded", "going"), [(0, 40), (1, 1)])
+def test_where_only_one_fits_an_old_reading_goes_before_a_newer_one_of_another_source(is_overloaded, going):
+    """Under overload the newer does."""
+    last, sums = forecast(0, room=1, peak=1, is_overloaded=is_overloaded), [0] * SUMS
+    sources = {minutes: Backlog() for minutes in (1, 20, 40)}
+    for minutes, backlog in sources.items():
+        backlog.count(1, [60 * minutes], last, own := [0] * SUMS)
+        sums = [*map(sum, zip(sums, own, strict=True))]
+    admit(following := forecast(room=1, is_overloaded=is_overloaded), last, sums, 1, 1)
+    for luck in 0, CERTAIN - 1:
+        assert [minutes for minutes, one in sources.items() if one.quota(1, following, luck)] == [going]
