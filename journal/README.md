@@ -76,6 +76,7 @@ Of designs that have been replaced:
 - [After a partition, the backlog is stored again](no-top-ups.md)
 - [What is promised of a landslide](landslide-promises.md)
 - [The bytes and frames of a page](bytes-of-a-page.md)
+- [A forest: one large page over many trees](forest.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Why small sites carried so little](small-sites-at-speed.md)
 - [Rounds that follow the load](rounds-follow-the-load.md)

@@ -47,7 +47,7 @@ protocol_option = click.option(
     "--protocol",
     metavar="NAME",
     callback=_pick_protocol,
-    help="The round that seals readings. There is only guided.",
+    help="The round that seals readings. guided is the default, and forest a rival.",
 )
 pcap_option = click.option(
     "--pcap",

@@ -39,7 +39,7 @@ from frostline.errors import Malformed, UserError
 from frostline.formats.survey import HOUR_S, Survey, ids_max
 from frostline.formats.visit import WAS_OVERLOADED
 from frostline.geo.geography import UNKNOWN, Geography, Point
-from frostline.mote.protocols import protocol_names
+from frostline.mote.protocols import is_a_round
 
 # With a third of all frames lost, this takes a living mote for silent once in ten thousand times.
 TRIES_PER_REQUEST = 16
@@ -140,7 +140,7 @@ class Flight:
             setup.rosters.sizings.note_made(sizing_of(setup.survey))
         setup.rosters.end_lapsed_windows()
         survey = setup.rosters.as_changed(setup.survey)
-        if survey.protocol not in protocol_names():
+        if not is_a_round(survey.protocol):
             raise UserError(f"the survey's protocol {survey.protocol!r} is unknown to this drone")
         take_off_s = _take_off_s(paused, archive) if paused else None
         self.at_s = float(link.now_s()) if take_off_s is None else take_off_s

@@ -5,7 +5,7 @@ from dataclasses import astuple, replace
 from frostline.errors import UserError
 from frostline.formats.survey import MoteConfig
 from frostline.mote.round_table import DEFAULT_PROTOCOL as DEFAULT_PROTOCOL
-from frostline.mote.round_table import ROUNDS
+from frostline.mote.round_table import RIVAL_ROUNDS, ROUNDS
 from frostline.mote.sizes import shape_of
 
 _FROZEN = "ring", "gossip", "whole", "unmixed", "unpriced", "beacons"
@@ -13,7 +13,13 @@ _FROZEN_AT = "7a9c91f2"
 
 
 def protocol_names() -> list[str]:
+    """Those that a survey may name."""
     return list(ROUNDS)
+
+
+def is_a_round(protocol: str) -> bool:
+    """Whether the vault's mote runs it, if only as a rival. The peers of benchmarks/ have other motes."""
+    return protocol in ROUNDS or protocol in RIVAL_ROUNDS.rivals
 
 
 def check_protocol(protocol: str) -> None:
@@ -22,7 +28,7 @@ def check_protocol(protocol: str) -> None:
             f"the protocol {protocol!r} stored whole codewords, which motes no longer do; use "
             f"{DEFAULT_PROTOCOL!r}, or run it from commit {_FROZEN_AT} of the repository (rivals/README.md)"
         )
-    if protocol not in ROUNDS:
+    if protocol not in ROUNDS and protocol not in RIVAL_ROUNDS:
         raise UserError(f"unknown --protocol {protocol!r}; use {' or '.join(ROUNDS)}")
 
 

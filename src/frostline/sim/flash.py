@@ -12,7 +12,7 @@ from itertools import accumulate
 from typing import Literal
 
 from frostline.formats.survey import BLOCK_BYTES, FLASH_BYTES
-from frostline.mote.protocols import DEFAULT_PROTOCOL, protocol_names
+from frostline.mote.protocols import DEFAULT_PROTOCOL, is_a_round
 from frostline.mote.store.chip import Chip
 from frostline.mote.store.store import PAGES_STREAM, deploy
 
@@ -41,7 +41,7 @@ def blank(flash_bytes: int) -> Snapshot:
 def deployed(protocol: str = DEFAULT_PROTOCOL, flash_bytes: int = FLASH_BYTES) -> Snapshot:
     """The flash of a new mote. A design that is not the vault's, such as a peer, starts on a blank one."""
     flash = MemoryFlash(blank(flash_bytes))
-    if protocol in protocol_names():
+    if is_a_round(protocol):
         deploy(flash, flash_bytes)
     return flash.snapshot()
 

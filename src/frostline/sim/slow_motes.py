@@ -8,7 +8,7 @@ from typing import Any
 
 from frostline.formats.survey import MoteConfig
 from frostline.mote.ports import Flash, MoteFactory, MoteProtocol
-from frostline.mote.protocols import protocol_names, with_shape
+from frostline.mote.protocols import is_a_round, with_shape
 from frostline.sim.bytecodes import Bytecodes
 
 _CALLS = "handle_radio", "handle_timer", "submit_reading", "submit_urgent_reading"
@@ -21,7 +21,7 @@ def provisioned(factory: MoteFactory) -> MoteFactory:
     """
 
     def boot(config: MoteConfig, flash: Flash, rng: Random, clock_s: float, protocol: str) -> MoteProtocol:
-        config = with_shape(config) if protocol in protocol_names() else config
+        config = with_shape(config) if is_a_round(protocol) else config
         return factory(config, flash, rng, clock_s, protocol)
 
     return boot
