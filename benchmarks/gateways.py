@@ -1,8 +1,8 @@
 """What do gateways bring home within an hour, how good are the office's alarms, and what does the mesh pay?
 
-    python -m benchmarks.gateways fair fog rockfalls --motes 3000 --gateways 1 --seeds 1,2 --hours 8
+    python -m benchmarks.gateways fog fair+storm+rockfalls --motes 3000 --gateways 1 --seeds 1,2 --hours 8
 
-A season is one of benchmarks/weathers, or one of `OWN`. Each run prints a line of JSON. Run it with
+A season is one of benchmarks/weathers, with any of `OWN` added after a +. Each run prints a line of JSON. Use
 `--gateways 0` for the same season's cost without any. Gateways stand at motes drawn from the seed.
 """
 
@@ -19,7 +19,7 @@ from typing import Any
 import click
 import numpy as np
 
-from benchmarks.weathers.seasons import SMALL, Site, Table, write_season
+from benchmarks.weathers.seasons import SMALL, WEATHERS, Site, Table, write_season
 from frostline.audit.check import check_history
 from frostline.audit.gateways import Gateways
 from frostline.audit.history import History
@@ -44,6 +44,23 @@ def _restarts(rng: random.Random, motes: int, gateways: list[int], hours: int) -
     return [{"at": at, "kind": "crash", "until": at + 1 / 12, "motes": gateways} for at in times]
 
 
+def _uplinks(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
+    """Only one uplink works at a time, and it is another at every phase of the rounds."""
+    times = np.arange(0.5, hours, 0.37).tolist()
+    others = [
+        [one for one in gateways if one != gateways[step % len(gateways)]] for step in range(len(times))
+    ]
+    return [
+        {"at": at, "kind": "uplink", "until": at + 0.37, "motes": down}
+        for at, down in zip(times, others, strict=True)
+    ]
+
+
+def _storm(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
+    """The weather `flicker`, for all but the first hour."""
+    return [WEATHERS["flicker"].faults[0] | {"at": 1, "until": hours}]
+
+
 def _stuck(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
     """A third of the motes die at one end, and no roll call follows, so nothing seals."""
     return [{"at": 2, "kind": "destroy", "disc": {"x": 0, "y": 0, "fraction": 0.33}}]
@@ -52,21 +69,28 @@ def _stuck(rng: random.Random, motes: int, gateways: list[int], hours: int) -> l
 OWN: dict[str, Callable[[random.Random, int, list[int], int], list[Table]]] = {
     "rockfalls": _rockfalls,
     "restarts": _restarts,
+    "uplinks": _uplinks,
+    "storm": _storm,
     "stuck": _stuck,
 }
 
 
-def play(folder: Path, name: str, site: Site, grade: Any, seed: int, count: int, hours: int) -> Table:
-    path = write_season(folder, "fair" if name in OWN else name, site, grade, seed, {"model": "board"}, hours)
+def play(
+    folder: Path, name: str, site: Site, grade: Any, seed: int, count: int, hours: int, limit: int | None
+) -> Table:
+    weather, *own = name.split("+")
+    path = write_season(folder, weather, site, grade, seed, {"model": "board"}, hours)
     table, rng = tomllib.loads(path.read_text()), random.Random(seed)
     plain = load_scenario(path)
     doomed = {mote for fault in plain.faults if fault.is_fatal for mote in fault.motes}
     east = sorted(range(site.motes), key=plain.basin.positions_m.__getitem__)[site.motes // 2 :]
     gateways = rng.sample(
-        [one for one in (east if name == "stuck" else range(site.motes)) if one not in doomed], count
+        [one for one in (east if "stuck" in own else range(site.motes)) if one not in doomed], count
     )
-    table["gateway"] = [{"mote": one} for one in gateways]
-    table["fault"] += OWN[name](rng, site.motes, gateways, table["hours"]) if name in OWN else []
+    table["gateway"] = [
+        {"mote": one} | ({"uplink_bytes_per_hour": limit} if limit else {}) for one in gateways
+    ]
+    table["fault"] += [fault for one in own for fault in OWN[one](rng, site.motes, gateways, table["hours"])]
     table["flight"] = table["flight"][:-1]
     write_scenario(path, table)
     Simulator(load_scenario(path), folder / "run", DEFAULT_PROTOCOL).run()
@@ -106,6 +130,10 @@ def figures(run: Path, gateways: list[int]) -> Table:
             "uplink_bytes_a_reading": round(
                 sum(one.size for one in files.attempts) / max(len(home_at), 1), 1
             ),
+            "living_called_silent": sum(
+                one.state == "silent" and history.stays(history.up, one.mote, max(one.at - 1.5, 0), one.at)
+                for one in files.changes
+            ),
             "promise_8": findings["8"].margin,
         }
     return found
@@ -121,6 +149,7 @@ def figures(run: Path, gateways: list[int]) -> Table:
 @click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
 @click.option("--seeds", default="1", help="With commas between them.")
 @click.option("--hours", default=8)
+@click.option("--limit", type=int, help="Of each uplink, in bytes an hour.")
 @click.option("--keep", type=Path, help="A folder in which the runs stay.")
 def main(
     seasons: tuple[str, ...],
@@ -130,18 +159,16 @@ def main(
     grade: str,
     seeds: str,
     hours: int,
+    limit: int | None,
     keep: Path | None,
 ) -> None:
+    site = SMALL if small else Site.of(motes)
     for name in seasons:
         for seed in map(int, seeds.split(",")):
             with TemporaryDirectory() as scratch:
-                folder = (keep or Path(scratch)) / f"{name}-{motes}-{grade}-{seed}-{gateways}"
+                folder = (keep or Path(scratch)) / f"{name}-{site.motes}-{grade}-{seed}-{gateways}"
                 folder.mkdir(parents=True)
-                click.echo(
-                    json.dumps(
-                        play(folder, name, SMALL if small else Site.of(motes), grade, seed, gateways, hours)
-                    )
-                )
+                click.echo(json.dumps(play(folder, name, site, grade, seed, gateways, hours, limit)))
 
 
 if __name__ == "__main__":

@@ -228,6 +228,7 @@ SUMS: Final = 19
 WANTS_NEWS: Final = 1  # the list of motes that the leader has heard, and the outcome
 WANTS_TO_KEEP: Final = 2  # the whole page too, though it would have to wait for the uplink
 WANTS_PAGE: Final = 3  # the whole page, to send at once
+REGION_MOTES: Final = 10  # if so many fall silent, the office must name them within an hour
 
 
 class Report:

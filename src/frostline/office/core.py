@@ -20,9 +20,10 @@ from frostline.formats.batch_check import unpack_batch
 from frostline.formats.reading import source_of
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.formats.uplink import HEARTBEAT_S, Heartbeat, TakenBatch, Upload, parse_upload
+from frostline.formats.waves import REGION_MOTES
 from frostline.office import presence
 from frostline.office.alarms import Event, Kind
-from frostline.office.presence import REGION_MOTES, Mask, State, Witness
+from frostline.office.presence import Mask, State, Witness
 
 UNHEARD_AFTER_S = 2 * HEARTBEAT_S + 300  # so that one call which fails raises no alarm
 # Each false batch is a guess at a MAC, and is slow to check. A captured mote's radio carries about so many.

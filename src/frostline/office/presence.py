@@ -22,10 +22,10 @@ from numpy.typing import NDArray
 
 from frostline.formats import uplink
 from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.waves import REGION_MOTES
 
 SILENT_AFTER_S = 59 * 60  # since a mote's last round, so that it is named within the hour
 NEWS_LASTS_S = 90 * 60  # a healthy mesh seals within this time, so an older round says nothing of the present
-REGION_MOTES = 10  # so many are named after one missed round. Fewer must miss two, since a link may fade
 _WITNESS_WITHIN_S = 75 * 60  # of a mote's last round. A gateway may miss a round or two
 _ROUNDS_KEPT = 16  # of each gateway and stripe
 _TIMES = np.dtype("<f8")

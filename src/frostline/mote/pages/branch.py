@@ -55,6 +55,7 @@ _PART_GAP_S: Final = 35  # between reports of much news, while more is to come
 _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragglers share them
 _CARRY_AGAIN_S: Final = 60  # between looks, while a page for a gateway is held up
 _ASK_AGAIN_S: Final = 300  # for such a page, after the last offer or report
+_LIST_AGAIN_S: Final = 180  # the motes that the leader has heard, since in a storm many come late
 _LIVES: Final = 1 << 35  # two that are alike would each take a child's report, and so double a sound mote
 _TWIN_S: Final = 10  # after joining. Another life of the parent's is then its twin, and no reboot
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
@@ -109,6 +110,7 @@ class Branch:
         self.terms: Terms | None = None
         self.page: Page | None = None
         self.heard = b""  # the leader's list of motes, on its way to a gateway
+        self._lists_s = 0  # when the leader next renews that
         self._asked = 0  # of its parent, for a gateway
         self._is_chosen = not wave.depth  # under a heavy load, the page is for a gateway in this branch
         self._has_released = False  # the page, for want of RAM
@@ -649,9 +651,11 @@ class Branch:
             if not child.takes_batches:
                 child.takes_batches = self._can_carry()
                 self._lacks_frames = not child.takes_batches
-        is_listing = self.terms is not None and not self.wave.depth and bool(outcome or not self.heard)
-        if is_listing and any(child.gateway for child in self._children):
-            self.heard = self.marks.pack_known()
+        is_listing = (
+            self.terms is not None and not self.wave.depth and bool(outcome or now_s >= self._lists_s)
+        )
+        if is_listing and self.has_gateway():
+            self.heard, self._lists_s = self.marks.pack_known(), now_s + _LIST_AGAIN_S
         if page and page.terms.has_list and (page.batches or now_s >= self._served_until_s):
             for child in self._children:
                 child.serve_list(page.terms, self._echo, self._stakes.late.list_of(page.name), due_in_s)

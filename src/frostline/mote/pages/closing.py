@@ -23,6 +23,7 @@ from frostline.formats.waves import (
     MOTES,
     NEW,
     OLD,
+    REGION_MOTES,
     SUDDEN,
     TAG_BYTES,
     WEAR,
@@ -53,6 +54,7 @@ _THICK_SPARE_PERCENT: Final = 66
 _WARY_ROWS_MAX: Final = 4  # for each mote. Relays and the drone compute so many times as much
 _LEFT_SHARE: Final = 8  # of a page. If more readings than that are left behind, the next turn is hurried
 _MISSED_SHARE: Final = 25  # of the motes: likewise
+_CONFIRMING_S: Final = 20 * 60  # until a turn that tells a gateway whether missing motes are silent
 _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
 _STRAINED_SHARE: Final = 6  # of a page. Relays that can afford fewer readings are short of frames
@@ -206,7 +208,8 @@ class Closing:
         most_weight = self._mote.page_weight - (_LIST_BYTES_FACTOR * len(listing.packed) if listing else 0)
         cargo = first_within(affordable(cargo, self._affords() * self._weight), most_weight)
         cargo = self._with_receipts(cargo, self._filled(cargo)[:batches], plan)
-        period_s = self._mote.period_s - max(self._sooner_s(len(cargo)), self._sooner_for(listing))
+        sooner_s = max(self._sooner_s(len(cargo)), self._sooner_for(listing), self._sooner_for_a_gateway())
+        period_s = self._mote.period_s - sooner_s
         terms = Terms(self._forecast(room, len(cargo), period_s))
         if self._mote.is_busy and self.can_seal:
             self._admit(terms.forecast, min(self._page_readings, batches * each), period_s)
@@ -356,6 +359,19 @@ class Closing:
             return 0
         return self._mote.soonest_s if listing.is_full else self._mote.sooner_s
 
+    def _sooner_for_a_gateway(self) -> int:
+        """If a region's worth of motes are missing, the office needs the next round's word within the hour."""
+        mote = self._mote
+        if self._missed() < REGION_MOTES or self._is_crowded or self._is_foggy():
+            return 0
+        is_wanted = self._branch.has_gateway() and mote.state.store.spare_bytes() > 0
+        return min(max(mote.period_s - _CONFIRMING_S, 0), mote.sooner_s) * is_wanted
+
+    def _missed(self) -> int:
+        """How many fewer motes have come than the last turn foretold."""
+        tally = self._tally
+        return min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
+
     def _is_strained(self) -> bool:
         return self._is_foggy() or self._sums[LOAD] > _HURRIED_LOAD_MAX * self._sums[MOTES]
 
@@ -372,12 +388,11 @@ class Closing:
         is_heavy = (
             self._is_fading() and 2 * sums[FRESH] > self._page_readings
         )  # for a trunk that needs helpers
-        missed = min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
         has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > max(taken, self._page_readings // 4)
         if not self.can_seal:
             return has_left and taken > 0 and mote.state.store.spare_bytes() > 0
         return (
-            has_left or is_heavy or self._is_at_risk or _MISSED_SHARE * (missed - 1) > tally.members
+            has_left or is_heavy or self._is_at_risk or _MISSED_SHARE * (self._missed() - 1) > tally.members
         ) and mote.state.store.spare_bytes() > 0
 
     def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:

@@ -123,7 +123,7 @@ class GatewayRounds(PageRounds):
             taken.began_s = min(taken.began_s + terms.sooner_s, taken.progress_s)
         if batches or not taken.terms:
             taken.terms, taken.progress_s = terms, self._mote.now_s()
-        is_listing = not branch.wave.depth and (branch.is_over() or not taken.heard)
+        is_listing = not branch.wave.depth and (branch.is_over() or not branch.heard)
         listed = branch.marks.pack_known() if is_listing else branch.heard
         if listed and listed != taken.listed:
             taken.listed = listed
