@@ -186,7 +186,9 @@ class Owner:
         if not (closing.can_seal or is_all or branch.wave.repeat) and self._may_repeat(branch):
             self.flood()
             return
-        if self._has_found_more(closing, tally) and self._may_repeat(branch):
+        # Another wave as slow as this one would be closed half done, and a gateway's readings miss their hour.
+        is_slow = 2 * mote.now_s() - branch.joined_s > self._began_s + _CLOSE_BY_S and branch.has_gateway()
+        if self._has_found_more(closing, tally) and self._may_repeat(branch) and not is_slow:
             self._forecast = self._forecast.copy()
             self._forecast.can_seal = int(closing.can_seal)
             self._forecast.reach = tally.members - tally.absent()
