@@ -3,15 +3,19 @@
 import random
 import subprocess
 import sys
+from collections import Counter
 
 import pytest
 
 from frostline.audit.check import check_run
 from frostline.csv_files import rows_of, write_rows
 from frostline.errors import UserError
+from frostline.formats.cargo import reading_in
 from frostline.mote.mote import Mote
 from frostline.mote.pages import context
 from frostline.mote.pages.branch import Branch
+from frostline.mote.pages.closing import Closing
+from frostline.mote.pages.gateway_rounds import GatewayRounds
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.testbed.process.run import run_on_processes
@@ -206,6 +210,41 @@ def test_a_page_that_relays_cannot_afford_comes_once_they_can(tmp_path, monkeypa
         child.is_ready = False
     simulator.run()
     assert not any(one.lacks_batches() for one in taken[:-1])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("dead", [0, 12])
+def test_pages_that_a_gateway_slept_through_come_from_their_sources_without_a_flight(tmp_path, dead):
+    """With 12 dead nothing seals."""
+    faults = [
+        {"at": 0.2, "kind": "destroy", "motes": list(range(20, 20 + dead))},
+        {"at": 1.2, "kind": "freeze", "until": 3, "motes": [GATEWAY]},
+    ]
+    play_mesh(tmp_path, hours=5, fault=faults, flight=[{"at": 4.9}], **MESH | {"k": 10, "neighbours": 14})
+    home, rows = home_at(tmp_path), accepted(tmp_path, 1.2, 2.4)
+    assert rows and all(3 < home[row["reading"]] < 4.5 for row in rows) and not breaches(tmp_path)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("gateways", "copies"), [([GATEWAY], 2), ([GATEWAY, 3], 1)])
+def test_a_gateway_that_gets_no_page_costs_one_more_copy_and_none_if_another_gets_them(
+    tmp_path, monkeypatch, gateways, copies
+):
+    stored, pack, take = Counter(), Closing._pack, GatewayRounds._take_from
+
+    def counting(closing, terms, cargo):
+        stored.update(map(reading_in, cargo))
+        return pack(closing, terms, cargo)
+
+    def losing(rounds, branch, terms, taken):
+        items = take(rounds, branch, terms, taken)
+        taken.batches *= rounds._mote.config.mote != GATEWAY
+        return items * (rounds._mote.config.mote != GATEWAY)
+
+    monkeypatch.setattr(Closing, "_pack", counting)
+    monkeypatch.setattr(GatewayRounds, "_take_from", losing)
+    play_mesh(tmp_path, hours=4, **MESH | {"gateway": [{"mote": one} for one in gateways]})
+    assert max(stored.values()) == copies and breaches(tmp_path).keys() <= {"8"}
 
 
 @pytest.mark.slow

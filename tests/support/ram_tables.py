@@ -31,7 +31,7 @@ from frostline.mote.link_layers.csl.timing import REPLY_WAITS
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.mote import Mote
 from frostline.mote.openings import LATEST, SORTIES_MAX
-from frostline.mote.pages import branch, courier, rounds, scouts, search, stakes, ways
+from frostline.mote.pages import branch, courier, resends, rounds, scouts, search, stakes, ways
 from frostline.mote.pages.callers import ASKED_MAX
 from frostline.mote.pages.context import HELD_BYTES_MAX
 from frostline.mote.refill import asking
@@ -285,9 +285,12 @@ def small_tables(config: MoteConfig, shape: BatchShape) -> dict[str, SmallTable]
         "Ways._lists": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX * (16 + 7)),
         "Ways._vias": SmallTable(ways._LISTS_MAX, 16 + ways.LINKS_MAX),
         "Ways.silent": SmallTable(ways._LISTS_MAX, 16),
-        "Stakes._stakes": SmallTable(stakes._STAKES_MAX, 56 + 2 * 30 + 64 + 17 + 40 + 16 + 16 * TWINS_MAX),
+        "Stakes._stakes": SmallTable(
+            stakes._STAKES_MAX, 56 + 2 * 30 + 16 + 64 + 17 + 40 + 16 + 16 * TWINS_MAX
+        ),
         # Its place on a flash of up to 16 MB, and whether it has a receipt.
         "_Stake.offered": SmallTable(stakes.OFFERED_MAX, 24 + 1),
+        "Resends._stored": SmallTable(resends.REMEMBERED_MAX, 24 + 30 + 5),
         "_Stake.positions": SmallTable(stakes._STAKES_MAX * 16, 24),
     }
     if config.link_layer == DEFAULT_SLEEPING:

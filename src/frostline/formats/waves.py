@@ -228,6 +228,7 @@ SUMS: Final = 19
 WANTS_NEWS: Final = 1  # the list of motes that the leader has heard, and the outcome
 WANTS_TO_KEEP: Final = 2  # the whole page too, though it would have to wait for the uplink
 WANTS_PAGE: Final = 3  # the whole page, to send at once
+MISSED_TURNS: Final = 14  # bits of `missed`. Bit n stands for the page of n turns before the message's own
 REGION_MOTES: Final = 10  # if so many fall silent, the office must name them within an hour
 
 
@@ -248,6 +249,7 @@ class Report:
         self.has_more = 1  # so wait for me
         self.has_source = 0  # so tell me the outcome
         self.gateway = 0  # the most that any gateway in my branch wants
+        self.missed = 0  # the earlier pages that every one of those lacks (mote/pages/resends.py)
         self.affords = 0  # the readings of full length that the branch's large relays have frames for
         self.visited_s = 0  # the true time of a visit to one of its motes just now (mote/pages/hearsay.py)
         self.sums: list[int] = []  # none once the page is closed, and then no candidates
@@ -262,8 +264,10 @@ class Report:
     def pack(self) -> bytes:
         flags = self.has_more | self.has_source << 1 | bool(self.sums) << 2 | self.repeat << 3
         flags |= self.gateway << 5 | bool(self.claim) << 7 | bool(self.lacking) << 8
+        flags |= bool(self.missed) << 9
         flags |= bool(self.annex) << _ANNEX_SHIFT
         fields = [flags, self.number, self.first, self.batches, self.life, len(self.parts)]
+        fields += _if_any(self.missed)
         if self.sums:
             sums = self.sums[:]
             while len(sums) > SUDDEN and not sums[-1]:
@@ -283,6 +287,7 @@ def parse_report(raw: bytes) -> Report:
     report = Report(name, flags >> 3 & 3, nonce, number)
     report.life, report.has_more, report.has_source = life, flags & 1, flags >> 1 & 1
     report.first, report.batches, report.gateway = first, batches, flags >> 5 & 3
+    report.missed = sum(reader.integers(flags >> 9 & 1))
     if flags & 4:
         report.affords, counts = reader.integers(2)
         report.sums = (list(reader.integers(SUDDEN + (counts & 7))) + [0] * SUMS)[:SUMS]
@@ -319,6 +324,7 @@ class Terms:
         self.before: list[bytes] = []  # pages that were closed before this one
         self.bound = 0  # of a page that cannot seal now, but may be held and seal later (pages/listing.py)
         self.has_list = 0  # of earlier pages, on which the round votes too. It comes in the first offer
+        self.missed = 0  # the earlier pages that reached no gateway, as in a report
 
     def pack(self, with_census: bool = True) -> bytes:
         present = self.census.present * with_census
@@ -328,11 +334,12 @@ class Terms:
             present,
             self.max_age_hours,
             self.earning,
-            len(self.twins),
+            len(self.twins) | bool(self.missed) << 2,
             self.sooner_s,
             len(self.gaps) << 2 | len(self.heirs),
             len(self.before) << 3 | bool(self.bound) << 2 | self.has_list << 1 | bool(self.visited_s),
         ]
+        fields += _if_any(self.missed)
         head = self.forecast.pack() + pack_integers(
             fields + self.heirs + self.twins + _if_any(self.visited_s) + _if_any(self.bound) + counts
         )
@@ -344,8 +351,9 @@ def _terms_in(reader: _Reader) -> Terms:
     terms.batches, terms.ids, terms.plan, terms.symbol_bytes, terms.last_symbol_bytes = reader.integers(5)
     terms.census.present, terms.max_age_hours, terms.earning, twins = reader.integers(4)
     terms.sooner_s, lengths, before = reader.integers(3)
+    terms.missed = sum(reader.integers(twins >> 2 & 1))
     terms.heirs = list(reader.integers(lengths & 3))
-    terms.twins = list(reader.integers(min(twins, TWINS_MAX)))
+    terms.twins = list(reader.integers(twins & TWINS_MAX))
     terms.visited_s = sum(reader.integers(before & 1))
     terms.has_list, terms.bound = before >> 1 & 1, sum(reader.integers(before >> 2 & 1))
     if terms.census.present:

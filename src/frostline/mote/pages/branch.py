@@ -279,6 +279,13 @@ class Branch:
             return True
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
 
+    def missed(self) -> int:
+        """The earlier pages that no gateway of this branch has (resends.py)."""
+        missed = self._mote.gateway_misses(self.wave.turn)
+        for child in self._children:
+            missed &= child.missed if child.gateway else -1
+        return max(missed, 0)
+
     def has_gateway(self) -> bool:
         return self._gateway_wants() > 0
 
@@ -811,6 +818,7 @@ class Branch:
             report.sums, report.visited_s = self.sums(), self.visited_s
             report.affords = self.affords(weight_of(report.cargo + self.cargo) * self._mote.has_overlaps)
             report.groups, report.claim = self.groups(), self.claim()
+            report.missed = self.missed()
             if self._has_earned:
                 report.sums[EARNING] = 0
             report.candidates = passed_on(self.candidates(), self.motes(), reach, excess)

@@ -47,6 +47,7 @@ class Child:
         self.affords = 0
         self.has_source = False
         self.gateway = 0  # what a gateway in its branch wants
+        self.missed = 0  # the earlier pages that all of those lack
         self.is_chosen = False  # under a heavy load, the page is for a gateway in its branch
         self._heard = b""  # the last list of motes that it has been sent for that gateway
         self.candidates: list[int] = []
@@ -187,6 +188,7 @@ class Child:
             if report.sums:
                 self.sums, self.groups, self.affords = report.sums, report.groups, report.affords
                 self.candidates, self.claim = report.candidates[-HEIRS:], report.claim
+                self.missed = report.missed
         else:
             self._overtaken.remove(report.number)
         if kept := first_within(report.cargo, self._keeps):

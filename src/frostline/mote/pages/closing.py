@@ -219,6 +219,7 @@ class Closing:
         terms.sooner_s, terms.tag = self._announced_s - min(period_s, paced_s), branch.wave.name[-TAG_BYTES:]
         terms.heirs = [one % PLACES_MAX for one in reversed(branch.candidates())]
         terms.earning, terms.visited_s = self._sums[EARNING], branch.visited_s
+        terms.missed = branch.missed()
         if not (self.can_seal and branch.wave.forecast.can_seal):
             terms.census = self._census(plan if cargo else None)
         if not (cargo or listing):
@@ -360,7 +361,7 @@ class Closing:
         return self._mote.soonest_s if listing.is_full else self._mote.sooner_s
 
     def _sooner_for_a_gateway(self) -> int:
-        """If a region's worth of motes are missing, the office needs the next round's word within the hour."""
+        """If enough motes for an alarm are missing, the office needs a second round within the hour."""
         mote = self._mote
         if self._missed() < REGION_MOTES or self._is_crowded or self._is_foggy():
             return 0

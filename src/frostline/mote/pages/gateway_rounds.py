@@ -10,6 +10,8 @@ fails, the gateway says so in a report, and the nearest relay that knows a bette
 Motes keep a round until the next begins, so a gateway has that long to make up for what it has missed:
 - If a round is overdue, it asks its neighbours for their wave, and joins late.
 - If the page is closed and does not come, it asks them too, and takes the one that answers as its parent.
+
+It tells a later round of any page that it still lacks, and those readings are offered again (resends.py).
 """
 
 from collections.abc import Callable
@@ -29,7 +31,7 @@ from frostline.formats.uplink import (
     TakenBatch,
     bitmap_of,
 )
-from frostline.formats.waves import WANTS_NEWS, WANTS_PAGE, WANTS_TO_KEEP, Outcome, Terms, Wave
+from frostline.formats.waves import MISSED_TURNS, WANTS_NEWS, WANTS_PAGE, WANTS_TO_KEEP, Outcome, Terms, Wave
 from frostline.mote.pages.branch import Branch
 from frostline.mote.pages.page import stripe_of_page
 from frostline.mote.pages.rounds import PageRounds
@@ -50,6 +52,7 @@ class _Taken:
 
     def __init__(self, wave: Wave, age_s: int, now_s: int) -> None:
         self.name = wave.name
+        self.turn = wave.turn
         self.began_s = now_s - age_s  # at the leader, as the time until the next round shows
         self.came_late = bool(wave.is_closed)  # so that time was already as short as the terms made it
         self.progress_s = now_s  # when the round last brought anything, or the gateway changed its parent
@@ -74,7 +77,8 @@ class GatewayRounds(PageRounds):
         self._was_behind = False  # at the last look
         self._taken: list[_Taken] = []  # the newest last
         self._askings = 0  # since it last joined a wave
-        self._mote.gateway_wants = self._wants
+        self._told_turn = -1  # it has told a leader of every page that it lacks, up to this turn's
+        self._mote.gateway_wants, self._mote.gateway_misses = self._wants, self._misses
 
     def start(self, has_resumed: bool) -> None:
         super().start(has_resumed)
@@ -89,8 +93,20 @@ class GatewayRounds(PageRounds):
         taken = self._taken_of(name)
         return WANTS_NEWS if taken and not taken.lacks_batches() else WANTS_PAGE
 
+    def _misses(self, turn: int) -> int:
+        """The pages before that turn's that it lacks and has yet to tell of, as `Report.missed` has them."""
+        had = {one.turn for one in self._taken if not one.lacks_batches()}
+        ages = range(self._ripe_turns(), min(turn - self._told_turn, MISSED_TURNS))
+        return sum([1 << age for age in ages if turn - age not in had])
+
+    def _ripe_turns(self) -> int:
+        """After so many turns, a page that has not come is given up. All gateways must agree on this."""
+        return 1 + self._mote.has_overlaps
+
     def _join(self, wave: Wave, parent: int) -> Branch:
         mote, self._askings = self._mote, 0
+        if not 0 <= self._told_turn < wave.turn:  # it cannot know what it had before a boot, or a new key
+            self._told_turn = wave.turn - 1
         if not self._taken_of(wave.name):
             age_s = max(mote.pace.longest_s(wave.forecast) - wave.due_in_s, 0)
             self._taken = self._taken[1 - _ROUNDS_KEPT :] + [_Taken(wave, age_s, mote.now_s())]
@@ -121,6 +137,8 @@ class GatewayRounds(PageRounds):
         batches = branch.page.batches[taken.batches :] if branch.page else []
         if taken.came_late and not taken.terms:
             taken.began_s = min(taken.began_s + terms.sooner_s, taken.progress_s)
+        if not taken.terms and self._stakes.is_echoed(taken.name):
+            self._told_turn = max(self._told_turn, taken.turn - self._ripe_turns())
         if batches or not taken.terms:
             taken.terms, taken.progress_s = terms, self._mote.now_s()
         is_listing = not branch.wave.depth and (branch.is_over() or not branch.heard)

@@ -186,7 +186,7 @@ class Owner:
         if not (closing.can_seal or is_all or branch.wave.repeat) and self._may_repeat(branch):
             self.flood()
             return
-        # Another wave as slow as this one would be closed half done, and a gateway's readings miss their hour.
+        # Another wave as slow as this one would be closed half done, and a gateway has only an hour.
         is_slow = 2 * mote.now_s() - branch.joined_s > self._began_s + _CLOSE_BY_S and branch.has_gateway()
         if self._has_found_more(closing, tally) and self._may_repeat(branch) and not is_slow:
             self._forecast = self._forecast.copy()

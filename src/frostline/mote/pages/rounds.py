@@ -10,6 +10,7 @@ groups.py     counting newcomers while nothing seals
 late.py       voting on pages that were stored earlier;  claims.py  asking for that;  listing.py  leading it
 weather.py    what the sums of a branch say of the weather
 backlog.py    admitting one page of readings to each turn of a busy survey
+resends.py    offering readings once more, if their page reached no gateway
 lifted.py     leaving out of a batch what the child has already
 """
 

@@ -21,6 +21,7 @@ from frostline.mote.pages.hearsay import Hearsay
 from frostline.mote.pages.late import LateSeals
 from frostline.mote.pages.order import VoteOrder
 from frostline.mote.pages.page import Page, stripe_of_page
+from frostline.mote.pages.resends import Resends
 from frostline.mote.store.store import NoRoom
 
 if TYPE_CHECKING:
@@ -98,6 +99,7 @@ class _Stake:
         self.name = name
         self.is_closed = self.has_terms = False
         self.joined_s = 0  # the first of its waves
+        self.turn = 0
         self.is_echoed = False  # so that was before it was closed
         self.is_counted = False  # its fresh readings, towards the age of earlier pages
         self.offered: list[OwnReading] = []
@@ -119,6 +121,7 @@ class Stakes:
         self.groups = Groups(mote.config, mote.state.store.registers)
         self.hearsay = Hearsay(mote.state)
         self.late = LateSeals(mote)
+        self._resends = Resends(mote)
         self.failures = 0  # pages in a row that did not seal
         self.may_have_twin = False  # a page has named its id, and no other mote's has heard it alone since
         self._mote = mote
@@ -138,13 +141,17 @@ class Stakes:
 
     def forget(self) -> None:
         """Its receipts and outcomes may be forged."""
-        self._stakes, self.late = [], LateSeals(self._mote)
+        self._stakes, self.late, self._resends = [], LateSeals(self._mote), Resends(self._mote)
 
     def outcome_of(self, name: bytes) -> Outcome | None:
         for stake in reversed(self._stakes):
             if stake.name == name:
                 return stake.outcome
         return None
+
+    def is_echoed(self, name: bytes) -> bool:
+        """Whether the leader had this mote's report before it closed that page."""
+        return self._stake_in(name).is_echoed
 
     def news(self) -> list[Outcome]:
         return [stake.outcome for stake in self._stakes if stake.outcome][-_TOLD_MAX:]
@@ -158,7 +165,7 @@ class Stakes:
     # Readings
 
     def has_readings_in(self, name: bytes) -> bool:
-        return bool(self._stake_in(name).offered)
+        return bool(self._stake_in(name).offered) or self._resends.offered_in == name
 
     def withdraw(self, name: bytes) -> None:
         """That page will hardly be closed, so its readings are free."""
@@ -167,15 +174,26 @@ class Stakes:
     def offer_readings(self, wave: Wave, sums: list[int]) -> list[bytes]:
         """The mote's own cargo. It counts its readings in `sums`."""
         mote, stake = self._mote, self._stake_in(wave.name)
-        if wave.is_closed or stake.is_closed or not mote.source.pending_count or not mote.state.works():
+        again = [] if wave.is_closed or stake.is_closed else self._resends.to_offer(wave)
+        if (
+            wave.is_closed
+            or stake.is_closed
+            or not (mote.source.pending_count or again)
+            or not mote.state.works()
+        ):
             return []
-        ranked = self._ranked(wave.forecast, sums)
+        ranked = self._ranked(wave.forecast, sums) if mote.source.pending_count else []
+        if again:
+            addresses = {one.address for _, one in ranked}
+            again = [one for one in again if one.address not in addresses]
+            sums[OLD] += len(again)
+            ranked += [(_IS_OLD | _OLDEST_FIRST, one) for one in self._admit(again, wave.forecast.old)]
         cargo: list[bytes] = []
         offered, room = [], mote.page_weight
         for kind, reading in ranked:
             if room < CARGO_BYTES and cargo:
                 break
-            offered.append(reading)
+            offered += [reading] * (reading not in again)
             if raw := mote.state.readable(reading):
                 rank = _rank_of(kind, int(mote.source.age_max_s(reading)) // 60 + 1)
                 cargo.append(cargo_of(rank, raw))
@@ -305,6 +323,7 @@ class Stakes:
         if wave.rank() <= self._last_rank:  # so it has dropped a wave, and cannot tell which it was in
             state.remembers_since_s = state.clock.monotonic_s
         self._last_rank, stake.joined_s = wave.rank(), stake.joined_s or state.now_s
+        stake.turn = wave.turn
 
     def _note_twins(self, stake: _Stake, twins: list[int]) -> None:
         """A lone device doubles its id only by joining a wave twice, in one boot or in two."""
@@ -329,6 +348,7 @@ class Stakes:
     def take_terms(self, name: bytes, terms: Terms, is_echoed: bool) -> None:
         stake = self._stake_in(name)
         stake.is_echoed |= is_echoed
+        self._resends.note_missed(stake.turn, terms.missed)
         is_heavy = terms.earning * HOUR_S > 2 * self._mote.config.readings_per_hour * self._mote.period_s
         self._mote.source.note_load(bool(terms.forecast.can_seal and terms.forecast.is_overloaded), is_heavy)
         if terms.forecast.can_seal and terms.forecast.is_overloaded:
@@ -360,6 +380,7 @@ class Stakes:
         stake.receipted = [
             one for one in stake.offered if page.receipt_of(state.readable(one) or b"") in receipts
         ]
+        self._resends.take_receipts(stake.turn, page, receipts, stake.receipted)
         if stake.offered:
             self._old_max = (
                 min(2 * self._old_max, OFFERED_MAX)

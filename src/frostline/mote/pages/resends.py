@@ -1,0 +1,73 @@
+"""Offering readings once more, because their page reached no gateway (journal/gateway.md).
+
+Relays keep a page only for minutes, but each source still has its own readings. So gateways report the turns
+whose pages they lack, and a page's terms name those that all of them lack. The sources then offer those
+readings again, as old ones, while the mesh has frames and flash to spare. No seal depends on any of this.
+"""
+
+from typing import TYPE_CHECKING, Final
+
+from frostline.formats.waves import MISSED_TURNS, Wave
+
+if TYPE_CHECKING:
+    from frostline.mote.pages.context import Context
+    from frostline.mote.pages.page import Page
+    from frostline.mote.state import OwnReading
+
+REMEMBERED_MAX: Final = 64  # readings, the newest
+_AWAITED_CROSSINGS: Final = 3  # after an offer, for which it waits for its receipts
+_MISSED: Final = -1  # in place of a turn
+
+
+class Resends:
+    """The mote's readings in the last pages, and which of those a gateway is waiting for."""
+
+    def __init__(self, mote: "Context") -> None:
+        self.offered_in = b""  # the page that it has offered some to, until its piece comes
+        self._mote = mote
+        self._stored: list[tuple[int, OwnReading]] = []  # each with the turn of its page, or `_MISSED`
+        self._offered_s = 0
+
+    def note_missed(self, turn: int, missed: int) -> None:
+        """`missed` is from the terms of that turn."""
+        stored: list[tuple[int, OwnReading]] = []
+        for its_turn, one in self._stored:
+            if its_turn == _MISSED or (its_turn < turn and missed >> turn - its_turn & 1):
+                stored.append((_MISSED, one))
+            elif turn - its_turn < MISSED_TURNS:
+                stored.append((its_turn, one))
+        self._stored = stored
+
+    def to_offer(self, wave: Wave) -> "list[OwnReading]":
+        """None during a surge or a fog, since the relays need their frames for fresh readings."""
+        mote, forecast = self._mote, wave.forecast
+        missed = [one for turn, one in self._stored if turn == _MISSED]
+        is_awaited = self.offered_in not in (b"", wave.name)
+        if not missed or (
+            is_awaited and mote.now_s() < self._offered_s + _AWAITED_CROSSINGS * mote.crossing_s
+        ):
+            return []
+        if (
+            forecast.period_s
+            or forecast.is_overloaded
+            or forecast.is_foggy
+            or not mote.pace.has_spare_flash()
+        ):
+            return []
+        self.offered_in, self._offered_s = wave.name, mote.now_s()
+        return missed
+
+    def take_receipts(
+        self, turn: int, page: "Page", receipts: set[bytes], pending: "list[OwnReading]"
+    ) -> None:
+        """`pending` are the page's readings that the mote had offered for a seal.
+
+        Any other that the page has is forgotten, so a gateway that gets nothing costs one copy at most.
+        """
+        addresses = {one.address for one in pending}
+        stored = [pair for pair in self._stored if pair[1].address not in addresses]
+        if page.name == self.offered_in:
+            self.offered_in = b""
+            raws = [(pair, self._mote.state.readable(pair[1])) for pair in stored]
+            stored = [pair for pair, raw in raws if raw and page.receipt_of(raw) not in receipts]
+        self._stored = (stored + [(turn, one) for one in pending])[-REMEMBERED_MAX:]
