@@ -220,14 +220,14 @@ def test_pages_that_a_gateway_slept_through_come_from_their_sources_without_a_fl
         {"at": 0.2, "kind": "destroy", "motes": list(range(20, 20 + dead))},
         {"at": 1.2, "kind": "freeze", "until": 3, "motes": [GATEWAY]},
     ]
-    play_mesh(tmp_path, hours=5, fault=faults, flight=[{"at": 4.9}], **MESH | {"k": 10, "neighbours": 14})
+    play_mesh(tmp_path, hours=6, fault=faults, flight=[{"at": 5.9}], **MESH | {"k": 10, "neighbours": 14})
     home, rows = home_at(tmp_path), accepted(tmp_path, 1.2, 2.4)
-    assert rows and all(3 < home[row["reading"]] < 4.5 for row in rows) and not breaches(tmp_path)
+    assert rows and all(3 < home[row["reading"]] < 5.5 for row in rows) and not breaches(tmp_path)
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("gateways", "copies"), [([GATEWAY], 2), ([GATEWAY, 3], 1)])
-def test_a_gateway_that_gets_no_page_costs_one_more_copy_and_none_if_another_gets_them(
+def test_a_lost_page_costs_one_more_copy_and_none_if_another_gateway_has_it(
     tmp_path, monkeypatch, gateways, copies
 ):
     stored, pack, take = Counter(), Closing._pack, GatewayRounds._take_from
@@ -238,12 +238,13 @@ def test_a_gateway_that_gets_no_page_costs_one_more_copy_and_none_if_another_get
 
     def losing(rounds, branch, terms, taken):
         items = take(rounds, branch, terms, taken)
-        taken.batches *= rounds._mote.config.mote != GATEWAY
-        return items * (rounds._mote.config.mote != GATEWAY)
+        if rounds._mote.config.mote == GATEWAY and taken.turn % 4 == 2:  # as is the page of its second copies
+            taken.batches, items = 0, []
+        return items
 
     monkeypatch.setattr(Closing, "_pack", counting)
     monkeypatch.setattr(GatewayRounds, "_take_from", losing)
-    play_mesh(tmp_path, hours=4, **MESH | {"gateway": [{"mote": one} for one in gateways]})
+    play_mesh(tmp_path, hours=5.5, **MESH | {"gateway": [{"mote": one} for one in gateways]})
     assert max(stored.values()) == copies and breaches(tmp_path).keys() <= {"8"}
 
 

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 
 REMEMBERED_MAX: Final = 64  # readings, the newest
 _AWAITED_CROSSINGS: Final = 3  # after an offer, for which it waits for its receipts
+_SOUND_TURNS: Final = 2  # whose pages must have reached a gateway first, so that its relays have recovered
 _MISSED: Final = -1  # in place of a turn
 
 
@@ -27,9 +28,11 @@ class Resends:
         self._mote = mote
         self._stored: list[tuple[int, OwnReading]] = []  # each with the turn of its page, or `_MISSED`
         self._offered_s = 0
+        self._told_turn = 0  # the last whose terms named a missed page
 
     def note_missed(self, turn: int, missed: int) -> None:
         """`missed` is from the terms of that turn."""
+        self._told_turn = turn if missed else min(self._told_turn, turn)
         stored: list[tuple[int, OwnReading]] = []
         for its_turn, one in self._stored:
             if its_turn == _MISSED or (its_turn < turn and missed >> turn - its_turn & 1):
@@ -42,17 +45,11 @@ class Resends:
         """None during a surge or a fog, since the relays need their frames for fresh readings."""
         mote, forecast = self._mote, wave.forecast
         missed = [one for turn, one in self._stored if turn == _MISSED]
-        is_awaited = self.offered_in not in (b"", wave.name)
-        if not missed or (
-            is_awaited and mote.now_s() < self._offered_s + _AWAITED_CROSSINGS * mote.crossing_s
-        ):
+        if not missed or wave.turn <= self._told_turn + _SOUND_TURNS or not mote.pace.has_spare_flash():
             return []
-        if (
-            forecast.period_s
-            or forecast.is_overloaded
-            or forecast.is_foggy
-            or not mote.pace.has_spare_flash()
-        ):
+        is_awaited = mote.now_s() < self._offered_s + _AWAITED_CROSSINGS * mote.crossing_s
+        is_awaited &= self.offered_in not in (b"", wave.name)
+        if is_awaited or forecast.period_s or forecast.is_overloaded or forecast.is_foggy:
             return []
         self.offered_in, self._offered_s = wave.name, mote.now_s()
         return missed
@@ -62,7 +59,7 @@ class Resends:
     ) -> None:
         """`pending` are the page's readings that the mote had offered for a seal.
 
-        Any other that the page has is forgotten, so a gateway that gets nothing costs one copy at most.
+        Any other that the page has is forgotten, so a gateway costs a reading one more copy at most.
         """
         addresses = {one.address for one in pending}
         stored = [pair for pair in self._stored if pair[1].address not in addresses]
