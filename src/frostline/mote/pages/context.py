@@ -71,9 +71,7 @@ class Context:
         self.give_up_id = parts.give_up_id
         self.standstill = Standstill(parts.state.clock, parts.radio.budget)
         self.gateway_wants: Callable[[bytes], int] = lambda _: 0  # of the round with that name, for itself
-        self.gateway_misses: Callable[[int], int] = lambda _: (
-            -1
-        )  # the pages before that turn, or -1 if it is none
+        self.gateway_misses: Callable[[int], int] = lambda _: -1  # before that turn. Others have no page
         self.resize(parts, period_s)
 
     def resize(self, parts: "RoundParts", period_s: int) -> None:

@@ -174,13 +174,10 @@ class Stakes:
     def offer_readings(self, wave: Wave, sums: list[int]) -> list[bytes]:
         """The mote's own cargo. It counts its readings in `sums`."""
         mote, stake = self._mote, self._stake_in(wave.name)
-        again = [] if wave.is_closed or stake.is_closed else self._resends.to_offer(wave)
-        if (
-            wave.is_closed
-            or stake.is_closed
-            or not (mote.source.pending_count or again)
-            or not mote.state.works()
-        ):
+        if wave.is_closed or stake.is_closed:
+            return []
+        again = self._resends.to_offer(wave)
+        if not ((mote.source.pending_count or again) and mote.state.works()):
             return []
         ranked = self._ranked(wave.forecast, sums) if mote.source.pending_count else []
         if again:
