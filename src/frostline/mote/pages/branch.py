@@ -37,7 +37,7 @@ from frostline.formats.waves import (
 )
 from frostline.mote.events import DropReason, LeaveReason, LinkDropped, RoundLeft
 from frostline.mote.pages.child import REPORT_EVERY_S, SILENCE_S, WANTS_MAX, Child
-from frostline.mote.pages.context import Context, whole_pieces
+from frostline.mote.pages.context import PERIOD_MAX_S, Context, whole_pieces
 from frostline.mote.pages.courier import SEEK_FOR_MOTES, Courier, Transfer
 from frostline.mote.pages.flood import Flood
 from frostline.mote.pages.lifted import kept_max, restored
@@ -56,6 +56,7 @@ _LATE_GAP_S: Final = 15  # between reports that nobody waits for, so that stragg
 _CARRY_AGAIN_S: Final = 60  # between looks, while a page for a gateway is held up
 _ASK_AGAIN_S: Final = 300  # for such a page, after the last offer or report
 _LIST_AGAIN_S: Final = 180  # the motes that the leader has heard, since in a storm many come late
+_SOUND_PERCENT: Final = 80  # of a link, over which a page takes about a frame for each reading
 _LIVES: Final = 1 << 35  # two that are alike would each take a child's report, and so double a sound mote
 _TWIN_S: Final = 10  # after joining. Another life of the parent's is then its twin, and no reboot
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
@@ -327,7 +328,10 @@ class Branch:
             if any(child.gateway and 3 * child.motes() > readings for child in self._children):
                 return True
             return self._spare_frames() > readings + (0 if self.terms else readings // 2)
-        return self._spare_frames() > readings + min(unserved, readings // 2)
+        links = [self._courier.ways.percent(child.id) for child in self._children if child.gateway]
+        frames = readings * _SOUND_PERCENT // max(min(links + [_SOUND_PERCENT]), _SOUND_PERCENT // 2)
+        for_more_turns = _KEPT_FRAMES * (PERIOD_MAX_S // mote.period_s - 1)  # than an hour usually has
+        return self._spare_frames() > frames + min(unserved, readings // 2) + for_more_turns
 
     def owes_gateway(self) -> bool:
         """Whether the page has yet to pass through this mote to a gateway."""
