@@ -4,7 +4,7 @@
 Between flights a survey was blind: 10 of 24 motes could die two days after a monthly flight, and nobody would know for 28 days.
 A gateway must bring 99% of the readings to the office within an hour, name a silent region as soon, and cost the other promises nothing. But an ordinary mote gets only its own share of a page, from which nothing can be decoded.
 
-All figures are from `benchmarks/gateways.py` on the board radio and rough basins, one run each. Unless it says otherwise, a run has 3,000 motes at k = 800. They are from before links had channels, except where marked.
+All figures are from `benchmarks/gateways.py` on the board radio and rough basins, one run each. Unless it says otherwise, a run has 3,000 motes at k = 800. The first sections' are from before links had channels, except where marked. [The results](../docs/results.md#a-gateway) have the present ones.
 
 ## Options
 | way | verdict |
@@ -48,6 +48,33 @@ My first rule let each relay serve one child, and saved nothing, since each gate
 Each relay was at first to keep the frames for a second page. All seals were then in time, but only 8% of the readings came, since no relay of the trunk ever has so many. Now a relay of the trunk always volunteers, and any other if it has a page and a half.
 In a run of two hours all 4,200 readings then came within an hour, and all sealed in time. These last two runs had channels, and the first two did not, so part of the gain in seals may be theirs.
 
+**A gateway whose uplink is down (S40).** A page for one gateway waited if that one could not send it. The uploader now notes on the disk whether it is behind, and such a gateway asks with a lower rank.
+If the uplink fails after the choice, the lower rank goes up as news, and the nearest fork with a better gateway serves that too. A dead child counts as no gateway.
+I first designed a receipt from the gateway, and a timeout at every fork. That took a third bit, and a wait of three crossings, by when the next rounds have taken the RAM. The withdrawal needs neither.
+
+## When no gateway gets a page
+Among 300 motes at k = 800, an hour of four times the traffic left 304 to 1,392 sealed readings to a flight, on three basins of four. A dump of the gateway's ancestors showed the same each time. One relay had too few frames, and before it had more, another had dropped the page for RAM.
+
+| way | verdict |
+| --- | --- |
+| keep an owed page for 90 minutes, and never drop a branch that holds no batch | Built and removed. Old pages then took the new frames, and were dropped half way. Promise 8 was breached on three basins of four, where it had been on one |
+| make a page no larger than the way to the gateway can afford | Not built. It would slow the seals of a landslide's surge for the sake of a view |
+| a second gateway | It works: promise 8 held on all three basins, though one still left 608 readings to a flight |
+| **the sources offer the lost readings again** | Chosen. On one basin 238 readings had not come when the run ended, against 1,289 with it switched off |
+
+A source still has its readings, so nothing need stay in any relay's RAM. Gateways report a bitmap of the turns that they lack. Forks combine those with AND, so a page that any gateway has is never sent again, also when they take turns.
+The price is a second copy on every mote's flash. So a reading goes again only once, as an old one, and only while half of the spare flash is free.
+At first the sources began at once. That filled the next pages while the relays were still spent, and lost those too: 92% of what was owed was in time, against 96% without. They now wait until two pages in a row have got through.
+So this brings no reading within its hour, and that miss stays open as S60.
+
+**Seals go first.** A gateway with one link of 55% made its own seals late among 20 motes at k = 800: 96.9% were in time, against 100% with no gateway. Its relay had reckoned with a sound link, and had kept frames for two rounds where an hour had ten.
+Allowing for the link gave 98.7%, and keeping 120 frames more for each further round in 27 minutes gave 100%.
+
+## Two torture seeds
+An hour gives a reading two rounds, where a seal has three. Both seeds are of `torture --gateways --radio board`, and in each a fault spoilt one round and a rule for saving work the other.
+- **Seed 5** had 2 of 142 readings late. The mesh could not seal and had just shrunk, so the leader stored nothing, lest it store repeats for motes that were gone. If a gateway waits, it now keeps the fresh readings.
+- **Seed 10** had 5 of 387 late. A leader found more motes than it had foretold after 12 minutes, flooded again, and had to close three minutes later with half of them. If a gateway waits, it no longer floods again when as slow a wave would not fit. Sealing then also resumed 39 minutes sooner.
+
 ## Who is silent
 The leader's list of motes follows the page to the gateway, when the page closes and again at the decision. A full chunk of 256 ids takes five bytes.
 Rounds are 27 minutes apart, and a list arrives up to ten minutes after its round began. So only one round is sure to fall within the hour after a death, and the office must name a region on one round's word.
@@ -57,7 +84,7 @@ Among 3,000 motes in flicker, one round lacked 206 living motes, and the office 
 
 ## What is still late
 The office can be no quicker than the rounds that lift the readings. In flicker, 3,000 motes had 96.9% at the office within an hour in a run in which no page was lost, because relays could not afford to lift them all.
-One of twelve torture seeds had 2 of 142 readings late, after two rounds in a row lost their relays and their leader. With a third of the motes dead and nothing sealing, all 3,680 readings were in time.
+With a third of the motes dead and nothing sealing, all 3,680 readings were in time.
 
 ## The uplink
 The disk is one SQLite file, whose journal and first megabyte are allocated at the start. So a full disk can still record an attempt and delete what was sent, without which it would never empty.

@@ -18,7 +18,9 @@ The first two were rejected by reading the code, and were not built. With the th
 My first rule chose them by their stamps. A clock that is set back then puts a late reading among the early ones, and the readings between would be named as missing although the office has them. They are now chosen by arrival and by number.
 
 **Cost.** Readers must drop the office's copies of what flights have brought. Deleting those copies would lose them if the archive were then restored from a backup. So the office only marks them, under a digest of the archive's flights, and a reader that finds another digest compares everything again.
-What is left costs a reader about 25 µs a reading: `status` took 6 s for 200,000. With 864,000 readings in 3,000 boreholes it took 62 s, of which about 14 s is the site file's own cost. A summary kept on disk, as the archive has, would remove most of the rest. It is not built. Instead `watch` reads in another thread, so that an alarm never waits for that.
+With 864,000 readings of 3,000 boreholes that no flight had brought, `status` took 51 s and `export` 48 s. I had expected to need a summary on disk. A profile showed that each read every row four times, through SQLite's cache of 2 MB, although rows lie in the order of arrival and are read by mote.
+A reader now keeps each mote's checked rows, packed, up to 256 MB, and has a larger cache. The view of the site shares the open archive, and payloads that are no profiles are no longer unpacked one by one. That gave 24 s and 36 s on the same busy machine.
+Of the 24 s, about 9 are the site file's 3,000 histories, which a flown archive costs too, and 6 are fetching and checking the rows once. `watch` reads in another thread, so that an alarm never waits for that.
 
 ## The protocol
 - **A pinned, self-signed certificate.** An authority's certificate needs a name, renewal, and a right clock on a board that nobody visits for a year. The pin needs none. A new connection costs under 2,000 bytes, and a call on an open one under 400, which a test measures through a relay.
@@ -39,4 +41,6 @@ A record is read by the export's own `history_of`, so flags and corrections cann
 | and two destinations share a record's message | 7,700 | 95 |
 
 These are single runs of 3, 1 and 72 hours of backlog on a busy server, so only the first step in the first column is clear. I had expected the shared message to double the publishing, and it did not.
-A mesh at its top rate makes 3.3 readings a second, so I stopped there. Three days of backlog thus take 2.5 hours to publish. At first fresh values waited behind all that. Each step of a publisher now also sends the next fresh values, and remembers them only in RAM, since a repeat is allowed and a second cursor on disk would be one more thing to keep right.
+A profile later showed why. Each hundred records, and each alarm, looked for the site file, and that parsed its 300 KB to see whether it is a scenario. The answer is now kept until the text changes, and [the results](../docs/results.md#a-gateway) have the gain.
+
+At first fresh values waited behind a backlog. Each step of a publisher now also sends the next fresh values, and remembers them only in RAM, since a repeat is allowed and a second cursor on disk would be one more thing to keep right.
