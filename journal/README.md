@@ -101,6 +101,7 @@ Of designs that have been replaced:
 ### The radio that sleeps
 - [A link layer that a real board can run](csl.md)
 - [Each link on its best channel](channels.md)
+- [Quiet turns](quiet-turns.md)
 - [What an exchange costs](cheap-exchanges.md)
 - [Time for each pair, or for the whole mesh](keeping-time.md)
 - [A radio with what a real board adds](board.md)

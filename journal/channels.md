@@ -130,9 +130,9 @@ At 3,000 motes a round still takes 9 minutes, as before. The runs of that size l
 - **That more good links are free.** The flood makes a fifth more calls, and more of those collide. The free channels of the roofline do the same.
 
 ## What is left
-- **The aim for energy.** The next step is to give the flood fewer calls, and to keep the clocks of links that only floods use.
+- **The aim for energy,** which [quiet turns](quiet-turns.md) took up.
 - **The cc2420 pays for a boot's soundings** and gains nothing from them. Its energy has not been compared, and one seed of the lossy mesh above was late. Whether that is chance is not known.
-- **A jump can leave a link out of step** (S47). A mote sweeps once after its clock jumps. If a neighbour misses that sweep, and the mote has already met the others in another way, nothing moves its model of that neighbour's clock. That rule is older than the channels, whose new timing brought a test's seed upon it. Applying the jump that the other neighbours showed should mend it.
+- **A jump can leave a link out of step** (S47). A mote sweeps once after its clock jumps. If a neighbour misses that sweep, and the mote has already met the others in another way, nothing moves its model of that neighbour's clock. That rule is older than the channels, whose new timing brought a test's seed upon it. It has since been [mended](quiet-turns.md#small-changes), by trying the jump that another neighbour showed.
 - **Half of the roofline's gain in time.** Gathering takes 109 s at 1,000 motes, against 81 with free channels, since a trunk's calls wait for a slot.
 - **Vain calls of the flood** are two fifths of its calls, mostly by collision.
 - **Samples are no cheaper.** Relays still sample twice a second through a round in which they mostly wait. Slower samples for a trunk at light load have not been tried with channels.
