@@ -51,6 +51,7 @@ ASLEEP_S: Final = 8.0  # at most
 _SCOUT_AFTER_S: Final = 12  # of calls in vain, if many motes wait and the link layer has yet to give up
 _SCOUT_SOON_S: Final = 4  # likewise, if there is reason to think that the link has faded
 _SCOUT_GAP_S: Final = 8  # between scoutings for one message. It grows by half as much each time
+_LOSSY_SCOUT_S: Final = 60  # in place of all those, where every link loses much
 _MEEK_SCOUTINGS: Final = 3  # for a message that few motes wait for, which trouble no busy relay
 _SEEK_AFTER_S: Final = 40  # without progress
 _FADING_SEEK_TIMES: Final = 6  # as long, where most fades end by themselves and a long way soon breaks
@@ -506,7 +507,9 @@ class Transfer:
         if (is_holding_up or may_be_fading) and self._has_link_acks and self in courier.transfers:
             is_suspect = self._is_awaited and (may_be_fading or courier.scouts.has_gone_round(self.to))
             after_s = _SCOUT_SOON_S if is_suspect else _SCOUT_AFTER_S
-            courier.timers.within(after_s * courier.rounds(), self._scout_if_unheard)
+            courier.timers.within(
+                _LOSSY_SCOUT_S if courier.ways.are_all_lossy() else after_s, self._scout_if_unheard
+            )
 
     def note_found(self) -> None:
         """A search has shown a way, which may take all the helpers that a message can have."""
@@ -538,10 +541,13 @@ class Transfer:
             self._scout()
 
     def _scout(self) -> None:
-        now_s = int(self._courier.timers.now_s)
-        if now_s >= self._scouts_s and self.count <= self._courier.radio.budget.bulk_left():
+        now_s, is_lossy = int(self._courier.timers.now_s), self._courier.ways.are_all_lossy()
+        is_due = now_s >= max(self._scouts_s, self._progress_s + _LOSSY_SCOUT_S * is_lossy)
+        if is_due and self.count <= self._courier.radio.budget.bulk_left():
             self._scoutings += 1
-            self._scouts_s = now_s + _SCOUT_GAP_S * (1 + self._scoutings // 2) * self._courier.rounds()
+            self._scouts_s = now_s + (_LOSSY_SCOUT_S if is_lossy else _SCOUT_GAP_S) * (
+                1 + self._scoutings // 2
+            )
             scout = Scout(self.to, [], self.count, HELPERS_MAX - self.helpers, _GUESSES)
             scout.is_pressing = int(self._scoutings > (1 if self._is_awaited else _MEEK_SCOUTINGS))
             scout.guesses += scout.is_pressing

@@ -47,7 +47,7 @@ class Search:
     def may_begin(self) -> bool:
         """If so, it is taken to."""
         now_s = int(self._timers.now_s)
-        if now_s < self._next_s or self._ways.is_foggy or not self._radio.budget.bulk_left():
+        if now_s < self._next_s or self._ways.are_all_lossy() or not self._radio.budget.bulk_left():
             return False
         self._next_s = now_s + _SEEK_EVERY_S
         return True

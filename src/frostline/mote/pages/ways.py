@@ -20,6 +20,7 @@ _POOR_FLOODS: Final = 6  # in one of so many, a link that promise 7 does not cou
 _RENEWED_FLOODS: Final = 16  # in one of so many, a neighbour is asked for its list again
 _FADING_SLOWNESS: Final = 3
 _ASKED_PERCENT: Final = 55
+_LOSSY_PRR: Final = 0.65  # of a typical link, below which each call takes several tries
 _JITTER: Final = 120  # a hop's cost, so that each round of tries takes other ways
 
 
@@ -49,6 +50,11 @@ class Ways:
         was_sparse = self.is_sparse
         self.is_sparse, self.is_foggy = is_sparse(sums, was_sparse), is_foggy(sums, was_sparse)
         self.is_fading |= self.is_foggy or is_fading(sums, was_sparse)
+
+    def are_all_lossy(self) -> bool:
+        """Whether a silent link is likelier to be unlucky than dead, and any way round it is no better."""
+        radio = self._radio
+        return self.is_foggy or (radio.layer.acknowledges and radio.neighbours.typical_prr < _LOSSY_PRR)
 
     def percent(self, neighbour: int) -> int:
         """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
