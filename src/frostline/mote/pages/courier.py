@@ -122,7 +122,9 @@ class Courier:
         self.rng = rng
         self.ways = Ways(radio, rng)
         self.search = Search(radio, timers, self.ways)
-        self.scouts = Scouts(self)
+        self.scouts = Scouts(
+            radio, timers, self.ways, self.search, self.send_scout, self.will_help, self._take_way
+        )
         self.wave_for: Callable[[int], bytes] = lambda _: b""  # that in which a mote is an awaited child
         self.is_served_by: Callable[[int], bool] = lambda _: False  # that mote, which has more to offer
         self.owed_frames: Callable[[], int] = lambda: 0  # that the mote expects to spend as a relay
@@ -222,6 +224,11 @@ class Courier:
             are_awake = self.ways.slowness > 1  # or else each try takes the neighbour to sample more slowly
             tries = self.hasty_tries() - (are_awake and not scout.is_back)
             Transfer(self, to, Scout, scout.pack(), on_end or _ignore, True, b"", AWAKE_S * are_awake, tries)
+
+    def _take_way(self, target: int, via: int) -> None:
+        for transfer in list(self.transfers):
+            if transfer.to == target:
+                transfer.take_way(via)
 
     def will_help(self, fragments: int, is_pressed: bool) -> bool:
         """Whether it would take a message of so many for another mote. If so, it listens for that.

@@ -6,6 +6,7 @@ holder keeps it, and sends a `Scout` of one frame to a few neighbours at once. E
 further neighbours, and the first good news to come back shows the way (journal/scouts.md).
 """
 
+from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Final
 
@@ -13,7 +14,10 @@ from frostline.formats.hops import HELPERS_MAX
 from frostline.formats.scouts import Scout
 
 if TYPE_CHECKING:
-    from frostline.mote.pages.courier import Courier
+    from frostline.mote.link.transceiver import Transceiver
+    from frostline.mote.pages.search import Search
+    from frostline.mote.pages.ways import Ways
+    from frostline.mote.time.timers import Timers
 
 _ASKED_MAX: Final = 2  # neighbours at once. A pressing scout goes to one more
 _WAYS_MAX: Final = 8
@@ -23,10 +27,29 @@ _NEWS_S: Final = 6  # after a way is found. Later news of the same scouts is of 
 
 
 class Scouts:
-    """Keeps the ways round links that have lately worked, and finds new ones."""
+    """Keeps the ways round links that have lately worked, and finds new ones.
 
-    def __init__(self, courier: "Courier") -> None:
-        self._courier = courier
+    `post` sends a scout to a neighbour, and may be given whom to tell whether it arrived. `will_help` is
+    given a scout's fragments and whether it is pressing. `on_found` is given a target and the way to it.
+    """
+
+    def __init__(
+        self,
+        radio: "Transceiver",
+        timers: "Timers",
+        links: "Ways",
+        search: "Search",
+        post: "Callable[[int, Scout, Callable[[bool], None] | None], None]",
+        will_help: Callable[[int, bool], bool],
+        on_found: Callable[[int, int], None],
+    ) -> None:
+        self._radio = radio
+        self._timers = timers
+        self._links = links
+        self._search = search
+        self._post = post
+        self._will_help = will_help
+        self._on_found = on_found
         self._ways: dict[int, tuple[int, int]] = {}  # by target: when that helper last led to it
 
     def note_way(self, target: int, via: int) -> None:
@@ -36,15 +59,15 @@ class Scouts:
             return
         if target not in self._ways and len(self._ways) >= _WAYS_MAX:
             del self._ways[min([(way, one) for one, way in self._ways.items()])[1]]
-        self._ways[target] = int(self._courier.timers.now_s), via
+        self._ways[target] = int(self._timers.now_s), via
 
     def helper_for(self, target: int) -> list[int]:
         """The helper that can be trusted to reach `target`, as a list of one or none."""
-        return self._way_within(target, _FADING_TRUSTED_S if self._courier.ways.is_fading else _TRUSTED_S)
+        return self._way_within(target, _FADING_TRUSTED_S if self._links.is_fading else _TRUSTED_S)
 
     def _way_within(self, target: int, age_s: int) -> list[int]:
         way = self._ways.get(target)
-        return [way[1]] if way and self._courier.timers.now_s < way[0] + age_s else []
+        return [way[1]] if way and self._timers.now_s < way[0] + age_s else []
 
     def has_gone_round(self, target: int) -> bool:
         """Whether the last message from or to `target` needed a helper, in the last few minutes."""
@@ -65,27 +88,27 @@ class Scouts:
 
     def _ask(self, scout: Scout, first: list[int], but: list[int], most: int) -> None:
         """The way that a search has shown is asked too, however long it is."""
-        courier, but = self._courier, but + scout.askers + [scout.target]
+        but = but + scout.askers + [scout.target]
         guesses = min(scout.guesses, scout.helpers)
-        asked = [one for one in courier.search.via(scout.target) if one not in but + first] + first
-        asked += courier.ways.helpers(scout.target, but + asked, guesses > 1)[: most * (guesses > 0)]
+        asked = [one for one in self._search.via(scout.target) if one not in but + first] + first
+        asked += self._links.helpers(scout.target, but + asked, guesses > 1)[: most * (guesses > 0)]
         if scout.is_pressing and not scout.askers and len(asked) < most:
-            asked += courier.ways.strangers_to(scout.target, but + asked)[: most - len(asked)]
-        scout.askers = scout.askers + [courier.radio.mote]
+            asked += self._links.strangers_to(scout.target, but + asked)[: most - len(asked)]
+        scout.askers = scout.askers + [self._radio.mote]
         for neighbour in asked[: most * (scout.helpers > 0)]:
-            courier.send_scout(neighbour, scout)
+            self._post(neighbour, scout, None)
 
     def take(self, sender: int, scout: Scout) -> None:
-        courier, target = self._courier, scout.target
-        if target == courier.radio.mote:
+        target = scout.target
+        if target == self._radio.mote:
             return
         if scout.is_back:
-            if scout.askers.pop() == courier.radio.mote and not self._way_within(target, _NEWS_S):
+            if scout.askers.pop() == self._radio.mote and not self._way_within(target, _NEWS_S):
                 self._note_found(scout, sender)
-        elif len(scout.askers) <= HELPERS_MAX and courier.will_help(scout.fragments, bool(scout.is_pressing)):
+        elif len(scout.askers) <= HELPERS_MAX and self._will_help(scout.fragments, bool(scout.is_pressing)):
             scout.helpers, scout.guesses = max(scout.helpers - 1, 0), max(scout.guesses - 1, 0)
-            if target in courier.radio.neighbours.worth_calling():
-                courier.send_scout(target, scout, partial(self._on_called, scout))
+            if target in self._radio.neighbours.worth_calling():
+                self._post(target, scout, partial(self._on_called, scout))
             else:
                 self._on_called(scout, False)
 
@@ -97,9 +120,7 @@ class Scouts:
 
     def _note_found(self, scout: Scout, via: int) -> None:
         self.note_way(scout.target, via)
-        for transfer in list(self._courier.transfers):
-            if transfer.to == scout.target:
-                transfer.take_way(via)
+        self._on_found(scout.target, via)
         if scout.askers:
             scout.is_back = 1
-            self._courier.send_scout(scout.askers[-1], scout)
+            self._post(scout.askers[-1], scout, None)
