@@ -57,7 +57,7 @@ Among 300 motes at k = 800, an hour of four times the traffic left 304 to 1,392 
 
 | way | verdict |
 | --- | --- |
-| keep an owed page for 90 minutes, and never drop a branch that holds no batch | Built and removed. Old pages then took the new frames, and were dropped half way. Promise 8 was breached on three basins of four, where it had been on one |
+| keep an owed page for 90 minutes, and never drop a branch that holds no batch | Built and removed. Old pages then took the new frames, and were dropped half way. Promise 8 was breached on two basins of four, where it had been on one |
 | make a page no larger than the way to the gateway can afford | Not built. It would slow the seals of a landslide's surge for the sake of a view |
 | a second gateway | It works: promise 8 held on all three basins, though one still left 608 readings to a flight |
 | **the sources offer the lost readings again** | Chosen. On one basin 238 readings had not come when the run ended, against 1,289 with it switched off |

@@ -226,10 +226,14 @@ def test_pages_that_a_gateway_slept_through_come_from_their_sources_without_a_fl
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("gateways", "copies"), [([GATEWAY], 2), ([GATEWAY, 3], 1)])
+@pytest.mark.parametrize(
+    ("gateways", "every", "copies"),
+    [([GATEWAY], 4, 2), ([GATEWAY], 1, 1), ([GATEWAY, 3], 4, 1), ([GATEWAY, 3], 1, 1)],
+)
 def test_a_lost_page_costs_one_more_copy_and_none_if_another_gateway_has_it(
-    tmp_path, monkeypatch, gateways, copies
+    tmp_path, monkeypatch, gateways, every, copies
 ):
+    """One gateway loses `every` so many pages. With 4 it loses the second copies too, and with 1 all."""
     stored, pack, take = Counter(), Closing._pack, GatewayRounds._take_from
 
     def counting(closing, terms, cargo):
@@ -238,7 +242,7 @@ def test_a_lost_page_costs_one_more_copy_and_none_if_another_gateway_has_it(
 
     def losing(rounds, branch, terms, taken):
         items = take(rounds, branch, terms, taken)
-        if rounds._mote.config.mote == GATEWAY and taken.turn % 4 == 2:  # as is the page of its second copies
+        if rounds._mote.config.mote == GATEWAY and taken.turn % every == 2 % every:
             taken.batches, items = 0, []
         return items
 
