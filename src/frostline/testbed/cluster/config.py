@@ -101,6 +101,9 @@ def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
     for name in "bytecode_us", "redraw_hours":
         if scenario.board and not plain["board"][name]:
             del plain["board"][name]
+    for flight in plain["flights"]:
+        if not flight["change"]:
+            del flight["change"]
     for fault, fields in zip(scenario.faults, plain["faults"], strict=True):
         if isinstance(fault, Corrupt) and fault.to < 0:
             del fields["to"]
