@@ -159,12 +159,19 @@ def _csl_tables() -> dict[str, Table]:
         "bytes of messages": Table(
             outbox.MESSAGES_BYTES_MAX, 8, lambda mote: sum(len(one.frame) for one in _messages(mote))
         ),
-        # A batch, a range of rows and a seed, from which each is made again. A train that is about to go has
-        # left its queue, and so has a shared one.
+        # Each is made as it goes (pages/cars.py), from its message's place among the transfers and its own
+        # number. A relayed one has its length instead. A train that is about to go has left its queue, and so
+        # has a shared one.
         "long frames": Table(
             outbox.TRAIN_FRAMES_MAX + outbox.RELAYED_FRAMES_MAX + 2 * outbox.TRAIN_FRAMES,
-            32,
+            6 + 6,
             lambda mote: len(_long(mote)) + sum(step.frames for step in _steps(mote, SendTrain)),
+        ),
+        # Where its bytes are, the start and the size of its fragments, and their tag.
+        "trains to send": Table(
+            outbox.MESSAGES_MAX + 2,
+            16 + 7 + 7 + 8,
+            lambda mote: sum(bool(one.cars) for one in _messages(mote)) + len(_steps(mote, SendTrain)),
         ),
         "relayed frames": Table(
             outbox.RELAYED_FRAMES_MAX,
