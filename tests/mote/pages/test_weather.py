@@ -1,14 +1,21 @@
 """How motes judge the weather, and which readings go first once it has made some late."""
 
+from random import Random
+
 import pytest
 
 from frostline.formats.cargo import reading_in
+from frostline.formats.hops import CAR_BYTES
 from frostline.formats.limits import HOUR_S
 from frostline.formats.reading import reading_id
-from frostline.formats.waves import CALLS, DETOURED, MOTES, SUMS, TRIES, UNHEARD
+from frostline.formats.waves import CALLS, DETOURED, MOTES, SUMS, TRIES, UNHEARD, Offer
+from frostline.mote.pages.context import HELD_BYTES_MAX
+from frostline.mote.pages.courier import AWAKE_S, Transfer
 from frostline.mote.pages.weather import is_fading, is_foggy, is_sparse
 from tests.support.mote_host import MoteHost
-from tests.support.scripted_round import joined, report_of
+from tests.support.scripted_round import FORECAST, changed, joined, report_of
+from tests.support.small_mesh import small_mesh
+from tests.support.stages import branch_of
 
 
 def sums_of(calls, unheard, tries, detoured):
@@ -24,11 +31,23 @@ def sums_of(calls, unheard, tries, detoured):
         (sums_of(3_417, 1_306, 137, 108), 0, (True, True, False)),
         (sums_of(3_613, 496, 170, 15), 0, (True, False, True)),
         (sums_of(3_152, 681, 152, 114), 0, (True, True, True)),
+        (sums_of(896, 62, 168, 5), 1, (True, False, True)),
+        (sums_of(7_976, 38, 157, 5), 1, (False, False, False)),
         (sums_of(0, 0, 146, 161), 0, (True, True, False)),
         (sums_of(0, 0, 168, 20), 1, (True, False, True)),
         (sums_of(0, 0, 135, 20), 0, (False, False, False)),
     ],
-    ids=["fair", "flicker", "fog", "fog's onset", "flicker, asleep", "fog, asleep", "fair, asleep"],
+    ids=[
+        "fair",
+        "flicker",
+        "fog",
+        "fog's onset",
+        "a lull in fog",
+        "fog's end",
+        "flicker, asleep",
+        "fog, asleep",
+        "fair, asleep",
+    ],
 )
 def test_the_sums_of_simulated_rounds_show_their_weather(sums, was_sparse, verdicts):
     assert tuple(judge(sums, was_sparse) for judge in (is_sparse, is_fading, is_foggy)) == verdicts
@@ -42,3 +61,40 @@ def test_a_reading_that_can_still_seal_within_three_hours_goes_before_the_backlo
     readings.append(host.offer())
     sent = [reading_id(reading_in(one)) for one in report_of(joined(host, turn=100)).cargo]
     assert sent == [readings[at] for at in (4, 3, 2, 0, 1)]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("free_bytes", [0, 3_000])
+def test_in_flicker_a_sender_waits_for_a_receiver_whose_ram_is_full(tmp_path, free_bytes):
+    """Such a receiver hears a part of each train and drops it, and its answers ask for more."""
+    radio = {"neighbours": 5, "loss": 0.0, "model": "cc2420"}
+    run = small_mesh(tmp_path, motes=6, k=6, quorum=4, holders=3, radio=radio)
+    run.run_until(0.2)
+    sender, receiver = run.mesh.cores[0].rounds, run.mesh.cores[1].rounds
+    sender._courier.ways.take_forecast(changed(FORECAST.copy(), is_fading=1))
+    receiver._mote.radio.layer.expect_calls("helping", AWAKE_S, 0, HOUR_S)
+    held, filler, arrived = receiver.held_bytes, [HELD_BYTES_MAX - free_bytes], []
+    filler[0] -= held()
+    receiver.held_bytes = lambda: held() + filler[0]
+    receiver._courier._deliver = lambda *one: arrived.append(one[2])
+    message, budget = Random(1).randbytes(32 * CAR_BYTES), sender._mote.radio.budget
+    sender._mote.timers.after(0, lambda: Transfer(sender._courier, 1, Offer, message).note_waiting(500))
+    before = budget.spent()
+    run.run_until(0.3)
+    assert message not in arrived and 32 < budget.spent() - before < 450
+    filler[0] = 0
+    run.run_until(0.36)
+    assert message in arrived
+
+
+@pytest.mark.long
+def test_a_leader_that_meets_flicker_floods_again_with_that_forecast_and_seals_its_page(tmp_path):
+    flicker = {"at": 0.4, "until": 1, "kind": "fade", "chance": 0.3, "minutes": 1}
+    radio = {"neighbours": 8, "loss": 0.1, "model": "board"}
+    run = small_mesh(tmp_path, motes=150, k=100, hours=1, radio=radio, fault=[flicker])
+    run.run_until(0.72)
+    waves = [branch_of(run.mesh.cores[mote]).wave for mote in range(150)]
+    assert sum((wave.turn, wave.repeat, wave.forecast.is_fading) == (2, 1, 1) for wave in waves) > 140
+    run.run_until(0.95)
+    due = [one for one in run.ledger if one.offer.at_s < 0.5 * HOUR_S]
+    assert sum(bool(one.sealed_at_s) for one in due) > 0.8 * len(due) > 0

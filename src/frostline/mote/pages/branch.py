@@ -60,6 +60,7 @@ _SOUND_PERCENT: Final = 80  # of a link, over which a page takes about a frame f
 _LIVES: Final = 1 << 35  # two that are alike would each take a child's report, and so double a sound mote
 _TWIN_S: Final = 10  # after joining. Another life of the parent's is then its twin, and no reboot
 _HELD_UP_SHARE: Final = 40  # of a quorum. A straggler holds up no more, so a page can spare several such
+_FLICKER_SHARE: Final = 12  # of a branch. News of more is much, however small the branch
 _HELD_UP_MIN: Final = 16  # motes
 _SHARED_PERCENT: Final = 40  # of a page. Children that each want more take all of it, in one train
 _HEARD_PERCENT: Final = 75  # of shared trains, at worst, by each child
@@ -524,7 +525,7 @@ class Branch:
         if report.has_more and report.parts:
             motes, quorum = self.motes(), self._mote.config.quorum
             much = max(min(motes // 4, quorum // 8), (motes - quorum) // 3)  # a vast set is shortest whole
-            self._has_part |= self.marks.news() > max(much, self._held_max())
+            self._has_part |= self.marks.news() > max(much, self._held_max() // self._courier.ways.slowness)
         if report.cargo and not self.terms:
             cargo = sorted(set(self.cargo + report.cargo) - set(self._lifted))
             self.cargo = first_within(cargo, self._mote.page_weight - self._lifted_weight)
@@ -772,8 +773,10 @@ class Branch:
         if self._has_part or ((has_much or cannot_wait) and not self.is_busy):
             return 0
         slowness = self._courier.ways.slowness
+        # In flicker most relays wait for some child, and the waits of small ones would add up on the way.
+        has_much |= self._courier.is_flickering() and _FLICKER_SHARE * (self.marks.news() - 1) > self.motes()
         if has_much:
-            return self._reported_s + _PART_GAP_S * (1 + slowness) // 2
+            return self._reported_s + _PART_GAP_S * (1 + self._courier.ways.is_foggy)
         return self._reported_s + slowness * (REPORT_EVERY_S if self.is_busy else _LATE_GAP_S)
 
     def _has_a_full_report(self) -> bool:

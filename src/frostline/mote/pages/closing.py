@@ -386,9 +386,7 @@ class Closing:
         offered = sums[FRESH] * self._branch.wave.forecast.fresh // CERTAIN
         if offered > 2 * self._page_readings and mote.has_overlaps:
             return False  # sources hold all of those back until this page has shown which it lacks
-        is_heavy = (
-            self._is_fading() and 2 * sums[FRESH] > self._page_readings
-        )  # for a trunk that needs helpers
+        is_heavy = self._is_fading() and 3 * sums[FRESH] > self._page_readings  # for a trunk with helpers
         has_left = _LEFT_SHARE * (sums[FRESH] + sums[OLD] - taken) > max(taken, self._page_readings // 4)
         if not self.can_seal:
             return has_left and taken > 0 and mote.state.store.spare_bytes() > 0

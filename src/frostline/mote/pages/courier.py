@@ -34,6 +34,7 @@ from frostline.formats.hops import (
 )
 from frostline.formats.limits import FRAME_BYTES
 from frostline.formats.malformed import Malformed
+from frostline.formats.marks import count as count_bits
 from frostline.formats.scouts import Scout, parse_scout
 from frostline.formats.waves import Outcome, Report, Seek
 from frostline.mote.link.mac import Parcel
@@ -84,6 +85,8 @@ _LONG_TRIES: Final = 4  # of a link that takes those and does not answer. The li
 _BARE_TRIES: Final = 6  # of a link that does not, for each that an answer has lately taken
 _USUAL_TRIES_MAX: Final = 500  # in hundredths, since a link that loses half both ways takes four
 _IN_VAIN_MAX: Final = 6  # trains in a row that bring nothing, after which the next is not sent at once
+_ROOM_WAIT_S: Final = 25  # after the second long one that did so. It grows by as much each time
+_ROOM_WAIT_MAX_S: Final = 120
 _HASTY_TRIES: Final = 3  # of a call, after which a faded link is likelier than loss
 _BRIEF_MAX: Final = 32  # messages at once, beyond which no stranger is answered
 _GUESSES: Final = 2  # helpers in a row that a first scout may pick from the lists. Later ones pick one more
@@ -454,6 +457,7 @@ class Transfer:
         self.ack_note = 0  # of the neighbour that last acknowledged it
         self.helpers = min(came_by.helpers + 1, HELPERS_MAX) if came_by else 0  # that have had it, with this
         self.count = 0  # of fragments
+        self.refusals = 0  # long trains that were heard, and left no fewer missing
         self.sendings, self.sent_s = 0, 0.0  # where nothing acknowledges, with the time of the last
         self._courier = courier
         self._on_end = on_end
@@ -490,7 +494,8 @@ class Transfer:
         # A helper, which cannot tell who waits, takes twice as long.
         self._seek_after_s = 2 * _SEEK_AFTER_S if came_by and kind is not Seek else 0  # or 0, for never
         self._scoutings = self._scouts_s = 0  # how many there have been, and when the next may be
-        self._is_awaited = came_by is not None and self.count >= _LONG_FRAGMENTS  # by many motes
+        # By many motes. A helper can only guess, and where links fade it takes no risk.
+        self._is_awaited = bool(came_by) and (self.count >= _LONG_FRAGMENTS or courier.ways.slowness > 1)
         self.hop = -1  # the one that is being tried, if any is
         self._unanswered = 1  # tries since the last answer, by any hop
         self._give_up_s = min(_GIVE_UP_S + 40 * self.count, _GIVE_UP_MAX_S) if came_by else _GIVE_UP_S
@@ -597,8 +602,28 @@ class Transfer:
                 self._progress_s = int(self._courier.timers.now_s) if sender == self.to else self._progress_s
             has_left = self._parcel is not None and self._parcel.is_acknowledged and not self._is_overdue()
             self._in_vain = 0 if has_gained else self._in_vain + 1
-            if has_gained or (has_left and self._in_vain < _IN_VAIN_MAX) or not self._has_sent_fragments:
+            is_refused = (
+                has_left
+                and self._has_sent_fragments
+                and not has_gained
+                and count_bits(missing) >= _LONG_FRAGMENTS
+            )
+            self.refusals += is_refused
+            if is_refused and self.refusals > 1 and self._courier.ways.slowness > 1:
+                self._wait_for_room()
+            elif has_gained or (has_left and self._in_vain < _IN_VAIN_MAX) or not self._has_sent_fragments:
                 self._try(True)
+
+    def _wait_for_room(self) -> None:
+        """The receiver hears trains and keeps nothing of them, so its RAM is full, as with a page that waits.
+
+        To go on at once would spend all of this mote's frames within minutes. A page seldom waits long in
+        calm weather, and to pause there too has not been tried at high rates (journal/scouts.md).
+        """
+        self._end_try()
+        self.hop, self._hops = -1, [self.to]
+        self._courier.timers.cancel(self._scout_if_unheard)
+        self._courier.timers.after(min(_ROOM_WAIT_S * (self.refusals - 1), _ROOM_WAIT_MAX_S), self._look)
 
     def _is_overdue(self) -> bool:
         return int(self._courier.timers.now_s) > self._progress_s + self._give_up_s

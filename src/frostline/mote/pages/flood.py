@@ -95,11 +95,8 @@ class Flood:
     def start(self, wave: Wave, peers: list[int], owed_frames: int) -> None:
         """Its `peers` in the last tree are called however their links seem, since those spanned the mesh."""
         mote, ways, forecast = self._mote, self._courier.ways, wave.forecast
-        self._period_s = (
-            DOZING_S
-            if (wave.repeat or wave.is_closed or forecast.is_early) and not ways.is_fading
-            else AWAKE_S
-        )
+        have_dozed = forecast.is_early or ((wave.repeat or wave.is_closed) and not ways.is_fading)
+        self._period_s = DOZING_S if have_dozed else AWAKE_S
         if forecast.is_asked and not wave.repeat:
             self._period_s, self._are_woken = ASLEEP_S, mote.now_s() > mote.pace.joined_s
         mote.radio.neighbours.refresh()

@@ -19,7 +19,7 @@ from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
 from frostline.mote.pages.tally import Tally
 from frostline.mote.pages.timetable import Timetable
-from frostline.mote.pages.weather import has_poor_links
+from frostline.mote.pages.weather import has_broken, has_poor_links, is_foggy
 from frostline.mote.store.spreading import has_grown
 from frostline.mote.thin_bound import spare_holders
 
@@ -142,8 +142,26 @@ class Owner:
                 self._decide(branch, tally, False)
         elif branch.page:
             self._count(branch, tally, branch.page, is_still)
+        elif self._has_weather_broken(branch) and self._may_repeat(branch):
+            self._flood_for_weather(branch)
         else:
             self._gather(branch, tally, is_still)
+
+    def _has_weather_broken(self, branch: Branch) -> bool:
+        """Since the last turn. The first has none to go by, and its calls collide more than most."""
+        is_known = self._forecast.is_fading or self._forecast.is_foggy
+        return self._turn > 1 and not (is_known or branch.wave.repeat) and has_broken(branch.sums())
+
+    def _flood_for_weather(self, branch: Branch) -> None:
+        """Begin again with the right forecast, so that motes stay awake to help, and wait for each other.
+
+        A turn that went on as in calm weather would spend its relays on searches, and its heirs would take
+        it for dead. Those who have reported are asleep, as they are before an early turn.
+        """
+        self._forecast = forecast = self._forecast.copy()
+        forecast.is_sparse = forecast.is_fading = forecast.is_early = 1
+        forecast.is_foggy, self._began_s = int(is_foggy(branch.sums(), 0)), self._mote.now_s()
+        self.flood()
 
     def _may_repeat(self, branch: Branch) -> bool:
         if self._mote.radio.budget.is_nearly_spent:  # it would end the last wave, and not pay for the next

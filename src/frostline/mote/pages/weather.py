@@ -6,6 +6,7 @@ from frostline.formats.waves import CALLS, DETOURED, MOTES, TRIES, UNHEARD
 
 SAMPLE_MOTES: Final = 100  # from which a relay trusts its own branch's sums more than the forecast
 _SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many are out
+_LASTING_SHARE: Final = 22  # likewise while a fog lasts, since each call then has more tries
 _FADING_SHARE: Final = 20  # of the motes. If more then need helpers, links are fading
 _POOR_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather and in flicker, and 170 in fog
 # A fog may come after most motes have counted their tries. Fewer then do, if so many calls go unheard.
@@ -21,12 +22,18 @@ def is_sparse(sums: list[int], was_sparse: int) -> bool:
     """Whether many good links are out. A wave that finds the motes asleep counts no calls."""
     if not sums[CALLS]:
         return bool(was_sparse) or _SPARSE_SHARE * (sums[DETOURED] - 1) > sums[MOTES]
-    return _SPARSE_SHARE * (sums[UNHEARD] - 1) > sums[CALLS]
+    share = _LASTING_SHARE if was_sparse and has_poor_links(sums) else _SPARSE_SHARE
+    return share * (sums[UNHEARD] - 1) > sums[CALLS]
 
 
 def is_fading(sums: list[int], was_sparse: int) -> bool:
     """Whether links come and go within a turn."""
     return is_sparse(sums, was_sparse) and _FADING_SHARE * sums[DETOURED] > sums[MOTES]
+
+
+def has_broken(sums: list[int]) -> bool:
+    """Whether so many calls have gone unheard that a turn is in for flicker or fog."""
+    return sums[MOTES] >= SAMPLE_MOTES and _FOGGY_SHARE * sums[UNHEARD] > sums[CALLS]
 
 
 def is_foggy(sums: list[int], was_sparse: int) -> bool:
