@@ -7,11 +7,13 @@ import sys
 from collections.abc import Iterable
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from threading import Lock
 
 from micro.sources import HERE, image, linked_modules
 
 HEAP_KB = 600  # of the 64-bit build, with the code in it: about what fits an nRF52840 (docs/porting.md)
 WHOLE_HEAP_KB = 720  # a whole mote does not yet fit that
+_LINKING = Lock()  # CPython 3.11 may fail if two threads parse at once, and the second finds the work cached
 REPLAY = HERE / "replay.py"
 MISSING = "MicroPython is missing: `make micropython` installs it from conda-forge, with micromamba"
 
@@ -68,7 +70,9 @@ def least_heap_kb(script: Path, *arguments: str | Path, most_kb: int = 4_096) ->
 
 
 def build(folder: Path, *programs: Path) -> None:
-    for name, compiled in image(*programs).items():
+    with _LINKING:
+        files = image(*programs)
+    for name, compiled in files.items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_bytes(compiled)
 
