@@ -22,7 +22,7 @@ Read these first, in this order.
 | [What if a mote is copied?](one-id-one-board.md) | Provisioning binds its id to one radio. | [Binding at the first start](late-binding.md) could not stop an early copy. No protocol can tell two perfect copies apart. |
 | [How does a backlog seal?](late-seal.md) | A page is stored once, and seals later by votes alone. Its readings are [held](held-readings.md) meanwhile, so their source may erase them. | Sending a backlog again took the relays and the flash just when both were short. The drone's verdicts [had to learn of late votes](late-votes-at-the-drone.md). |
 | [How does the mesh meet an event?](rounds-follow-the-load.md) | Rounds come sooner under load, and [an urgent reading starts one](urgent-readings.md). | With a fixed period, a landslide took the hours before it. |
-| [What limits the rate?](bytes-of-a-page.md) | The frames of the busiest relay, so readings travel at their true length and shares are leaner. [Small sites](small-sites-at-speed.md) had limits of their own. | Bolder relays sealed less. |
+| [What limits the rate?](bytes-of-a-page.md) | The frames of the busiest relay, so readings travel at their true length and shares are leaner. [Small sites](small-sites-at-speed.md) had limits of their own. A busy survey also [counts its backlog](filling-the-round.md), and lifts one page of it at a time. | Bolder relays sealed less. |
 | [How does the office see the readings?](gateway.md) | A gateway asks each round for its whole page, and [the office](office.md) keeps a file of its own. | The gateway's neighbours pay for every page. |
 | [Can a microcontroller run it?](whole-mote.md) | The same source runs under MicroPython, and [its bytecodes are counted](processor.md). | The code and the heap are larger than was aimed for. |
 | [How does an archive last ten years?](archive-blocks.md) | Closed blocks in one SQLite file, and checking only what is read. | Parquet took half the room, but one borehole touched every file. |
@@ -77,6 +77,7 @@ Of designs that have been replaced:
 - [What is promised of a landslide](landslide-promises.md)
 - [The bytes and frames of a page](bytes-of-a-page.md)
 - [A forest: one large page over many trees](forest.md)
+- [Filling the pages of a busy survey](filling-the-round.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Why small sites carried so little](small-sites-at-speed.md)
 - [Rounds that follow the load](rounds-follow-the-load.md)

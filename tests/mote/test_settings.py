@@ -32,7 +32,8 @@ from tests.support.stub_motes import write_toy
 BENCH = Path(__file__).parents[2] / "scenarios" / "bench.toml"
 FULL_SIZE = Survey("full", 3_000, 800, DEFAULT_PROTOCOL, bytes(32))
 CARRIED = 2_100
-SMALL_SITE = {"holders": 8, "record_bytes": 28, "flash_bytes": 4 << 20}
+BOARD = {"link_layer": DEFAULT_SLEEPING}
+SMALL_SITE = {"holders": 8, "record_bytes": 28, "flash_bytes": 4 << 20, **BOARD}
 FIELDS = {"quorum": "chosen_quorum"}  # where a survey's field is not named as the scenario's key
 
 
@@ -65,12 +66,18 @@ def is_accepted(survey: Survey) -> bool:
         (3_000, 800, {"holders": 2_000}, {"holders": 1_908}),
         (3_000, 3_599, {"quorum": 920}, {"readings_per_hour": CARRIED}),
         (3_000, 4_000, {"quorum": 920, "record_bytes": 28}, {"readings_per_hour": 3_990}),
+        (3_000, 6_000, {"quorum": 920, **BOARD}, {"readings_per_hour": 3_700}),
+        (3_000, 12_000, {"quorum": 920, "record_bytes": 28, **BOARD}, {"readings_per_hour": 6_600}),
+        (3_000, 12_000, {"quorum": 920, "record_bytes": 8, **BOARD}, {"readings_per_hour": 6_600}),
+        (3_000, 6_000, {"quorum": 920, "record_bytes": 40, **BOARD}, {"readings_per_hour": 5_232}),
+        (2_000, 3_700, {"quorum": 920, **BOARD}, {"readings_per_hour": CARRIED}),
         (30_000, 8_000, {}, {"readings_per_hour": 3_200}),
         (6, 6, {"holders": 3}, {"quorum": 4}),
         (6, 6, {"quorum": 3}, {"holders": 5}),
         (6, 300, {"quorum": 3, "holders": 3, "window_hours": 2}, {"quorum": 4, "readings_per_hour": 255}),
         (25, 1_601, {"quorum": 12, **SMALL_SITE}, {"quorum": 13, "readings_per_hour": 1_600}),
         (100, 3_001, {"quorum": 50, **SMALL_SITE}, {"readings_per_hour": 3_000}),
+        (100, 3_000, {"quorum": 50, **SMALL_SITE, "link_layer": DIRECT}, {"readings_per_hour": 2_000}),
         (600, 1_800, {"quorum": 300}, {"quorum": 347, "readings_per_hour": 1_558}),
     ],
 )

@@ -11,12 +11,13 @@ from dataclasses import astuple, replace
 from functools import lru_cache
 
 from frostline.errors import UserError
-from frostline.formats.limits import FLASH_BYTES, FLASH_BYTES_MAX, PAYLOAD_BYTES, ids_max
+from frostline.formats.limits import DIRECT, FLASH_BYTES, FLASH_BYTES_MAX, PAYLOAD_BYTES, ids_max
 from frostline.formats.marks import PLACES_MAX
 from frostline.formats.stripes import STRIPE_MOTES_MIN
 from frostline.formats.survey import DEFAULT_HOLDERS, Survey
 from frostline.mote import thin_bound
 from frostline.mote.batch_shape import BatchShape
+from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.round_table import DEFAULT_PROTOCOL, round_of
 from frostline.mote.seal_bound import backed_needed, fewest_holders, most_silent, spare_for_zeros
 from frostline.mote.sizes import room_of, shape_of
@@ -27,6 +28,11 @@ _SEARCHED_QUORUM_MAX = 2_000  # of a stripe. A million motes need 580, and highe
 # journal/capacity.md has its rows. They belong to the round, so measure again when that changes.
 _CARRIED = 2_100  # of full length, which is an eighth under the most that did
 _ONE_STRIPE_MOTES = 3_000  # up to which shorter records have been measured to carry as many bytes
+# A survey of *full size* has nearly so many motes, the usual quorum for them or more, and the radio that
+# sleeps. `benchmarks.rate` measures what it carries, and journal/filling-the-round.md has its rows.
+_FULL_SIZE_MOTES, _FULL_SIZE_QUORUM = 2_800, 920
+_CARRIED_AT_FULL_SIZE = 3_700  # of full length
+_SHORT_BYTES, _SHORT_CARRIED_AT_FULL_SIZE = 28, 6_600  # and of this length. Shorter records carry no more
 _CARRIED_BY_THE_SMALL, _SMALL_MOTES = 1_199, 1_000  # at any quorum
 _USUAL_BATCHES = 28  # an hour, which the usual shapes may come to. Narrower ones need a small site
 _WIDE_BATCH_READINGS = 50  # as in the surveys that carried the most, so such batches limit no rate
@@ -35,6 +41,7 @@ _WIDE_BATCH_READINGS = 50  # as in the surveys that carried the most, so such ba
 # these, and journal/small-sites-at-speed.md has its rows.
 _FEW_MOTES, _SMALL_SITE_MOTES = 40, 300
 _SITE_BYTES, _SITE_BYTES_A_QUORUM, _SITE_BYTES_MAX = 46_000, 1_500, 120_000  # an hour
+_ALWAYS_ON_BYTES_MAX = 80_000  # where the radio has one channel, shorter fragments and no acknowledgements
 _HEAD_BYTES, _READING_BYTES_MIN = 12, 32  # that a reading counts for besides its record, and in all
 _PERIOD_MIN_S = 6 * 60  # between pages, which bounds k where batches are narrow
 # A lower quorum asks more rank of every link. Beyond small basins, it takes this one to carry so many.
@@ -227,7 +234,7 @@ def _quorum_too_low(survey: Survey) -> str | None:
         return _is_carried_at_its_quorum(other) and bool(_narrowed(other, other.deployed))
 
     k = survey.readings_per_hour
-    if survey.chosen_quorum is None or has_room(survey.quorum, k):
+    if survey.chosen_quorum is None or has_room(survey.quorum, k) or _carried_at_full_size(survey):
         return None
     highest = min(_highest_quorum(survey), _SEARCHED_QUORUM_MAX * survey.stripes)
     lowest = 1 + last_that(survey.quorum, highest, lambda one: not has_room(one, k))
@@ -281,8 +288,21 @@ def _carried_as_a_small_site(survey: Survey) -> int:
     motes, quorum = survey.deployed, survey.quorum
     if quorum > motes or (motes > _FEW_MOTES and (motes > _SMALL_SITE_MOTES or 5 * quorum < 2 * motes)):
         return 0
-    hour_bytes = min(_SITE_BYTES + _SITE_BYTES_A_QUORUM * quorum, _SITE_BYTES_MAX)
-    return hour_bytes // _reading_bytes(survey)
+    most_bytes = _ALWAYS_ON_BYTES_MAX if survey.link_layer == DIRECT else _SITE_BYTES_MAX
+    return min(_SITE_BYTES + _SITE_BYTES_A_QUORUM * quorum, most_bytes) // _reading_bytes(survey)
+
+
+def _carried_at_full_size(survey: Survey) -> int:
+    """The readings an hour that the survey can seal if it is of full size, or else 0.
+
+    Between the two lengths that were measured, the time that a reading takes grows evenly with its bytes.
+    """
+    has_the_motes = _FULL_SIZE_MOTES <= survey.deployed <= _ONE_STRIPE_MOTES and survey.stripes == 1
+    if not has_the_motes or survey.quorum < _FULL_SIZE_QUORUM or survey.link_layer != DEFAULT_SLEEPING:
+        return 0
+    longer = max(survey.record_bytes - _SHORT_BYTES, 0)
+    span, full, short = PAYLOAD_BYTES - _SHORT_BYTES, _CARRIED_AT_FULL_SIZE, _SHORT_CARRIED_AT_FULL_SIZE
+    return span * full * short // (full * (span - longer) + short * longer)
 
 
 def _reading_bytes(survey: Survey) -> int:
@@ -294,7 +314,8 @@ def _most_carried(survey: Survey) -> int:
     if small_site := _carried_as_a_small_site(survey):
         return max(_CARRIED, small_site)
     by_bytes = _CARRIED * (_HEAD_BYTES + PAYLOAD_BYTES) // _reading_bytes(survey)
-    return max(_CARRIED, by_the_largest, by_bytes * (survey.deployed <= _ONE_STRIPE_MOTES))
+    by_bytes *= survey.deployed <= _ONE_STRIPE_MOTES
+    return max(_CARRIED, by_the_largest, by_bytes, _carried_at_full_size(survey))
 
 
 def _is_carried(survey: Survey) -> bool:
@@ -305,7 +326,7 @@ def _is_carried_at_its_quorum(survey: Survey) -> bool:
     most = max(_CARRIED_AT_THE_LOWEST * survey.stripe_quorum // _LOWEST_QUORUM, _CARRIED_AT_ANY_QUORUM)
     by_the_small = _CARRIED_BY_THE_SMALL * (survey.deployed <= _SMALL_MOTES)
     return survey.readings_per_hour <= max(
-        most * survey.stripes, by_the_small, _carried_as_a_small_site(survey)
+        most * survey.stripes, by_the_small, _carried_as_a_small_site(survey), _carried_at_full_size(survey)
     )
 
 
