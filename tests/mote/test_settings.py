@@ -110,15 +110,18 @@ def test_each_command_refuses_a_k_that_the_radio_cannot_carry(tmp_path: Path) ->
         'name = "full"\nseed = 1\nhours = 1\nreadings_per_hour = 3599\nquorum = 920\n'
         "[basin]\nmotes = 3000\n[radio]\nneighbours = 10\nloss = 0.1\n"
     )
-    settings = "--motes", 3_000, "--readings-per-hour", 3_599, "--quorum", 920
-    for command in (
-        ("sim", scenario, "--out"),
-        ("plan", BENCH.with_name("cirque.geojson"), "--range-m", 40, *settings, "--out"),
-        ("survey", "new", *settings),
+    settings = "--motes", 3_000, "--quorum", 920, "--readings-per-hour"
+    for command, k, most in (
+        (("sim", scenario, "--out"), 3_599, CARRIED),
+        (("survey", "new", *settings, 3_599), 3_599, CARRIED),
+        (
+            ("plan", BENCH.with_name("cirque.geojson"), "--range-m", 40, *settings, 3_701, "--out"),
+            3_701,
+            3_700,
+        ),
+        (("survey", "new", "--radio", "coprocessor", *settings, 3_701), 3_701, 3_700),
     ):
-        with pytest.raises(
-            UserError, match=f"cannot seal 3,599 readings an hour in time; .* {CARRIED} or less"
-        ):
+        with pytest.raises(UserError, match=f"cannot seal {k:,} readings an hour in time; .* {most} or less"):
             frostline(*command, tmp_path / "out")
         assert not (tmp_path / "out").exists()
 
