@@ -19,7 +19,7 @@ from frostline.mote.pages.page import Page
 from frostline.mote.pages.stakes import Stakes, number_of, word_for
 from frostline.mote.pages.tally import Tally
 from frostline.mote.pages.timetable import Timetable
-from frostline.mote.pages.weather import has_broken, has_poor_links, is_foggy
+from frostline.mote.pages.weather import has_broken, has_poor_links, is_foggy, is_lossy_ground
 from frostline.mote.store.spreading import has_grown
 from frostline.mote.thin_bound import spare_holders
 
@@ -64,7 +64,8 @@ class Owner:
         self._forecast.can_seal, self._forecast.is_early = can_seal, int(timetable.is_early)
         self._forecast.is_asked, self._period_s = int(is_asked), mote.pace.longest_s(last)
         self._forecast.is_quiet = int(
-            mote.pace.is_quiet(self._forecast, mote.now_s()) and not stakes.failures
+            mote.pace.is_quiet(self._forecast, mote.now_s())
+            and not (stakes.failures or is_lossy_ground(mote.radio))
         )
         self._began_s = self._news_s = self._looked_s = mote.now_s()
         self._short_s = 0  # when too few had last reported
@@ -149,7 +150,7 @@ class Owner:
 
     def _has_weather_broken(self, branch: Branch) -> bool:
         """Since the last turn. The first has none to go by, and its calls collide more than most."""
-        is_known = self._forecast.is_fading or self._forecast.is_foggy
+        is_known = self._forecast.is_fading or self._forecast.is_foggy or is_lossy_ground(self._mote.radio)
         return self._turn > 1 and not (is_known or branch.wave.repeat) and has_broken(branch.sums())
 
     def _flood_for_weather(self, branch: Branch) -> None:

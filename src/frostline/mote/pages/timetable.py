@@ -14,6 +14,7 @@ from frostline.formats.waves import CERTAIN, Forecast, Terms, Wave
 from frostline.mote.pages.callers import Callers
 from frostline.mote.pages.context import PERIOD_MAX_S, Context
 from frostline.mote.pages.courier import AWAKE_S
+from frostline.mote.pages.weather import is_lossy_ground
 
 HEIRS: Final = 3  # each waits a crossing longer than the last, and anybody else longer than all
 HINT_FIELDS: Final = 3
@@ -146,7 +147,7 @@ class Timetable:
         mote = self._mote
         in_s = self.due_in_s() - mote.sooner_s + rank * mote.crossing_s
         has_had_time = mote.period_s - mote.sooner_s >= _TURN_CROSSINGS * mote.crossing_s
-        is_slow = wave.repeat or forecast.is_sparse or not has_had_time
+        is_slow = wave.repeat or forecast.is_sparse or is_lossy_ground(mote.radio) or not has_had_time
         if rank >= 0 and not (is_slow or self._is_fast) and mote.crossing_s < in_s < self.due_in_s():
             mote.timers.after(in_s, self._start_early)
         else:

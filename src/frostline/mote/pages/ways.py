@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Final
 
 from frostline.coding.primitives import Random
 from frostline.formats.waves import Forecast
-from frostline.mote.pages.weather import is_fading, is_foggy, is_sparse
+from frostline.mote.pages.weather import is_fading, is_foggy, is_lossy_ground, is_sparse
 
 if TYPE_CHECKING:
     from frostline.mote.link.transceiver import Transceiver
@@ -20,7 +20,7 @@ _POOR_FLOODS: Final = 6  # in one of so many, a link that promise 7 does not cou
 _RENEWED_FLOODS: Final = 16  # in one of so many, a neighbour is asked for its list again
 _FADING_SLOWNESS: Final = 3
 _ASKED_PERCENT: Final = 55
-_LOSSY_PRR: Final = 0.65  # of a typical link, below which each call takes several tries
+_LOSSY_ASKS_MAX: Final = 2  # for lists, in each turn, where all links are lossy
 _JITTER: Final = 120  # a hop's cost, so that each round of tries takes other ways
 
 
@@ -53,8 +53,7 @@ class Ways:
 
     def are_all_lossy(self) -> bool:
         """Whether a silent link is likelier to be unlucky than dead, and any way round it is no better."""
-        radio = self._radio
-        return self.is_foggy or (radio.layer.acknowledges and radio.neighbours.typical_prr < _LOSSY_PRR)
+        return self.is_foggy or is_lossy_ground(self._radio)
 
     def percent(self, neighbour: int) -> int:
         """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
@@ -99,11 +98,13 @@ class Ways:
             self.forget(sorted(self._lists)[self._rng.randrange(len(self._lists))])
 
     def unlisted(self) -> list[int]:
-        """Those that are worth asking for their lists."""
+        """Those that are worth asking for their lists. Over lossy links, many such calls jam the rest."""
         links = self._radio.neighbours
         found = [mote for mote in links.table if mote not in self._lists and links.is_sound_asleep(mote)]
         best = self.own_list() if found else {}
-        return sorted([mote for mote in found if mote in best and self._is_working(mote)])
+        found = sorted([mote for mote in found if mote in best and self._is_working(mote)])
+        is_too_many = len(found) > _LOSSY_ASKS_MAX and self.are_all_lossy()
+        return self._rng.sample(found, _LOSSY_ASKS_MAX) if is_too_many else found
 
     def in_common(self, neighbour: int) -> int:
         """How many neighbours the two are known to have in common."""

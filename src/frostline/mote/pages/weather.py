@@ -1,8 +1,11 @@
 """What a branch's sums say of the weather. The leader puts its verdict in the forecast for the next turn."""
 
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from frostline.formats.waves import CALLS, DETOURED, MOTES, TRIES, UNHEARD
+
+if TYPE_CHECKING:
+    from frostline.mote.link.transceiver import Transceiver
 
 SAMPLE_MOTES: Final = 100  # from which a relay trusts its own branch's sums more than the forecast
 _SPARSE_SHARE: Final = 12  # of calls over good links. If more go unheard, many are out
@@ -12,6 +15,12 @@ _POOR_TRIES: Final = 155  # in hundredths. They are 130 to 140 in fair weather a
 # A fog may come after most motes have counted their tries. Fewer then do, if so many calls go unheard.
 _FOGGY_TRIES: Final = 148
 _FOGGY_SHARE: Final = 6
+_LOSSY_PRR: Final = 0.65  # of a typical link, below which each call takes several tries
+
+
+def is_lossy_ground(radio: "Transceiver") -> bool:
+    """Whether this mote's links lose much in any weather, so that every turn is slow."""
+    return radio.layer.acknowledges and radio.neighbours.typical_prr < _LOSSY_PRR
 
 
 def has_poor_links(sums: list[int]) -> bool:
