@@ -170,8 +170,11 @@ class ForestOwner(Owner):
         return ForestClosing(self._mote, branch, tally, has_failed, self._period_s, self._next_in_s)
 
     def _gather(self, branch: Branch, tally: Tally, is_still: bool) -> None:
-        """It waits longer for the last few, since they would be missing from the tree."""
-        is_short = tally.heard() < min(self._forecast.reach, tally.members)
+        """It waits longer for the last few motes, who would be missing from the tree, and for all cargo.
+
+        The oldest readings come last, since they are too few to make sheets on the way.
+        """
+        is_short = branch.is_busy or tally.heard() < min(self._forecast.reach, tally.members)
         has_time = self._mote.now_s() < branch.joined_s + _GATHERING_CROSSINGS * self._mote.crossing_s
         if self._forecast.annex == PLAIN or is_still or not (is_short and has_time):
             super()._gather(branch, tally, is_still)
