@@ -13,6 +13,7 @@ from frostline.formats.reading import sign_reading, source_of
 from frostline.formats.survey import Survey
 from frostline.mote.events import RoundDecided
 from frostline.mote.pages.page import Page
+from frostline.mote.settings import is_accepted
 from frostline.mote.sizes import shape_of
 from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
 from frostline.record.mote_events import read_mote_events
@@ -114,11 +115,12 @@ def test_a_damaged_message_is_parsed_or_malformed():
 
 
 class Site:
-    """A hundred motes that read at once every few minutes, and each sheet that they begin to spread."""
+    """A hundred motes on the board that read at once every few minutes, and each sheet that they spread."""
 
     def __init__(self, out, monkeypatch):
         self.begun, begin = [], Spreading.begin
-        self.simulator = Simulator(season(Case("100:1200:64", 1, 2, "ideal")), out, "forest")
+        self.simulator = Simulator(season(Case("100:1200:64", 1, 2)), out, "forest")
+        assert is_accepted(self.simulator.survey)
 
         def note(spreading, head, sheet, strays):
             self.begun.append((head.turn, head.number, head.age, spreading._mote.config.mote))
