@@ -318,7 +318,7 @@ def test_the_drone_is_heard_only_by_listening_on_its_channel(order: TimedOrder, 
         send(channel=9, hops=7),
         TimedOrder(Sampling((0, 1), 0, SECOND, "samples", slots=(0,)), None, None, FOREVER),
         TimedOrder(Sampling((0, 1), 0, SECOND, "samples", slots=(5, 3)), None, None, FOREVER),
-        TimedOrder(Sampling((0, 1), 0, 1_000, "samples", slots=(0, 63)), None, None, FOREVER),
+        TimedOrder(Sampling((0, 1), 0, 1_000, "samples", slots=(0, 126)), None, None, FOREVER),
     ],
 )
 def test_what_no_radio_can_do_is_refused(order: TimedOrder) -> None:
@@ -342,10 +342,10 @@ def test_a_repeat_for_which_the_radio_cannot_wake_in_time_ends_the_order() -> No
     assert outcome(play(send(frames=[bytes(100)], hops=3)), 0).frames_sent == 1
 
 
-@pytest.mark.parametrize(("channel", "slot", "is_woken"), [(5, 9, True), (5, 32, False), (0, 9, False)])
+@pytest.mark.parametrize(("channel", "slot", "is_woken"), [(5, 18, True), (5, 64, False), (0, 18, False)])
 def test_uneven_samples_are_taken_at_their_slots_on_their_channels(channel, slot, is_woken) -> None:
-    sampling = Sampling((0, 5), 0, SECOND, "samples", slots=(0, 9))
-    at = 2 * SECOND + slot * 2 * SECOND // 64 + 5
+    sampling = Sampling((0, 5), 0, SECOND, "samples", slots=(0, 18))
+    at = 2 * SECOND + slot * 2 * SECOND // 128 + 5
     radios = play(send(at, channel=channel), TimedOrder(sampling, None, None, FOREVER), until_s=4)
     assert frames(radios, 1) == [FRAME] * is_woken
     assert all(sampling.number_from(sampling.tick_of(number)) == number for number in range(-5, 5))
