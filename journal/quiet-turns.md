@@ -52,7 +52,7 @@ The same would follow many reboots, which forget the wear. So the higher toll en
 | Sample the meeting channel of each awaited neighbour every 3.75 s | With 3,000 motes a round took 720 to 900 s and not 470, and all wait that long. The mean saved only 3 on samples |
 | **The same, every 2 s for a report, and every 1 to 7.5 s for an offer, by the size of the branch** | Chosen. A round takes about 570 s |
 
-In a mesh of 64 motes that saves only 2% of all samples, since nearly all are for the drone. It is a sixth of the others.
+In a mesh of 64 motes that saves only 2% of all samples (0.978 of them are left), since nearly all are for the drone. It is a sixth of the others.
 
 | what was seen | why | what was done |
 | --- | --- | --- |
@@ -78,3 +78,10 @@ In a mesh of 64 motes that saves only 2% of all samples, since nearly all are fo
 | outcomes that wait for the next flood | Not built. They cost the busiest about 2, and a seal would be known 18 minutes later |
 
 **A wrong guess:** that samples were the main lever. They were the largest item that looked avoidable, but slower samples make a longer round, which all pay for.
+
+## What is left
+- **Waiting for the flood.** Every mote samples all channels from the time that a turn is due until its flood comes, which the toll has slowed from 50 to 85 s. That is now 10 of the mean mote's 64.
+  [A trial](../rivals/README.md#trials-on-the-round) stayed on standby for half of the last wait, less 8 s, and sent a flood's last try to a standby sample. Over hours 2 to 13 of 3,000 motes the mean fell from 61.3 to 58.7, and the busiest from 98.0 to 96.5. It came too late to be tried in bad weather.
+- **The flood's vain calls.** Still nearly half are lost. Of those, half collide, a fifth are lost on the link, and the rest miss a sample or find the neighbour asleep.
+- **The first hour** costs every mote 250 mJ, which is 4 more than a usual hour over 50.
+- **The processor.** Its profile is flat. The link layer takes nearly half of the bytecodes, in about 280 calls into a mote each hour, and no function takes over 6%. The toll does not count the processor.
