@@ -24,6 +24,7 @@ _PURPOSES = {
     "Reporting and voting": ("Report",),
     "Offering and sealing": ("Offer", "Outcome"),
     "Acknowledging": ("Missing",),
+    "Finding ways round links": ("Seek", "Scout"),
     "Neighbours": ("Hello", "Links", "WhoElse"),
     "Catching up": ("RosterRequest", "RosterPart", "NoCopy", "CopyRequest", "Copy"),
 }
