@@ -6,6 +6,7 @@ from frostline.formats.frames import Hello, pack_frame
 from frostline.formats.survey import HOUR_S
 from tests.support.bench import Bench, wait_until
 from tests.support.commands import frostline
+from tests.support.known import known_bug, promised
 from tests.support.mote_host import blank
 from tests.support.stored import pending_on
 
@@ -28,6 +29,19 @@ def test_a_long_wait_is_a_trouble_until_a_reading_seals_and_a_restart_does_not_h
     assert not is_stalled(board)
     board.wait(4 * HOUR_S)
     assert not is_stalled(board)
+
+
+@known_bug("M60")
+@pytest.mark.parametrize("restarts", [False, True], ids=["paused", "down"])
+def test_nor_does_an_hour_in_which_the_daemon_did_not_run(board, restarts):
+    board.offer()
+    board.wait(HOUR_S)
+    board.pause(HOUR_S)
+    if restarts:
+        board.restart()
+    board.wait(1.2 * HOUR_S)
+    with promised():
+        assert is_stalled(board)
 
 
 def test_nor_do_the_old_seals_that_a_restart_tells_again(board):
