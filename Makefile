@@ -129,6 +129,7 @@ history: .venv/program
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --coprocessor --motes 6 --quorum 3 --speed 300 $(WITH)
 	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --motes 15 --quorum 10 --holders 8 --k 30 --skew 1.2 --burst-every 25 --undated \
 		--faults kill,pause,cut,wipe,rollback,blackout,pause_all,cut_all,wipe_all,rollback_all,copy,move $(WITH)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m checks.history --k 16 --later-k 26 --later-window 30 --hours 45 $(WITH)
 
 BUSY := --skew 2.5 --long 1 --load 0.93 --kept 1 --faults kill,pause,wipe,rollback,kill_owner --longest 1 --at-once 2 --probe-every 0
 history-landslides: .venv/program

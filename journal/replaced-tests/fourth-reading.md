@@ -22,6 +22,8 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | | `checks/test_history`: a pending reading is owed after 90 minutes | Stricter, for the new promise. The edge at three hours stays. The reader made this change |
 | 7a09784b, dd233db2 | The marks of S47, S48 and S49 are off | Stricter. Each assertion, seed and workload is the same. `test_buffers` is as it was before S49 |
 | dd233db2 | Two new tests of `csl/test_meetings`, changed after they failed and before they were committed | One sends 40 messages a pair for 5, under the same limit, and a mutant that ignores partners fails it. The other leaves out the standby that both of its runs spend, and demands a saving of 10% of the rest. Of the whole, the saving was 2.2%, where 3% had been demanded |
+| a6c9f99f | `ram_tables`: a waiting fragment has 12 bits for 32, and each train 38 more | It follows `pages/cars.py`, which keeps a number for each fragment and the rest once. The caps and the 64 KB are the same. It frees about 520 bytes |
+| 8db567f7, cbff4722 | `test_settings`: the accepted rate depends on the radio | Each old limit is still tested on the radio for which it holds, and each new one exactly. Whether the new rates are carried is for [the results](../../docs/results.md) to show |
 
 ## Not as strict
 | commit | test or rule | what the change hid | since then |
@@ -29,4 +31,5 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | d0c61e0b | S30's test came to pass its point once erased readings were `fetched`, and S30 was listed as a limit of the design | Those readings still never seal, which promises 3 and 7 owe. Two assertions even required that | **Restored** in d41793c0. S30 is open, and two tests are expected to fail until the readings seal |
 | cee61215 | `test_lifting` lost its test that an old reading does not wait for its chance, with the rule | A mutant that admits the newest readings first passed all 12 tests that were left | **Restored** in 3ff5a4ed, by a test that the mutant fails |
 | ca3002a1 | `gateway/test_in_a_mesh`: pages that a gateway slept through may come by hour 5.5, for 4.5 | Sources now wait for two sound rounds, and the readings come at hours 4.63 and 4.75. No promise owes the old limit, but it is a step back | It stands |
-| ca3002a1 | The same file's gateway that gets no page now gets three in four | Nothing then bounded the copies that such a gateway costs | Open |
+| ca3002a1 | The same file's gateway that gets no page now gets three in four | Nothing then bounded the copies that such a gateway costs | **Restored** in 853ab0bd |
+| b08f22b6 | The fault tests of the rival `forest` moved from the ideal radio to the board, after one failed | Their rate is now refused on that radio. But the move also took away the cause, which is that the forest underestimates a sheet's cost where frames are not acknowledged | Open |
