@@ -25,7 +25,8 @@ The machine had 32 cores and a load of 20 to 60. Each history was played once. T
 1. **A mote with only one clock was called silent between two readings with consecutive numbers.** It had been paused for an hour, which its uptime left out, so the archive put its boot an hour late. A daemon has a second clock, and the host for MicroPython has none. It errs on the safe side, and is among [the suspects](../checks/suspects.md).
 2. A mote turned from `current` to `behind`. That is the first finding below, and is mended.
 3. `nothing seals` came late, which is the second finding below.
-4. The two busiest sources were `behind` with no fault. Their own readings had filled their flashes, and the only earlier visit was minutes too late to date the pages that they had erased. The promises allow that, and the rule does not know of it. Of that history's readings 2,499 never sealed, which is [known issue](../docs/known-issues.md#seals-are-late) S30, and all came home.
+4. The two busiest sources were `behind` with no fault. Their own readings had filled their flashes, and no visit but the first lay before the window's first hour. So they had probably erased pages that no visit had dated, which the promises allow and the rule does not know of.
+   Of that history's readings 2,499 never sealed, and 2,488 of those had been erased. That is [known issue](../docs/known-issues.md#seals-are-late) S30. No rule broke, since their window ended first, and all came home.
 5. Fourteen of 586 seals were late. That bench ran 900 times too fast, and its daemons waited half a survey second for a core at each waking. It has the marks of S11.
 6. One reading was dated three minutes after the emulator's time. Its mote's line was cut, so it went by the system's clock, by which it was right to 20 seconds. The emulator was lagging then.
 

@@ -24,6 +24,7 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | dd233db2 | Two new tests of `csl/test_meetings`, changed after they failed and before they were committed | One sends 40 messages a pair for 5, under the same limit, and a mutant that ignores partners fails it. The other leaves out the standby that both of its runs spend, and demands a saving of 10% of the rest. Of the whole, the saving was 2.2%, where 3% had been demanded |
 | a6c9f99f | `ram_tables`: a waiting fragment has 12 bits for 32, and each train 38 more | It follows `pages/cars.py`, which keeps a number for each fragment and the rest once. The caps and the 64 KB are the same. It frees about 520 bytes |
 | 8db567f7, cbff4722 | `test_settings`: the accepted rate depends on the radio | Each old limit is still tested on the radio for which it holds, and each new one exactly. Whether the new rates are carried is for [the results](../../docs/results.md) to show |
+| 44ed5f11 | `test_timed_air` | A lap has 128 slots for 64, and each slot's number is doubled. The instants are the same |
 
 ## Not as strict
 | commit | test or rule | what the change hid | since then |
