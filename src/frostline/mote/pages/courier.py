@@ -596,20 +596,19 @@ class Transfer:
             self._courier.timers.after(_ORDER_S * self._has_link_acks, self._look)
         elif sender == self.hop and not self._has_arrived:
             has_gained = missing != self._missing and not missing & ~self._missing  # or it had to begin again
-            self._missing = missing
+            forgotten, self._missing = missing & ~self._missing, missing
             if has_gained:
                 self._tries = 0
                 self._progress_s = int(self._courier.timers.now_s) if sender == self.to else self._progress_s
             has_left = self._parcel is not None and self._parcel.is_acknowledged and not self._is_overdue()
             self._in_vain = 0 if has_gained else self._in_vain + 1
-            is_refused = (
-                has_left
-                and self._has_sent_fragments
-                and not has_gained
-                and count_bits(missing) >= _LONG_FRAGMENTS
-            )
+            if not self._has_link_acks:  # where a train may be lost whole, and still be asked after
+                is_refused = count_bits(forgotten) >= _LONG_FRAGMENTS
+            else:
+                is_refused = has_left and self._has_sent_fragments and not has_gained
+                is_refused &= count_bits(missing) >= _LONG_FRAGMENTS and self._courier.ways.slowness > 1
             self.refusals += is_refused
-            if is_refused and self.refusals > 1 and self._courier.ways.slowness > 1:
+            if is_refused and self.refusals > 1:
                 self._wait_for_room()
             elif has_gained or (has_left and self._in_vain < _IN_VAIN_MAX) or not self._has_sent_fragments:
                 self._try(True)
@@ -617,8 +616,8 @@ class Transfer:
     def _wait_for_room(self) -> None:
         """The receiver hears trains and keeps nothing of them, so its RAM is full, as with a page that waits.
 
-        To go on at once would spend all of this mote's frames within minutes. A page seldom waits long in
-        calm weather, and to pause there too has not been tried at high rates (journal/scouts.md).
+        To go on at once would spend all of this mote's frames within minutes. Where radios sleep it waits
+        only in bad weather, since the highest rates have not been tried with it (journal/scouts.md).
         """
         self._end_try()
         self.hop, self._hops = -1, [self.to]
