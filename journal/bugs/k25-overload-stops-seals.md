@@ -49,3 +49,15 @@ Once [faster rounds](../rounds-follow-the-load.md) left half of the spare room a
 **What is left.** Six new seeds sealed 278 to 374. On real daemons and a busy machine the test had sealed 130 and 224, and with the fix it sealed 134. Side by side it then sealed 283 with the fix and 216 without. In both of the low runs many turns could not seal at all, which was not traced.
 
 **The tests.** `tests/mote/test_overload.py`.
+
+## The last of S27
+A bottleneck of one mote, on links that deliver 60%, owes 300 seals an hour. It sealed about that many on average, so every change of the timing moved its test's seeds across the line. A trace of its frames showed three causes.
+
+| | seals an hour: mean, and the lowest | seeds under 300 |
+| --- | --- | --- |
+| before | 288, 198 | 6 of 12 |
+| a sender pauses when its receiver has twice dropped fragments that it had taken. One had sent 708 frames of one report in 47 s | 303, 209 | 4 of 12 |
+| while a relay's frames leave readings behind, turns come every 23 minutes. A frame counts for 65, so at 27 minutes the relay's budget lay idle for a fifth of the time | 343, 274 | 3 of 12 |
+| a long message tries a poor link as often as that link needs, and not as often as the mote's other links do. Its needless detours had crossed the bottleneck twice | **368, 311** | 0 of 16 |
+
+Each row adds to the one before, and the first is of an earlier commit than the second. The seeds were those that it was tuned on, but for the last four.

@@ -9,7 +9,6 @@ from frostline.csv_files import write_rows
 from frostline.formats.limits import FRAMES_PER_HOUR, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.store.store import Store
-from tests.support.known import known_bug, promised
 from tests.support.mote.schedules import traffic
 from tests.support.mote_host import MoteHost
 from tests.support.small_mesh import play_mesh
@@ -47,7 +46,7 @@ def test_pending_readings_leave_room_for_pages(tmp_path, hourly, hours):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", [1, 2, 3, 4, pytest.param(7, marks=known_bug("S27"))])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, 7])
 def test_a_loaded_neck_seals_a_third_of_its_capacity(tmp_path, seed):
     """Mote 26 joins two files of motes, over links that deliver 60%."""
     pairs = list(permutations(range(53), 2))
@@ -63,5 +62,4 @@ def test_a_loaded_neck_seals_a_third_of_its_capacity(tmp_path, seed):
     survey = {"k": 520, "quorum": 26, "holders": 12, "window_hours": 12, "flash_bytes": 2 << 20}
     run = play_mesh(tmp_path / "run", seed=seed, hours=6, **survey, **files)
     sealed = sum((one.sealed_at_s or 0) > 1.5 * HOUR_S for one in run.ledger)
-    with promised():
-        assert sealed / 4.5 >= 0.6 * FRAMES_PER_HOUR / 3
+    assert sealed / 4.5 >= 0.6 * FRAMES_PER_HOUR / 3

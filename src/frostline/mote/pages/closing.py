@@ -57,6 +57,7 @@ _MISSED_SHARE: Final = 25  # of the motes: likewise
 _CONFIRMING_S: Final = 20 * 60  # until a turn that tells a gateway whether missing motes are silent
 _NEW_SHARE: Final = 25  # of the motes. If more have just rebooted, others may before they vote
 _HURRIED_LOAD_MAX: Final = 500  # frames of the mean mote's, beyond which more turns would seal less
+_IN_STEP_S: Final = 23 * 60  # between turns, so that a relay has the frames of the third last back in each
 _STRAINED_SHARE: Final = 6  # of a page. Relays that can afford fewer readings are short of frames
 _LEAST_SHARE: Final = 4  # of a page, which goes in flicker whatever the relays say
 _KNOWING_SAMPLES: Final = 4  # in a mesh of so many, the relays that limit a page have seen the weather
@@ -350,9 +351,23 @@ class Closing:
 
     def _sooner_s(self, taken: int) -> int:
         if not self._should_hurry(taken):
-            return 0
+            return self._in_step_s(taken)
         is_far_behind = self._sums[FRESH] + self._sums[OLD] > 2 * taken and self._affords() >= 2 * taken
         return self._mote.soonest_s if is_far_behind and not self.can_seal else self._mote.sooner_s
+
+    def _in_step_s(self, taken: int) -> int:
+        """How much sooner the next turn comes if a relay's frames have left fresh readings behind.
+
+        A frame counts against the budget for 65 minutes. At the usual period so long a time has three turns,
+        and then a quarter of an hour in which the relay's frames lie idle.
+        """
+        mote, is_short = self._mote, self._affords() < self._page_readings
+        has_left = _LEFT_SHARE * (self._sums[FRESH] - taken) > taken > 0
+        if self.can_seal and is_short and has_left and not (self._is_crowded or self._is_sparse()):
+            return min(max(mote.period_s - _IN_STEP_S, 0), mote.sooner_s) * (
+                mote.state.store.spare_bytes() > 0
+            )
+        return 0
 
     def _sooner_for(self, listing: Listing | None) -> int:
         """More lists follow a full one, and any list may leave a few pages for another leader."""

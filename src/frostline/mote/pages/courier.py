@@ -41,7 +41,7 @@ from frostline.mote.link.mac import Parcel
 from frostline.mote.pages.cars import cars_of
 from frostline.mote.pages.scouts import Scouts
 from frostline.mote.pages.search import Search
-from frostline.mote.pages.ways import Ways
+from frostline.mote.pages.ways import Ways, cost_of
 
 if TYPE_CHECKING:
     from frostline.mote.link.transceiver import Transceiver
@@ -696,6 +696,12 @@ class Transfer:
                 wait_s = self._courier.rounds() * _REPLY_S / 2 if parcel.tries else float(_REPLY_S)
         self._courier.timers.after(wait_s, self._look)
 
+    def _usual_tries(self) -> int:
+        """In hundredths. A long message that gave a poor link up too soon would cross it once more."""
+        courier = self._courier
+        on_link = cost_of(courier.ways.percent(self.hop)) if self.count and self.hop >= 0 else 0
+        return max(courier.usual_tries, min(on_link, _USUAL_TRIES_MAX))
+
     def _look(self) -> None:
         has_left = self._parcel is not None and self._parcel.is_acknowledged
         self._tries += 1
@@ -705,7 +711,7 @@ class Transfer:
             most = (1 if is_once else self._courier.rounds()) * (1 + has_left)
             most = max(most, _LONG_TRIES) if has_left and self.count >= _LONG_FRAGMENTS else most
         else:
-            most = (_HASTY_TRIES if self.kind is Scout else _BARE_TRIES) * self._courier.usual_tries // 100
+            most = (_HASTY_TRIES if self.kind is Scout else _BARE_TRIES) * self._usual_tries() // 100
         needs_answer = self._is_answered and not self._is_hushed
         is_done = self.hop >= 0 and not needs_answer and (has_left or not self._has_link_acks)
         if self._has_arrived or is_done:
