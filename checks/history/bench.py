@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import re
 import signal
 import subprocess
@@ -15,7 +16,7 @@ from pathlib import Path
 from checks.history.board import Board, eui64_of
 from checks.history.daemons import BoardDaemons
 from checks.history.record import DEPTHS_M, EVENTS_FILE, FLASH_BYTES, FRAMES_FILE
-from checks.history.relays import Air, Lines, emulator_hour
+from checks.history.relays import TWIN_TOS, Air, Lines, emulator_hour
 from checks.program import PROGRAM, call, wait_until, write_table
 
 SPARES = 3  # motes that may be added
@@ -50,13 +51,13 @@ class Bench(ExitStack):
         self.boards, self.threads = [], []
         self.air = self.lines = self.emulator = None
         self._lock, self._hour, self._serials = threading.RLock(), 0.0, itertools.count(1)
-        self.shim = root / "shim.so"
+        self._shim = root / "shim.so"
         self._record = self.enter_context((root / EVENTS_FILE).open("a", buffering=1))
         self.daemons = self.enter_context(closing(BoardDaemons(self, self.radio)))
 
     def set_up(self):
         options, source = self.options, Path(__file__).with_name("shim.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-O1", source, "-o", self.shim, "-ldl"], check=True)
+        subprocess.run(["cc", "-shared", "-fPIC", "-O1", source, "-o", self._shim, "-ldl"], check=True)
         motes = range(options.motes + SPARES)
         if options.coprocessor:
             self.lines = self.enter_context(closing(Lines(motes, self.root)))
@@ -209,6 +210,10 @@ class Bench(ExitStack):
         with (self.root / "radios.log").open("a") as log:
             self.emulator = self.spawn(*words, stdout=log, stderr=log)
         wait_until(lambda: self.hour() > before, "the emulator runs", 30)
+
+    def shimmed(self, board, is_twin=False):
+        shim = {"LD_PRELOAD": str(self._shim), "KNOBS": str(board.knobs), "TOS": str(TWIN_TOS * is_twin)}
+        return os.environ | shim
 
     @contextmanager
     def beside(self, copy):

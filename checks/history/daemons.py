@@ -1,11 +1,9 @@
 """The rig for real daemons, as a history needs it: a daemon may exit as it boots, and runs under shim.c."""
 
-import os
 import sys
 from pathlib import Path
 
 from checks.daemon_rig import DaemonRig
-from checks.history.relays import TWIN_TOS
 from checks.program import wait_until
 
 _PATIENCE_S = 60
@@ -43,9 +41,7 @@ class BoardDaemons(DaemonRig):
     def process_options(self, mote):
         if self._is_micro(mote):
             return {"cwd": _CHECKOUT}
-        knobs, tos = self._boards[mote].knobs, TWIN_TOS * self._is_twin
-        shim = {"LD_PRELOAD": str(self._bench.shim), "KNOBS": str(knobs), "TOS": str(tos)}
-        return {"cwd": self._bench.root, "env": os.environ | shim}
+        return {"cwd": self._bench.root, "env": self._bench.shimmed(self._boards[mote], self._is_twin)}
 
     def _is_micro(self, mote):
         return mote < self._bench.options.micro and self._radio_of == self._bench.radio
