@@ -40,6 +40,14 @@ Motes with different rates have different periods, so each kind might take the o
 
 So a mixed mesh pays what a changed one does, even if only one mote has the change.
 
+**At full size,** one rough basin of 3,000 motes on the board's radio began at k = 800. A flight at hour 1.2 gave half of them k = 2,100 and a window of 96 hours, a roll call at hour 2.9 reached the rest, and the sensors sped up at hour 3. `frostline check` passed. This was before the round's later changes.
+
+| readings of | motes with the change | readings an hour | minutes to seal: median, 99%, most |
+| --- | --- | --: | --: |
+| hours 0 to 1.2 | none | 800 | 25, 38, 56 |
+| hours 1.2 to 2.9 | half | 800 | 14, 24, 31 |
+| hours 3 to 5.5 | all | 2,100 | 15, 27, 50 |
+
 ## What is left
 - A mote cannot be given less again. A team that has used its flash for a long window cannot trade that back for a higher rate.
 - Thick shares from just before the change stay for the longer window. Nothing is lost, but readings may wait for room.
