@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 from multiprocessing.connection import Connection
 from typing import TypeVar
 
-from frostline.errors import UserError
+from msgspec import msgpack
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -19,12 +19,16 @@ def cores() -> int:
 
 
 def in_order(
-    work: Callable[[_Item], _Result], items: Sequence[_Item], beginnings: Sequence[Callable[[], None]]
+    work: Callable[[_Item], _Result],
+    items: Sequence[_Item],
+    kind: type[_Result],
+    beginnings: Sequence[Callable[[], None]],
 ) -> Iterator[_Result]:
     """Yield the result for each item. There is a worker for each of the `beginnings`, which it calls first.
 
-    A worker is only ever one result ahead, and it ends when its parent does, so it keeps none of its parent's
-    locks. Its exception is raised here.
+    Results come back as MessagePack of that `kind`. If a worker fails or is killed, its items are done here,
+    so that any error is raised here too. A worker is only ever one result ahead, and it ends when its parent
+    does, so it keeps none of its parent's locks.
     """
     context, pipes = multiprocessing.get_context("fork"), list[Connection]()
 
@@ -32,13 +36,10 @@ def in_order(
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         for end in pipes:
             end.close()
-        with suppress(BrokenPipeError):
-            try:
-                beginnings[number]()
-                for item in items[number :: len(beginnings)]:
-                    pipe.send((None, work(item)))
-            except Exception as error:
-                pipe.send((error, None))
+        with suppress(Exception):
+            beginnings[number]()
+            for item in items[number :: len(beginnings)]:
+                pipe.send_bytes(msgpack.encode(work(item)))
 
     with ExitStack() as stack:
         for number in range(len(beginnings)):
@@ -48,11 +49,8 @@ def in_order(
                 (worker := context.Process(target=serve, args=(number, theirs), daemon=True)).start()
             stack.callback(worker.join)
             stack.callback(worker.kill)
-        for place in range(len(items)):
-            try:
-                error, result = pipes[place % len(pipes)].recv()
-            except (EOFError, OSError):
-                raise UserError("a worker was killed, perhaps for want of memory; try again") from None
-            if error:
-                raise error
-            yield result
+        for place, item in enumerate(items):
+            packed = b""
+            with suppress(EOFError, OSError):
+                packed = pipes[place % len(pipes)].recv_bytes()
+            yield msgpack.decode(packed, type=kind) if packed else work(item)

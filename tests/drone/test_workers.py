@@ -22,18 +22,27 @@ from tests.support.small_mesh import contents
 PROBE = ProbeLayout([0, 1])
 
 
-def share(patch: pytest.MonkeyPatch) -> list[int]:
+def share(patch: pytest.MonkeyPatch, may_fail: bool = False) -> list[int]:
     """Have three workers share any archive. Return a list that grows with each piece of work."""
-    shared, in_order = [], forks.in_order
+    shared, in_order, parent = [], forks.in_order, os.getpid()
     patch.setattr(sharing, "SHARED_FROM_BYTES", 0)
     patch.setattr(forks, "cores", lambda: 3)
-    patch.setattr(forks, "in_order", lambda *given: shared.append(1) or in_order(*given))
+
+    def in_workers(work, *rest):
+        def work_apart(item):
+            assert may_fail or os.getpid() != parent, "a worker has failed"
+            return work(item)
+
+        shared.append(1)
+        return in_order(work_apart, *rest)
+
+    patch.setattr(forks, "in_order", in_workers)
     return shared
 
 
 def log(desk: Desk, count: int) -> None:
     for number in range(count):
-        desk.awake()[number % 6].offer(PROBE.pack([number / 10, -1], None))
+        desk.awake()[number % 6].offer(PROBE.pack([number / 10, -1 if number % 20 else 85], None))
         desk.wait(130)
 
 
@@ -72,27 +81,36 @@ def test_a_merge_and_its_exports_are_the_same(desk: Desk, monkeypatch) -> None:
     alone = merge_and_export("alone")
     shared = share(monkeypatch)
     assert merge_and_export("shared") == alone
-    assert len(shared) >= 6 and "boreholes/mote-5.csv" in alone[1]
+    assert len(shared) >= 6 and {"boreholes/mote-5.csv", "flags.csv"} <= alone[1].keys()
     assert any(name == "blocks" for name, *_ in alone[0])
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_a_worker_that_fails_leaves_no_file(desk: Desk, monkeypatch, is_killed: bool) -> None:
+def test_a_failure_leaves_no_file_and_a_killed_worker_costs_nothing(
+    desk: Desk, monkeypatch, is_killed: bool
+) -> None:
     def write_or_fail(profiles, metadata, name, *rest):
         size = write(profiles, metadata, name, *rest)
-        if name.endswith("4") and os.getpid() != parent:
-            if is_killed:
-                os.kill(os.getpid(), signal.SIGKILL)
+        if name.endswith("1") and not is_killed:
             raise UserError("the disk is full")
+        if name.endswith("1") and os.getpid() != parent:
+            os.kill(os.getpid(), signal.SIGKILL)
         return size
 
-    write, parent = by_mote.write_tsp, os.getpid()
-    share(monkeypatch)
+    def export(name: str) -> dict[str, bytes]:
+        frostline("export", desk.folder / "drone", "--out", desk.folder / name)
+        return {file: text for file, text in contents(desk.folder / name).items() if file.endswith(".csv")}
+
+    write, parent, alone = by_mote.write_tsp, os.getpid(), export("alone")
+    share(monkeypatch, may_fail=True)
     monkeypatch.setattr(by_mote, "write_tsp", write_or_fail)
-    with pytest.raises(UserError, match="was killed" if is_killed else "is full"):
-        frostline("export", desk.folder / "drone", "--out", desk.folder / "exports")
-    assert not contents(desk.folder / "exports")
+    if is_killed:
+        assert export("shared") == alone
+    else:
+        with pytest.raises(UserError, match="is full"):
+            export("shared")
+        assert not contents(desk.folder / "shared")
 
 
 @pytest.mark.slow
@@ -102,6 +120,6 @@ def test_no_worker_reads_a_file_that_has_taken_the_archives_place(desk: Desk, mo
         counts = archive.reading_counts()
         (desk.folder / "backup/archive.sqlite").replace(archive.path)
         found = sharing.shared_out(
-            lambda mote: len(archive.columns_of(mote).at_s), range(6), [archive.tables]
+            lambda mote: len(archive.columns_of(mote).at_s), range(6), int, [archive.tables]
         )
         assert dict(enumerate(found)) == counts and not shared

@@ -225,7 +225,7 @@ def write_health(
         return text_of(lines[bisect_left(flights, first) : stop]), text_of(lines[stop:])
 
     motes = chosen.among(archive.sources())
-    texts = shared_out(texts_of, motes, [archive.tables])
+    texts = shared_out(texts_of, motes, tuple[bytes, bytes], [archive.tables])
     with ExitStack() as stack, writing(path), _begun(path, ",".join(header), None) as file:
         earlier = stack.enter_context(kept.path.open("rb")) if kept else None
         for mote, (older, newer) in zip(motes, texts, strict=True):

@@ -77,7 +77,9 @@ class ByMote:
             stack.push(partial(self._drop_drafts, sources))
             # Workers cannot share one Parquet file, or the connection to an office's file.
             read = [] if self._temperatures or isinstance(archive, WithOffice) else [archive.tables]
-            parts = shared_out(lambda mote: self._part_of(motes[mote], names[mote], table), sources, read)
+            parts = shared_out(
+                lambda mote: self._part_of(motes[mote], names[mote], table), sources, _Part, read
+            )
             stack.callback(parts.close)
             for mote, part in zip(sources, parts, strict=True):
                 say(f"writing readings and boreholes: mote {mote:,} of {len(motes):,}")

@@ -52,7 +52,7 @@ _PARQUET = "readings.parquet", "hours.parquet", "health.parquet", TEMPERATURES
 _FOOTER_BYTES = 16_384
 _NOT_ALWAYS = "health", "links", "missing", "flags"  # tables that an export leaves out if they would be empty
 
-Known = dict[str, tuple[Path, Made | None]]  # by name: where a file's content is, and its note
+Known = dict[str, tuple[bool, Made | None]]  # by name: whether the earlier file is kept, and its note
 
 
 class Drafts:
@@ -126,13 +126,15 @@ class Drafts:
         """What has been drafted or kept of these files, for a worker to tell its parent."""
         paths = ((name, self.folder / name) for name in names)
         return {
-            name: (self.places[path], self._made.get(name)) for name, path in paths if path in self.places
+            name: (self.places[path] == path, self._made.get(name))
+            for name, path in paths
+            if path in self.places
         }
 
     def adopt(self, known: Known) -> None:
-        for name, (place, made) in known.items():
+        for name, (is_kept, made) in known.items():
             path = self.folder / name
-            self.places[path] = place if place == path else self._draft_of(path)
+            self.places[path] = path if is_kept else self._draft_of(path)
             self._made |= {name: made} if made else {}
 
     def renew(self, name: str, source: object, write: Callable[[Path], None]) -> None:

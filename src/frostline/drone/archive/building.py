@@ -37,7 +37,7 @@ class _Part(NamedTuple):
     blocks: list[list[Row]]
     loose: dict[str, list[Row]]  # by series
     hours: dict[int, list[int]]  # as in `HourCounts`
-    brought: Counter[int]  # readings, by flight
+    brought: dict[int, int]  # readings, by flight
     heard_s: dict[int, float]  # by flight: its last report
 
 
@@ -73,7 +73,7 @@ def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: N
     brought, heard_s = Counter[int](), dict[int, float]()
     loose: dict[str, list[Row]] = {table: [] for table in SERIES}
     done, chunks = 0, in_chunks(contents.sources)
-    parts = shared_out(partial(_part_of, contents, settled), chunks, contents.read)
+    parts = shared_out(partial(_part_of, contents, settled), chunks, _Part, contents.read)
     for chunk, part in zip(chunks, parts, strict=True):
         hours.pool(part.hours)
         brought.update(part.brought)
@@ -95,11 +95,15 @@ def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: N
 
 
 def _part_of(contents: Contents, settled: int, motes: Sequence[int]) -> _Part:
-    part, hours = _Part([], {table: [] for table in SERIES}, {}, Counter(), {}), HourCounts()
+    part, hours, brought = (
+        _Part([], {table: [] for table in SERIES}, {}, {}, {}),
+        HourCounts(),
+        Counter[int](),
+    )
     for mote in motes:
         readings, reports = both = [united(table, contents.rows_of(table, mote)) for table in SERIES]
         hours.add(readings)
-        part.brought.update(map(itemgetter(FLIGHT["readings"]), readings))
+        brought.update(map(itemgetter(FLIGHT["readings"]), readings))
         for report in reports:
             part.heard_s[report[1]] = max(report[TIME], part.heard_s.get(report[1], -inf))
         for table, rows in zip(SERIES, both, strict=True):
@@ -107,7 +111,7 @@ def _part_of(contents: Contents, settled: int, motes: Sequence[int]) -> _Part:
             part.blocks.append(made)
             in_blocks = set(map(id, closed))
             part.loose[table] += [row for row in rows if id(row) not in in_blocks]
-    return part._replace(hours=dict(hours))
+    return part._replace(hours=dict(hours), brought=dict(brought))
 
 
 def number_without_holes(tables: Tables, sources: list[int]) -> None:

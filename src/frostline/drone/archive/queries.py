@@ -265,12 +265,13 @@ class Queries(Record):
         """Bring the kept summaries up to date, on several cores if the archive is large."""
         kept = self._kept_summaries()
 
-        def work(motes: Sequence[int]) -> dict[int, KeptSummary]:
+        def work(motes: Sequence[int]) -> bytes:
             self._summaries_of(motes)
-            return {mote: one for mote in motes if (one := self._kept_summaries().get(mote))}
+            ours = self._kept_summaries()
+            return msgspec.msgpack.encode({mote: ours[mote] for mote in motes if mote in ours})
 
-        for some in shared_out(work, in_chunks(self.sources()), [self.tables]):
-            kept.update(some)
+        for some in shared_out(work, in_chunks(self.sources()), bytes, [self.tables]):
+            kept.update(msgspec.msgpack.decode(some, type=dict[int, KeptSummary]))
 
     @remembered()
     def _basis(self) -> Basis:

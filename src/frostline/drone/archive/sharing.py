@@ -25,15 +25,15 @@ def in_chunks(motes: Sequence[int]) -> list[Sequence[int]]:
 
 
 def shared_out(
-    work: Callable[[_Item], _Result], items: Sequence[_Item], read: Sequence[Tables]
+    work: Callable[[_Item], _Result], items: Sequence[_Item], kind: type[_Result], read: Sequence[Tables]
 ) -> Generator[_Result, None, None]:
-    """As `map`, for work that only reads these archives. What else it changes may be lost.
+    """As `map`, for work that reads these archives and gives a `kind`. Whatever it changes may be lost.
 
     It is done in this process if the archives are small, or if any does not stand still.
     """
     with ExitStack() as stack:
         if len(beginnings := _beginnings(read, min(forks.cores(), len(items), _WORKERS_MAX), stack)) > 1:
-            yield from forks.in_order(work, items, beginnings)
+            yield from forks.in_order(work, items, kind, beginnings)
         else:
             yield from map(work, items)
 
