@@ -50,6 +50,7 @@ class _OneKey(NamedTuple):
     config: MoteConfig
     start_unix_s: float | None = None
     clock_speed: float = 1
+    master_key: bytes = bytes(32)  # under which no sizing that the mote may tell of is signed
 
     @property
     def windows(self) -> Windows:
