@@ -115,11 +115,11 @@ def test_a_damaged_message_is_parsed_or_malformed():
 
 
 class Site:
-    """A hundred motes on the board that read at once every few minutes, and each sheet that they spread."""
+    """A hundred motes that read at once every few minutes, and each sheet that they spread."""
 
-    def __init__(self, out, monkeypatch):
+    def __init__(self, out, monkeypatch, radio="board", k=1_200):
         self.begun, begin = [], Spreading.begin
-        self.simulator = Simulator(season(Case("100:1200:64", 1, 2)), out, "forest")
+        self.simulator = Simulator(season(Case(f"100:{k}:64", 1, 2, radio)), out, "forest")
         assert is_accepted(self.simulator.survey)
 
         def note(spreading, head, sheet, strays):
@@ -147,9 +147,10 @@ def test_a_page_is_made_by_several_motes_and_spread_over_earlier_trees(tmp_path,
 
 
 @pytest.mark.long
-def test_a_sheet_that_is_lost_on_its_tree_is_spread_again_and_its_page_seals(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("radio", "k"), [("board", 1_200), ("ideal", 1_120)])
+def test_a_sheet_that_is_lost_on_its_tree_is_spread_again_and_its_page_seals(tmp_path, monkeypatch, radio, k):
     """As when a helper takes a batch and dies, so that no sender sees a failure."""
-    site, take = Site(tmp_path, monkeypatch), Spreading.take
+    site, take = Site(tmp_path, monkeypatch, radio, k), Spreading.take
 
     def lose(spreading, sender, spread):
         lost = next(one[:3] for one in site.begun if one[2]) if spread.age else None
