@@ -1,6 +1,8 @@
 # Pages in flicker, reboots and overload
 
 ## The problem
+[Scouts](scouts.md) have since replaced the detours of this page.
+
 [As first built](pages-on-motes.md), a turn of 3,000 motes took 35 minutes in flicker, and while motes rebooted 80% of readings were in time even among 300.
 The cause of both is depth. A way from the owner has 50 hops. In flicker 15 of them are out at any moment, and while a tenth of the motes reboot every six minutes hardly any way outlasts a turn.
 

@@ -3,9 +3,9 @@
 **How it showed.** Among 64 motes with twelve neighbours each, on links that lose 15%, 225 of 450 readings were still pending after an hour.
 
 **The cause.** The flood's calls collide in so dense a mesh. A seventh of them went unheard, and answered calls took 1.6 tries, so the leader took the weather for fog.
-It cut its page to a third, did not hurry the next turn, and that turn's relays reckoned with fog too. Before the verdict, the turn had also been called fading, since detours on a guess had spread.
+It cut its page to a third, did not hurry the next turn, and that turn's relays reckoned with fog too.
 
-**The fix.** Detours are now [scouted](../scouts.md), which makes fewer of them. A leader that finds the fog gone no longer keeps to the small page that its relays had reckoned with.
+**The fix.** A leader that finds the fog gone no longer keeps to the small page that its relays had reckoned with, and detours are [scouted](../scouts.md). The two were measured only together.
 
 | seeds 1 to 12 | readings sealed within the hour, of 450 |
 | --- | --- |
