@@ -10,8 +10,8 @@ It cut its page to a third, did not hurry the next turn, and that turn's relays 
 | seeds 1 to 12 | readings sealed within the hour, of 450 |
 | --- | --- |
 | before | all on eight seeds, and 225, 319, 339 and 443 on the others |
-| after | all on eleven seeds, and 400 on the other |
+| after | all on ten seeds, and 307 and 444 on the others |
 
-**What is left.** Collisions can still look like fog for one turn. That delays such a burst by a turn, which is within promise 7.
+**What is left.** Collisions can still look like fog for one turn. That delays such a burst by a turn, and the gain in the table is little more than chance would give. The runs end too soon to show whether those readings would seal within 90 minutes.
 
 **The test.** The lossy run of `test_a_full_page_and_all_that_is_sent_of_it_fit_in_what_the_other_tables_leave` in `tests/mote/test_buffers.py` again asks for all 450.
