@@ -27,7 +27,7 @@ No verdict needed a new rule. `complete` rests on what each log shows, and not o
 - `model/window.pml` has two motes, two changes and six steps of time, with reboots, wipes, rollbacks, failed writes, other teams and roll calls. It holds in 14,892,833 states, and its six mutants are caught.
 - `tests/device/test_changed_seasons.py` flies at each deadline that `status` gives, with full flashes and drawn mishaps, and looks on every flash for a promised page that was erased.
 - `tests/device/test_changed_daemons.py` kills daemons and the drone during a change, on UDP and on emulated co-processors.
-- `frostline torture --changes` gives the change to only some motes, and holds the run to the promises of the first settings.
+- `frostline torture --changes` gives the change to only some motes, and holds the run to the promises of the first settings. Seeds 1 to 24 passed with `--aimed`, and 501 to 508 with `--gateways --radio board`, before the round's later changes.
 
 Motes with different rates have different periods, so each kind might take the other's leaders for dead. They do not. One rough site of 25 motes on the board's radio was offered 25 readings an hour for ten hours, and a flight at hour 1.2 raised k to 255, which shortens the period from 27 minutes to 6. `frostline check` passed on each run.
 
