@@ -19,3 +19,19 @@ Each is added beside the older rule, which stays as it was.
 
 ## What it found
 No rule fired on 30 seeds of `frostline torture --aimed --backlog`. The older rule for urgent readings fired on two of four new basins, where [17 alarms came at one instant](urgent-readings.md#what-failed). That is mended.
+
+## The targets on new basins
+`benchmarks.months FOLDER aimed` is `troubled` with the landslide moved into a round, whose leader and trunk relay it also buries. No basin here was tuned on, but for seed 905.
+
+| run | commit | result | `frostline check` |
+| --- | --- | --- | --- |
+| `event-leader:25`, seeds 701 to 704 | d0c61e0b | the oldest row lost was 0.2 to 4.0 minutes old | passed |
+| the same, 801 to 803 | b08f22b6 | 0.3 to 2.2 | passed |
+| `event-urgent-leader:25`, 801 to 803 | b08f22b6 | 0.2 to 2.5 | passed |
+| `urgent:25` and `marker:25:600`, 801 | b08f22b6 | a lone alarm sealed in 1.7 minutes at most. Beside a sensor that marks everything, 99% of all sealed in 4 | passed |
+| `aimed`, 300 motes, 19 days, 701 | d0c61e0b | 99.72% came home, and 99.81% of those offered 90 minutes before a death. All 29,396 of the backlog sealed within 1.6 hours. 0.2% were refused | passed |
+| `aimed`, 9.5 days, 802 | b08f22b6 | 98.58%, 99.84%, and all 14,109 within 0.7 hours | stopped before its end |
+| 3,000 motes, harsh `landslide`, 905, cut to 10 hours | just before d3c99142, with its change | all 2,384 of the backlog sealed within two hours of the roll call | **promise 7 breached:** 97.9% in time |
+
+In the last run 52 of the 64 late readings were of the first hour, before the landslide, and 12 were of hour 8. The cause was not traced.
+The 19 days took six lists, and two hours allow about seven. So that promise has little margin at its longest wait.

@@ -71,3 +71,14 @@ Huge pages for its whole heap gained nothing (18 s an hour before, and 18 after)
 | minutes to play | 123 | 17 | 14 | 3 |
 
 At 3,000 motes, the 886 readings that missed 90 minutes never sealed. Nearly all are of seven sources that sealed nothing from some hour on, most likely because deaths had cut them off.
+
+## Bytes stored, with lean shares
+The target is 250 bytes an hour at k = 800, where the run above stored 268. `evenly --hours 160 --seed 701` was played on d0c61e0b with 3,000 motes, and 99.97% sealed within 90 minutes. Its check was stopped before its end.
+
+| how it is counted | bytes an hour |
+| --- | --: |
+| as before: the growth of the flash in use, from the first hour to the last | **258** |
+| a line fitted to the same hours | 242 |
+| the entries that a mote gave the drone, with their framing, but without the blocks' headers and unused ends | 227 |
+
+The flash in use grows by blocks of 4 KB, so over 160 hours the first figure is good only to 26 bytes. It misses the target, and the others suggest that a longer run would meet it.
