@@ -41,6 +41,6 @@ A record is read by the export's own `history_of`, so flags and corrections cann
 | and two destinations share a record's message | 7,700 | 95 |
 
 These are single runs of 3, 1 and 72 hours of backlog on a busy server, so only the first step in the first column is clear. I had expected the shared message to double the publishing, and it did not.
-A profile later showed why. Each hundred records, and each alarm, looked for the site file, and that parsed its 300 KB to see whether it is a scenario. The answer is now kept until the text changes, and [the results](../docs/results.md#a-gateway) have the gain.
+A profile later showed why. Each hundred records, and each alarm, looked for the site file, and that parsed its 300 KB to see whether it is a scenario. The answer is now kept until the text changes. That saves up to half a second for each hundred records, whose messages take 0.19 s to make. The whole benchmark has not been run again.
 
 At first fresh values waited behind a backlog. Each step of a publisher now also sends the next fresh values, and remembers them only in RAM, since a repeat is allowed and a second cursor on disk would be one more thing to keep right.
