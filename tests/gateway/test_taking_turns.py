@@ -5,6 +5,7 @@ import pytest
 from frostline.csv_files import rows_of
 from frostline.mote.pages import context
 from frostline.mote.pages.branch import Branch
+from frostline.mote.pages.child import Child
 from tests.support.small_mesh import breaches, play_mesh
 
 GATEWAYS = 3, 17, 29, 38
@@ -29,6 +30,23 @@ def test_uplinks_whose_limits_do_not_suffice_leave_the_pages_to_one_that_does(tm
     limited = [{"mote": mote, "uplink_bytes_per_hour": 2_500} for mote in GATEWAYS[1:]]
     play_mesh(tmp_path, hours=4, **MESH | {"gateway": [{"mote": GATEWAYS[0]}, *limited]})
     assert not breaches(tmp_path)
+
+
+def test_a_relay_whose_frames_the_seal_needs_sends_the_page_to_no_child_that_would_get_less(
+    tmp_path, monkeypatch
+):
+    """At 3,700 readings an hour a leader did, because another child with a gateway got the page anyway."""
+    chosen, choose = [], Child.choose
+
+    def noting(child):
+        chosen.append(child.takes_batches or child.motes() > child._mote.config.quorum // 3)
+        choose(child)
+
+    monkeypatch.setattr(Child, "choose", noting)
+    monkeypatch.setattr(Branch, "owed_frames", lambda _: 1_500)
+    monkeypatch.setattr(Branch, "owed_before", lambda _: 0)
+    play_mesh(tmp_path, hours=3, **MESH)
+    assert chosen and all(chosen)
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

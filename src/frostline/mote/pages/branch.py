@@ -268,12 +268,11 @@ class Branch:
             or mote.now_s() > self.joined_s + _OWED_CROSSINGS * mote.crossing_s
         ):
             return 0
-        readings = terms.batches * mote.shape.readings if terms else mote.page_weight // CARGO_BYTES
         percent = self._cost_percent()
         if terms:  # a child that is being sent batches has no wants
             unsent = [terms.batches - one.batches for one in self._children if one.batches and one.is_ready]
             percent += 100 * max([0] + unsent) // max(terms.batches, 1)
-        return readings * percent // _READINGS_IN_100_FRAMES
+        return self._page_readings() * percent // _READINGS_IN_100_FRAMES
 
     def has_source(self) -> bool:
         """Whether it wants the outcome. All want a list's, or later leaders would list those pages again."""
@@ -295,40 +294,50 @@ class Branch:
         """Under a heavy load, a relay that is short of frames leaves the page to another gateway."""
         below = max([0] + [child.gateway for child in self._children])
         if below > WANTS_NEWS and self._mote.is_heavy:
-            has_means = not self._has_released and self._can_carry()
-            served = [one for one in self._children if has_means or (one.is_chosen and one.takes_batches)]
-            below = max([WANTS_NEWS] + [one.gateway for one in served if one.is_ready])
+            below = max([WANTS_NEWS] + [child.gateway for child in self._within_means()])
         return max(below, self._mote.gateway_wants(self.wave.name))
 
     def _gateway_children(self) -> list[Child]:
         """Those that are to have the whole page.
 
-        Under a heavy load, one is drawn from those that want it most, and another if that one wants it less.
+        Under a heavy load that is the largest of those that want it most, and another if it wants it less.
         """
-        asking = [child for child in self._children if child.gateway > WANTS_NEWS]
         if not self._mote.is_heavy:
-            return asking
-        asking = [child for child in asking if child.is_ready]
+            return [child for child in self._children if child.gateway > WANTS_NEWS]
+        asking = self._within_means()
         most = max([0] + [child.gateway for child in asking])
         best = [child for child in asking if child.gateway == most]
         is_open = self._is_chosen and most > self._mote.gateway_wants(self.wave.name)
         if is_open and not any(child.is_chosen for child in best):
-            best[self._mote.rng.randrange(len(best))].choose()
+            max(best, key=Child.motes).choose()
         return [child for child in asking if child.is_chosen]
+
+    def _within_means(self) -> list[Child]:
+        """The children that ask for the page, and are being sent it or could be, under a heavy load.
+
+        The page is then as large as its relays can just afford. So a child that would otherwise get only
+        pieces is sent it only with frames that are left once the whole branch is served.
+        """
+        asking = [child for child in self._children if child.gateway > WANTS_NEWS and child.is_ready]
+        if not asking or self._has_released:
+            return [child for child in asking if child.is_chosen and child.takes_batches]
+        left = max(self._spare_frames() - self.owed_frames() - _KEPT_FRAMES, 0)
+        whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
+        least = whole - left * whole // max(self._page_readings(), 1)
+        return [child for child in asking if child.takes_batches or child.motes() >= least]
+
+    def _page_readings(self) -> int:
+        """The readings of full length that the page has, or may have."""
+        mote = self._mote
+        return self.terms.batches * mote.shape.readings if self.terms else mote.page_weight // CARGO_BYTES
 
     def _can_carry(self) -> bool:
         """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it.
 
-        Other children that want much of the page share its trains. Under a heavy load, a relay of the trunk
-        always can, since it carries most of the page anyway. Any other volunteers only with half a page more.
+        Other children that want much of the page share its trains.
         """
-        mote = self._mote
-        readings = self.terms.batches * mote.shape.readings if self.terms else mote.page_weight // CARGO_BYTES
+        mote, readings = self._mote, self._page_readings()
         unserved = sum([len(child.wants) for child in self._children if not child.gateway])
-        if mote.is_heavy:
-            if any(child.gateway and 3 * child.motes() > readings for child in self._children):
-                return True
-            return self._spare_frames() > readings + (0 if self.terms else readings // 2)
         links = [self._courier.ways.percent(child.id) for child in self._children if child.gateway]
         frames = readings * _SOUND_PERCENT // max(min(links + [_SOUND_PERCENT]), _SOUND_PERCENT // 2)
         for_more_turns = _KEPT_FRAMES * (PERIOD_MAX_S // mote.period_s - 1)  # than an hour usually has
@@ -661,7 +670,7 @@ class Branch:
         self._lacks_frames = False
         for child in self._gateway_children() if page else []:
             if not child.takes_batches:
-                child.takes_batches = self._can_carry()
+                child.takes_batches = self._mote.is_heavy or self._can_carry()
                 self._lacks_frames = not child.takes_batches
         is_listing = (
             self.terms is not None and not self.wave.depth and bool(outcome or now_s >= self._lists_s)
