@@ -48,6 +48,9 @@ My first rule let each relay serve one child, and saved nothing, since each gate
 Each relay was at first to keep the frames for a second page. All seals were then in time, but only 8% of the readings came, since no relay of the trunk ever has so many. Now a relay of the trunk always volunteers, and any other if it has a page and a half.
 In a run of two hours all 4,200 readings then came within an hour, and all sealed in time. These last two runs had channels, and the first two did not, so part of the gain in seals may be theirs.
 
+**The same at 3,700 an hour.** Once the round filled its pages to what the relays can just afford, four gateways made 6 of the first 12 rounds fail. A dump showed a leader with three large children. It had drawn a fourth of 81 motes, took itself to be able since it was on the trunk, and ran out of frames in the middle of the page.
+Now each child is judged alone. One that gets the whole page anyway costs nothing, and the largest is chosen. Any other is served only with frames that are left once the whole branch is. On the same basin all of the first 12 rounds then sealed, but some pages found no way to any gateway.
+
 **A gateway whose uplink is down (S40).** A page for one gateway waited if that one could not send it. The uploader now notes on the disk whether it is behind, and such a gateway asks with a lower rank.
 If the uplink fails after the choice, the lower rank goes up as news, and the nearest fork with a better gateway serves that too. A dead child counts as no gateway.
 I first designed a receipt from the gateway, and a timeout at every fork. That took a third bit, and a wait of three crossings, by when the next rounds have taken the RAM. The withdrawal needs neither.
