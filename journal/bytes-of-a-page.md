@@ -62,6 +62,8 @@ These runs were stopped without a decode, and their basins were thereby tuned on
 The last three mends hold only where turns can overlap, which at 3,000 motes is from about 1,400 readings of 64 bytes an hour. They did nothing for a small bottleneck, and slower surveys had no need of them.
 
 ## How far it came
+[Later work](filling-the-round.md) has overtaken this section.
+
 **No rate has been shown by the whole rule,** which asks for 12 hours on three new basins. An hour of 3,000 motes at these rates takes four to six minutes to play, and the channels came late. So `survey new` still accepts 2,100 readings of 64 bytes, and as many bytes in shorter records.
 
 | readings of 64 bytes an hour | one channel | each link on its best of 16, as an ideal |
