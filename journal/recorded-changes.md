@@ -21,6 +21,11 @@ The machine had 32 cores and a load of 20 to 60. Each history was played once. T
 | 57795e3d | 12, 5, 20 → 30 | UDP | the window goes from 12 hours to 45, while clocks jump | 2,649 | 38 | 5 |
 | 57795e3d | 10, 5, 30 → 60 | co-processors | the window doubles, and the emulator is killed | 1,458 | 15 | 6 |
 | f0807d9c | 16, 6, 400 | co-processors | 6 buried, a roll call, and urgent readings | 7,028 | 8 | |
+| 3e06ddfe | 8, 4, 30 → 60 | co-processors | the window goes from 12 hours to 20 | 1,003 | 7 | |
+| 3e06ddfe | 15, 10, 30 → 45 | UDP | a change, uploads that fill motes, damage and failing disks | 8,709 | 17 | 7 |
+| 3e06ddfe | 24, 10, 200 | UDP | 10 buried, a roll call, two gateways, and outages on the office's side | 4,371 | 9 | |
+| 3e06ddfe | 12, 6, 60 | UDP | a surge of eight times k, with urgent readings | 5,120 | 0 | |
+| f1557818 | 8, 4, 16 → 26 | UDP | the window goes from 12 hours to 30, with sorties and a new key | 1,226 | 21 | 8 |
 
 1. **A mote with only one clock was called silent between two readings with consecutive numbers.** It had been paused for an hour, which its uptime left out, so the archive put its boot an hour late. A daemon has a second clock, and the host for MicroPython has none. It errs on the safe side, and is among [the suspects](../checks/suspects.md).
 2. A mote turned from `current` to `behind`. That is the first finding below, and is mended.
@@ -29,6 +34,8 @@ The machine had 32 cores and a load of 20 to 60. Each history was played once. T
    Of that history's readings 2,499 never sealed, and 2,488 of those had been erased. That is [known issue](../docs/known-issues.md#seals-are-late) S30. No rule broke, since their window ended first, and all came home.
 5. Fourteen of 586 seals were late. That bench ran 900 times too fast, and its daemons waited half a survey second for a core at each waking. It has the marks of S11.
 6. One reading was dated three minutes after the emulator's time. Its mote's line was cut, so it went by the system's clock, by which it was right to 20 seconds. The emulator was lagging then.
+7. Five motes said `nothing seals` just after a restart, although fresh readings of theirs had sealed before it. Each still had an old upload waiting, and a daemon forgets its last seal at a boot. It is among the suspects.
+8. A mote that four flights had called `current` was `behind` at the next two, with no new fault. The longer window still reached back to its last boot, and fewer than a quorum were `current`. It looks like a rest of the first finding below, but was not traced. It errs on the safe side, and is among the suspects. That history is the last of `make history`, which may therefore exit with 1.
 
 No rule was eased for any of these.
 
@@ -60,6 +67,7 @@ Nobody else has read the adapted copies.
 
 ## Not tried
 - More than 100 motes, or more than 900 readings an hour. The top rates are accepted only for 3,000 motes, so the counted backlog of a busy survey and gateways that take turns (G13) were not met.
+- The two hours after a roll call (C50). In every landslide too many motes had other faults for that promise to be owed.
 - The rival round, `forest`.
 - Two teams that make different changes, a longer record, and a window that lapses. H8 has no rule of its own.
 - All that [the last check](recorded-landslides.md#not-tried) did not try, but for more motes and more hops.

@@ -1,6 +1,6 @@
 # The fourth reading
 
-This page judges every change to an existing test, checker or model since 34f8e37f, and cf10c71a before it. The reader wrote none of them, and none of the product.
+This page judges every change to an existing test, checker or model from 34f8e37f to f1557818, and cf10c71a before them. The reader wrote none of the product, and only the one change that is marked so.
 A test that was replaced must have been wrong, and its replacement must be as strict. New tests were read only where they replace an old one.
 
 ## Rightly changed
@@ -25,6 +25,8 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | a6c9f99f | `ram_tables`: a waiting fragment has 12 bits for 32, and each train 38 more | It follows `pages/cars.py`, which keeps a number for each fragment and the rest once. The caps and the 64 KB are the same. It frees about 520 bytes |
 | 8db567f7, cbff4722 | `test_settings`: the accepted rate depends on the radio | Each old limit is still tested on the radio for which it holds, and each new one exactly. Whether the new rates are carried is for [the results](../../docs/results.md) to show |
 | 44ed5f11 | `test_timed_air` | A lap has 128 slots for 64, and each slot's number is doubled. The instants are the same |
+| 9a28df26 | S27's mark is off | Stricter. The limit and the seeds are the same |
+| 2cd308f0 | `drone/test_workers`: a killed worker costs nothing | The product now does that work again, and the export must equal that of one process. A full disk must still leave no file |
 
 ## Not as strict
 | commit | test or rule | what the change hid | since then |
@@ -33,4 +35,4 @@ A test that was replaced must have been wrong, and its replacement must be as st
 | cee61215 | `test_lifting` lost its test that an old reading does not wait for its chance, with the rule | A mutant that admits the newest readings first passed all 12 tests that were left | **Restored** in 3ff5a4ed, by a test that the mutant fails |
 | ca3002a1 | `gateway/test_in_a_mesh`: pages that a gateway slept through may come by hour 5.5, for 4.5 | Sources now wait for two sound rounds, and the readings come at hours 4.63 and 4.75. No promise owes the old limit, but it is a step back | It stands |
 | ca3002a1 | The same file's gateway that gets no page now gets three in four | Nothing then bounded the copies that such a gateway costs | **Restored** in 853ab0bd |
-| b08f22b6 | The fault tests of the rival `forest` moved from the ideal radio to the board, after one failed | Their rate is now refused on that radio. But the move also took away the cause, which is that the forest underestimates a sheet's cost where frames are not acknowledged | Open |
+| b08f22b6 | The fault tests of the rival `forest` moved from the ideal radio to the board, after one failed | Their rate is now refused on that radio. But the move also took away the cause, which is that the forest underestimates a sheet's cost where frames are not acknowledged | **Restored** in cfbff8a5, on the ideal radio at 1,120 readings an hour, the most that it accepts. That passed at the first try. The failure at 1,200 is not mended |
