@@ -34,4 +34,5 @@ No rule fired on 30 seeds of `frostline torture --aimed --backlog`. The older ru
 | 3,000 motes, harsh `landslide`, 905, cut to 10 hours | just before d3c99142, with its change | all 2,384 of the backlog sealed within two hours of the roll call | **promise 7 breached:** 97.9% in time |
 
 In the last run 52 of the 64 late readings were of the first hour, before the landslide, and 12 were of hour 8. The cause was not traced.
+The same season was played once more at cfbff8a5, after the mends for bad weather. It kept promise 7, and was not decoded.
 The 19 days took six lists, and two hours allow about seven. So that promise has little margin at its longest wait.

@@ -55,3 +55,26 @@ All motes are alike, and no fault was played. The last were waiting for others, 
 The page closes only when the last report has come, so that one hop holds up all 3,000 motes, and they go on sampling while it does.
 
 **So the motes mostly wait, and what must change is how they coordinate.** A round takes 13 times the limit. Its length sets both the number of pages in an hour and the energy of the samples.
+
+## After it
+The same basins were played at commit cfbff8a5, which has [fuller pages](filling-the-round.md), [quiet turns](quiet-turns.md) and [scouts](scouts.md). There were five rounds at k = 800 and 19 at 3,400. The limits are as above.
+
+| | k = 800 | k = 3,400 |
+| --- | --: | --: |
+| the typical reading, and the slowest 1% | 24 and 38 min | **11 and 21 min** |
+| joined the tree: half, 90%, the last | 47, 81, 101 | 65, 104, 129 |
+| reported | 74, 115, 234 | 83, 126, 202 |
+| stored its share | 328, 398, 518 | 288, 343, 386 |
+| voted | 344, **418**, 577 | 296, **357**, 430 |
+| heard the outcome | 616, 706, 889 | 453, 473, 619 |
+| the slowest hop of the reports, and of the page | 62, 45 | 14, 24 |
+| sending, listening, computing, on flash | 0.025%, 0.058%, 0.022%, 0.003% | 0.025%, 0.058%, 0.018%, 0.003% |
+| waiting for the page, the other votes, the flood, all else | 62%, 15%, 12%, 11% | 57%, 15%, 19%, 10% |
+| frames in a mote's hour: mean, 99th percentile | 78, 455 | 369, 884 |
+
+The long tail of the page fell from 255 s to 120 at k = 800, and from 79 s to 43 at 3,400. At the higher rate the last motes are now mostly just the deepest, and wait for a neighbour to wake.
+At k = 800 a stalled hop still ends the reports and the outcome.
+
+**What stands in the way.** A round still takes 10 to 12 times the limit. The tree is over 50 hops deep where 34 to 37 would do, and a hop takes 1 or 2 s where a sample comes every half second.
+Both are the price of sparing frames: the flood pauses so that the tree goes round tired relays. And it is frames that set the rate, not time. [The forks near the leader run out of them](filling-the-round.md#what-binds) while the mean mote spends a quarter of its budget.
+[A round with many trees](forest.md) spreads that load, and sealed a third more in its best hours.
