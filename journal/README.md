@@ -14,6 +14,7 @@ Read these first, in this order.
 | [Which round seals?](choosing-the-round.md) | [Small pages](page-round.md), whose votes are sets and outlive their tree. | The old round had 101 rules, of which [three were surely needed](what-each-rule-is-worth.md). The new one [missed most of its targets](pages-judged.md) on sites that it had not seen. |
 | [How does the radio sleep?](csl.md) | Every step is an appointment, and [each pair of motes keeps its own time](keeping-time.md). | [A cheaper link layer](rendezvous.md) needed replies within 192 µs. One time for the whole mesh cost 38% more. |
 | [Which channel does a link use?](channels.md) | The best of eight, which its motes find by probes. | An overloaded mesh seals a quarter more, but the busiest motes spend no less. |
+| [How do the busiest motes spend less?](quiet-turns.md) | A round with time to spare goes further round worn motes, and listens only for its tree. | Rounds take longer, and all motes wait longer for the flood. |
 | [Who dates a loss?](dating-by-visits.md) | Only the drone's visits. | Every rule that believed a mote's clock was fooled by some history. |
 | [When is an hour complete?](dated-verdicts.md) | As of a flight's take-off, which stays true. | A verdict on the last flight alone was voided by any blackout or upgrade. |
 | [How does a drone know its own visits?](visit-names.md) | Each visit has a name, which the mote keeps. | Known by their times, two teams' visits could pass for each other. |

@@ -79,6 +79,35 @@ In a mesh of 64 motes that saves only 2% of all samples (0.978 of them are left)
 
 **A wrong guess:** that samples were the main lever. They were the largest item that looked avoidable, but slower samples make a longer round, which all pay for.
 
+## On basins that it was not tuned on
+These are 3,000 motes for 50 hours on commit dd233db2, with the start-up and five flights. `frostline check` had not ended on them when this was written. Later changes to the round for high rates and for bad weather are not in them.
+
+| seed | 1 | 2 | 3 | aim |
+| --- | --: | --: | --: | --: |
+| the busiest, radio | 92.0 | 100.6 | 94.0 | 90 |
+| the busiest, with the processor | 120.2 | 129.5 | 124.0 | 115 |
+| the mean mote, radio | 69.8 | 74.5 | 70.8 | |
+| the same in hours 2 to 12, and in 39 to 50 | 61, 69 | 61, 74 | 61, 70 | |
+| of that, samples while the flood is awaited and passed on | 11, 17 | 11, 21 | 11, 18 | |
+| seconds of a round: median, longest | 598, 1,019 | 649, 1,116 | 626, 1,077 | |
+| sealed within 90 minutes, % | 99.96 | 100 | 100 | |
+
+**Both aims were missed,** by 4 and by 9 at the median. No page failed. The longest rounds outlast the 16 minutes after which an heir may start the next, so a turn should not be made slower still.
+
+**What binds is now the mean,** since the busiest spend only a third more than it. The mean also creeps up. Most likely ever more motes reach the toll, so floods slow down and all wait longer for them.
+It is not known where that levels off. A flood's tolls are bounded, but no month was played.
+
+With 300 motes for 14 hours, on seeds 51 and 52, and neither decoded nor checked:
+
+| | the busiest: 0.5.0 | now | the mean after the first hour: 0.5.0 | now | the first hour: 0.5.0 | now |
+| --- | --: | --: | --: | --: | --: | --: |
+| board | 84, 89 | 74, 76 | 39.7, 39.8 | 38.7, 39.1 | 160 | 234 |
+| cc2420 | 96, 99 | 89, 81 | 46.0, 47.4 | 44.5, 46.7 | 159 | 213 |
+
+So the busiest of a small site spend less than under 0.5.0, on both radios. The mean mote takes two to four days to make up for its first hour, whose soundings gain the cc2420 nothing.
+
+The twelve small harsh weathers kept promise 7 on seed 1, over 8 hours and without a decode, before the mend of the siblings' collisions.
+
 ## What is left
 - **Waiting for the flood.** Every mote samples all channels from the time that a turn is due until its flood comes, which the toll has slowed from 50 to 85 s. That is now 10 of the mean mote's 64.
   [A trial](../rivals/README.md#trials-on-the-round) stayed on standby for half of the last wait, less 8 s, and sent a flood's last try to a standby sample. Over hours 2 to 13 of 3,000 motes the mean fell from 61.3 to 58.7, and the busiest from 98.0 to 96.5. It came too late to be tried in bad weather.
