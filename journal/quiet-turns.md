@@ -80,7 +80,7 @@ In a mesh of 64 motes that saves only 2% of all samples (0.978 of them are left)
 **A wrong guess:** that samples were the main lever. They were the largest item that looked avoidable, but slower samples make a longer round, which all pay for.
 
 ## On basins that it was not tuned on
-These are 3,000 motes for 50 hours on commit dd233db2, with the start-up and five flights. `frostline check` had not ended on them when this was written. Later changes to the round for high rates and for bad weather are not in them.
+These are 3,000 motes for 50 hours on commit dd233db2, with the start-up and five flights. `frostline check` found no breach in any. Later changes to the round for high rates and for bad weather are not in them.
 
 | seed | 1 | 2 | 3 | aim |
 | --- | --: | --: | --: | --: |
