@@ -80,6 +80,7 @@ Of designs that have been replaced:
 - [A forest: one large page over many trees](forest.md)
 - [Filling the pages of a busy survey](filling-the-round.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Against release 0.5.0](against-0-5-0.md)
 - [Why small sites carried so little](small-sites-at-speed.md)
 - [Rounds that follow the load](rounds-follow-the-load.md)
 - [Urgent readings](urgent-readings.md)
