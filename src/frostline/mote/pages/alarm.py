@@ -1,7 +1,8 @@
-"""A source starts a turn that is not due: for an urgent reading, or because its sensor has sped up.
+"""Lets a mote start a round early, for an urgent reading or because its sensor has sped up.
 
-It leads that turn itself, and wakes the mesh with its flood. pace.py says how soon it may, so a sensor that
-marks every reading costs no more than a busy hour does. journal/urgent-readings.md has the reasons.
+The mote leads that round (a *turn* in the code) itself, and wakes the mesh with its flood. pace.py limits how
+soon it may, so a sensor that marks every reading as urgent costs no more than a busy hour does.
+journal/urgent-readings.md has the reasons.
 """
 
 from collections.abc import Callable

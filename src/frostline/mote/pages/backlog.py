@@ -1,9 +1,9 @@
-"""Which fresh readings a turn lifts, in a survey so busy that more may wait than a page takes.
+"""Chooses which fresh readings go to the leader, in a survey so busy that more wait than fit a page.
 
-A reading that is lifted and then left out of the page has spent the frames of the busiest relays for nothing.
-So sources count what they hold back, by its age, and the leader admits just one page of it to the next turn,
-the oldest first. Readings that nobody has counted yet may fill the rest. journal/filling-the-round.md has the
-measurements.
+A reading that travels to the leader and is then left out of the page has wasted the frames of the busiest
+relays. So each source holds readings back and counts them by age, and the leader admits just one page of them
+to the next round, the oldest first. Readings that nobody has counted yet may fill the rest of the page.
+journal/filling-the-round.md has the measurements.
 """
 
 from typing import Final
@@ -15,13 +15,17 @@ _PEAK_TURNS: Final = 64  # in which the memory of a burst falls to a third
 
 
 class Backlog:
-    """The readings that one source held back from the last turn, as it counted them then."""
+    """One source's count of the readings that it held back from the last round."""
 
     def __init__(self) -> None:
         self._counts = [0] * AGES  # in the order in which the classes are admitted
 
     def quota(self, free: int, forecast: Forecast, luck: int) -> int:
-        """How many of its `free` readings may go. `luck` is drawn from below `CERTAIN`."""
+        """How many of the source's `free` readings it may send in this round.
+
+        `luck` is a random number below `CERTAIN`, which is compared with the chances in the leader's
+        `forecast`.
+        """
         chances = 0
         for at, count in enumerate(self._counts):
             counted = min(count, free)
@@ -30,11 +34,14 @@ class Backlog:
         return (chances + free * forecast.fresh + luck) // CERTAIN
 
     def forget(self) -> None:
-        """A turn has come that counts nothing."""
+        """Clear the count, because this round does not count held-back readings."""
         self._counts = [0] * AGES
 
     def count(self, free: int, ages_s: list[int], forecast: Forecast, sums: list[int]) -> None:
-        """Of its `free` readings, it holds back some with these ages. Under overload the newest are next."""
+        """Record which of the source's `free` readings it holds back, and add them to the totals in `sums`.
+
+        `ages_s` are their ages. Under overload the newest will be sent next, and not the oldest.
+        """
         sums[ARRIVED] = max(free - sum(self._counts), 0)
         self.forget()
         for age_s in ages_s:
@@ -44,9 +51,10 @@ class Backlog:
 
 
 def admit(forecast: Forecast, last: Forecast, sums: list[int], room: int, usual: int) -> None:
-    """Set the chances in the next turn's `forecast`, so that about `room` readings go.
+    """Set each reading's chance of being sent in the next round, so that about `room` readings are.
 
-    `usual` readings arrive in a period. Loggers that have read at once are expected to do so again.
+    The chances are written into `forecast`. `usual` is the number of readings that arrive between two rounds.
+    Loggers that have all read at the same time are expected to do so again.
     """
     has_counted = last.can_seal and last.room and last.peak  # which a first turn's rivals may have upset
     arrived = sums[ARRIVED] if has_counted else sums[FRESH]

@@ -1,7 +1,11 @@
-"""A mote in one wave, at the top of its branch of that wave's tree.
+"""One mote's work in a round's tree: gathering from its children, and passing the page down to them.
 
-Marks and readings go up in reports, and pieces come down in offers. There are no states and no deadlines:
-after any event the mote serves what it can, and reports once it waits for nothing. What comes late goes late.
+A *wave* is one flood from the leader (the *owner*), and the tree that it builds. A *branch* is a mote with
+all the motes below it. *Reports* go up the tree with readings (*cargo*) and votes (*marks*). *Offers* come
+down with the page, or with just the shares that the branch needs (*pieces*).
+
+There are no states and no deadlines. After any event the mote sends its children what it can, and it reports
+once it waits for nothing. Anything that arrives late is passed on late.
 """
 
 from collections.abc import Callable
@@ -84,7 +88,10 @@ _HEEDED_SHARE: Final = 4  # of a quorum. A page is no larger than the relays of 
 
 
 class Branch:
-    """An owner is its own `parent`. `on_step` is told after each event."""
+    """This mote's state in one tree: its parent, its children, and what it has yet to send each way.
+
+    The leader is its own `parent`. `on_step` is called after each event.
+    """
 
     def __init__(
         self,
@@ -180,11 +187,14 @@ class Branch:
         return self._stakes.offer_readings(self.wave, self._own_sums)
 
     def _foreseen_frames(self) -> int:
-        """Those that count towards its toll in the flood, besides those that it has spent."""
+        """The frames that this mote expects to send soon. Like those already sent, they delay its flood."""
         return self.owed_before()
 
     def _vote(self) -> int:
-        """The mote's marks, or 0. Its exceptions are counted before any vote of its own can be seen."""
+        """Cast this mote's vote, and return its flags, or 0 if it cannot vote.
+
+        Any listed pages that the mote lacks are counted first, so that its vote is never seen without them.
+        """
         if vote := self._stakes.vote(self.wave):
             self.own_lacking = sum_of_counts(self.own_lacking, self._stakes.lacking_in(self.wave.name))
         return vote
@@ -199,7 +209,7 @@ class Branch:
         self._mote.timers.cancel(self.step)
 
     def tell_of_leaving(self, reason: LeaveReason) -> None:
-        """Once, and not where its part is done."""
+        """Log that the mote is leaving this round early, and why. Nothing is logged if its work is done."""
         if not (self.is_cut_off or self.is_over() or (self.terms and self.parent != self._mote.config.mote)):
             state = "COUNTING" if self.terms else "GATHERING"
             self._mote.telemetry.report(RoundLeft(number_of(self.wave.name), state, reason))
@@ -209,11 +219,17 @@ class Branch:
         return self.wave.pack()
 
     def _note_for(self, parent: int) -> int:
-        """What the radio of a child of that mote acknowledges with. The top byte stands for the wave."""
+        """The number that a child of `parent` puts in its radio's acknowledgements, to show whose child it
+        is.
+
+        The top byte identifies the flood.
+        """
         return (1 + (self.wave.name[-2] + self.wave.repeat) % 255) * PLACES_MAX + parent % PLACES_MAX
 
     def peers(self) -> list[int]:
-        """Its neighbours in this tree and, until that has grown, in the last."""
+        """The ids of this mote's parent and children. Until the page closes, those of the last tree count
+        too.
+        """
         peers = [self.parent] + [child.id for child in self._children] + self._last_peers * (not self.terms)
         return sorted({one for one in peers[:_CHILDREN_MAX] if one != self._mote.config.mote})
 
@@ -221,14 +237,14 @@ class Branch:
         return self._children
 
     def note_superseded(self) -> None:
-        """Only the newest wave is asked for its peers."""
+        """Forget the previous tree's neighbours, which are not needed once a newer flood has come."""
         self._last_peers = []
 
     def motes(self) -> int:
         return 1 + sum([child.motes() for child in self._children])
 
     def largest_child(self) -> int:
-        """The motes of its largest child's branch."""
+        """The number of motes in the largest subtree below this mote."""
         return max([0] + [child.motes() for child in self._children])
 
     def sums(self) -> list[int]:
@@ -241,7 +257,10 @@ class Branch:
         return sums
 
     def groups(self) -> list[tuple[int, int]]:
-        """Each group with its members in this branch. A wave that is expected to seal counts none."""
+        """The census of this subtree: each group's number, with how many of its members are here.
+
+        A round that is expected to seal takes no census (groups.py).
+        """
         is_counted = self._own_sums[ABLE] and not self.wave.forecast.can_seal
         own = [(group, 1) for group in self._stakes.groups.own()] if is_counted else []
         return summed(own + [one for child in self._children for one in child.groups])
@@ -250,7 +269,10 @@ class Branch:
         return max([self._own_claim] + [child.claim for child in self._children])
 
     def lacking(self) -> bytes:
-        """For each page of the round's list, at least as many as lack it of the voters in `marks` (X3)."""
+        """For each earlier page that the round puts to the vote, how many of this subtree's voters lack it.
+
+        The packed counts may be too high, but never too low (rule X3 of journal/late-seal.md).
+        """
         lacking = self.own_lacking
         for child in self._children:
             lacking = sum_of_counts(lacking, child.lacking)
@@ -260,7 +282,7 @@ class Branch:
         return self._courier.slack_s()
 
     def owed_frames(self) -> int:
-        """About what it will take to serve the branch, if its page is still to be expected."""
+        """Estimate the frames that this mote must still send to pass the page on to its children."""
         mote, terms = self._mote, self.terms
         if (
             self.is_over()
@@ -275,7 +297,11 @@ class Branch:
         return self._page_readings() * percent // _READINGS_IN_100_FRAMES
 
     def has_source(self) -> bool:
-        """Whether it wants the outcome. All want a list's, or later leaders would list those pages again."""
+        """Whether a mote in this subtree needs to hear the leader's decision.
+
+        Usually only motes with readings in the page do. If the round also votes on earlier pages, all motes
+        do, or later leaders would put those pages to the vote again.
+        """
         if self.terms and self.terms.has_list:
             return True
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
@@ -291,16 +317,20 @@ class Branch:
         return self._gateway_wants() > 0
 
     def _gateway_wants(self) -> int:
-        """Under a heavy load, a relay that is short of frames leaves the page to another gateway."""
+        """How strongly this subtree asks for the whole page on a gateway's behalf, or 0 if it does not.
+
+        Under a heavy load, a relay that is short of frames leaves the page to another gateway.
+        """
         below = max([0] + [child.gateway for child in self._children])
         if below > WANTS_NEWS and self._mote.is_heavy:
             below = max([WANTS_NEWS] + [child.gateway for child in self._within_means()])
         return max(below, self._mote.gateway_wants(self.wave.name))
 
     def _gateway_children(self) -> list[Child]:
-        """Those that are to have the whole page.
+        """The children that are to get the whole page, because a gateway is below them.
 
-        Under a heavy load that is the largest of those that want it most, and another if it wants it less.
+        Under a heavy load, only the largest of the children that want it most is chosen, and one more if that
+        child comes to want it less.
         """
         if not self._mote.is_heavy:
             return [child for child in self._children if child.gateway > WANTS_NEWS]
@@ -313,10 +343,11 @@ class Branch:
         return [child for child in asking if child.is_chosen]
 
     def _within_means(self) -> list[Child]:
-        """The children that ask for the page, and are being sent it or could be, under a heavy load.
+        """The children that ask for the whole page, and to which this mote can afford to send it.
 
-        The page is then as large as its relays can just afford. So a child that would otherwise get only
-        pieces is sent it only with frames that are left once the whole branch is served.
+        Under a heavy load the page is as large as its relays can just afford. So a child that would otherwise
+        get only its motes' shares is sent the page only with frames that are left once all children are
+        served.
         """
         asking = [child for child in self._children if child.gateway > WANTS_NEWS and child.is_ready]
         if not asking or self._has_released:
@@ -327,14 +358,14 @@ class Branch:
         return [child for child in asking if child.takes_batches or child.motes() >= least]
 
     def _page_readings(self) -> int:
-        """The readings of full length that the page has, or may have."""
+        """The page's size in full-length readings, or its likely size if it is not closed yet."""
         mote = self._mote
         return self.terms.batches * mote.shape.readings if self.terms else mote.page_weight // CARGO_BYTES
 
     def _can_carry(self) -> bool:
-        """Whether it has the frames to pass the page to a gateway, besides those that a seal needs of it.
+        """Whether this mote has the frames to pass the page to a gateway, beyond those that sealing needs.
 
-        Other children that want much of the page share its trains.
+        Other children that want much of the page overhear the same transmission.
         """
         mote, readings = self._mote, self._page_readings()
         unserved = sum([len(child.wants) for child in self._children if not child.gateway])
@@ -370,11 +401,14 @@ class Branch:
         )
 
     def is_late(self) -> bool:
-        """Whether its parent does not wait for the report that is on its way, or for the next."""
+        """Whether the parent has stopped waiting for this mote's current or next report."""
         return not (self._was_awaited if self._transfer else self._is_awaited)
 
     def is_over(self) -> bool:
-        """Whether nothing depends on it any more. It still serves those who come late."""
+        """Whether the round is finished for this mote: the page is decided, or there is none.
+
+        The mote still serves children that come late.
+        """
         return bool(self._stakes.outcome_of(self.wave.name) or (self.terms and not self.page))
 
     def held_bytes(self) -> int:
@@ -386,7 +420,7 @@ class Branch:
         return held + (self.page.held_bytes + len(self.page.terms.gaps) if self.page else 0)
 
     def release_spare(self) -> None:
-        """What it keeps only for those who come late."""
+        """Free the page's RAM, if the page is kept only for children that might come late."""
         if self.page and not self.awaits_offer() and (self.is_over() or self.wave.depth):
             has_served = all(
                 not one.takes_batches or one.batches_had() == self.page.terms.batches
@@ -397,19 +431,29 @@ class Branch:
                 self._has_released = True
 
     def release_lifted(self, size: int) -> None:
-        """Those that a batch is least likely to need. A leader has only the keys of its children's."""
+        """Free about `size` bytes of the readings that this mote has passed up and still keeps.
+
+        Those that are least likely to be in the page go first. A leader has only keys to its children's
+        readings.
+        """
         for child in self._children if not (self.wave.depth or self.terms) else []:
             size -= child.forget_keys(size)
         self._lifted = first_within(self._lifted, weight_of(self._lifted) - size)
 
     def release_cargo(self, size: int) -> None:
-        """The youngest, whose sources send it again."""
+        """Free `size` bytes by dropping the youngest readings that wait here. Their sources send
+        them again.
+        """
         self.cargo = first_within(self.cargo, weight_of(self.cargo) - size)
 
     # Events
 
     def take_wave(self, sender: int, wave: Wave) -> None:
-        """Its own again. A parent that calls has missed a report, or has rebooted and joined anew."""
+        """Handle a call from `sender` with the flood that this mote has already joined.
+
+        If the caller is the parent, it has missed a report or has rebooted, so the mote reports everything
+        again.
+        """
         self.flood.note_joined(sender)
         self._take_note(sender, self._note_for(sender))
         if wave.is_closed == self.wave.is_closed:
@@ -424,7 +468,7 @@ class Branch:
         self.step()
 
     def _take_parent(self, parent: int, wave: Wave) -> None:
-        """One that knows nothing of this branch."""
+        """Make `parent` this mote's parent, and forget all that was exchanged with the previous one."""
         self.parent, self._parents_life, self._offers, self._guardian = parent, wave.life, 0, None
         self.cargo = [] if self.terms or wave.is_closed else sorted(self.cargo + self._lifted)
         self._lifted, self._lifted_weight = [], 0
@@ -435,13 +479,17 @@ class Branch:
             self._transfer = None
 
     def change_parent(self, parent: int, wave: Wave) -> None:
-        """Go over to a neighbour in the same wave, and tell it everything."""
+        """Move to a new parent in the same tree, and report everything to it afresh."""
         self._take_parent(parent, wave)
         self._say_again()
         self.step()
 
     def take_seek(self, seek: Seek, wave: Wave | None) -> None:
-        """With this `wave` if the target's parent seeks it. Where links fade, silence is no sign of death."""
+        """Handle an overheard route request, which shows that its sender cannot reach its target.
+
+        `wave` is given if the sender is the target's parent. If the target is this mote's own parent, it may
+        be dead, and the sender may have to replace it. Where links fade, silence is no sign of death.
+        """
         if wave and seek.target == self._mote.config.mote and seek.origin == self.parent:
             if not self._mote.radio.neighbours.is_usable(self.parent):  # so no call of the parent's comes
                 self.take_wave(seek.origin, wave)
@@ -469,7 +517,11 @@ class Branch:
         self.marks.say_again()
 
     def _take_note(self, neighbour: int, note: int) -> None:
-        """One that was not in the wave when it was called is now a child. Its nonce comes with its report."""
+        """Learn from a neighbour's acknowledgement whether it is this mote's child, and update the children.
+
+        `note` is as `_note_for` makes it, or negative if no answer came. A neighbour that was not yet in the
+        tree when it was called becomes a child. Its nonce arrives later, with its report.
+        """
         if note < 0:
             self._note_unanswered(neighbour)
             return
@@ -503,7 +555,10 @@ class Branch:
         return Child(self._mote, self._courier, neighbour, nonce, self.step)
 
     def take_unknown(self, sender: int, nonce: bytes) -> None:
-        """With no nonce, that neighbour knows none at all."""
+        """Handle a child's reply that it does not know this round, which means that it has rebooted.
+
+        An empty `nonce` means that the child knows of no round at all.
+        """
         for child in self._children:
             if child.id == sender and (not nonce or (child.nonce == nonce and child.is_ready)):
                 child.note_rebooted()
@@ -541,7 +596,7 @@ class Branch:
         self.step()
 
     def take_offer(self, offer: Offer) -> None:
-        """One that comes twice does no harm."""
+        """Take an offer from the parent: the page's terms, batches or shares. A repeat does no harm."""
         if offer.number <= self._offers and not self._overtaken_offers:
             return
         is_sequel = offer.omits_census or (offer.terms.has_list and not offer.is_list)
@@ -576,7 +631,11 @@ class Branch:
         self.step()
 
     def _take_batches(self, page: Page, offer: Offer) -> None:
-        """If it no longer has a reading, it says all again, and is then sent whole batches."""
+        """Add an offer's batches to `page`, filling in any readings that the parent left out as already
+        known.
+
+        If this mote no longer has one of those readings, it reports afresh, and is then sent whole batches.
+        """
         first, data = offer.batch - 1, offer.data
         if offer.is_abridged:
             data = restored(self._mote.config.mesh_key, data, page.sizes_from(first), self._lifted)
@@ -606,7 +665,10 @@ class Branch:
         self._stakes.take_terms(self.wave.name, terms, bool(echo))
 
     def close(self, terms: Terms, listed: bytes = b"") -> None:
-        """For the owner. Every report so far has come before the page was closed."""
+        """Close the page with these `terms`. Only the leader calls this.
+
+        All reports so far are recorded as having come before the page was closed.
+        """
         for child in self._children:
             child.note_echo(1)
         self.take_terms(terms, 1, listed)
@@ -651,17 +713,20 @@ class Branch:
             mote.timers.cancel(self.step)
 
     def _defers_share(self, now_s: int) -> bool:
-        """Whether its share waits for that of an earlier page, which could not follow it (order.py)."""
+        """Whether this mote puts off storing its share until an earlier page's has come.
+
+        A mote may vote for pages only in order (order.py).
+        """
         self._deferred_until_s = self._deferred_until_s or now_s + _DEFERRED_S
         closed = self.terms.before if self.terms and now_s < self._deferred_until_s else []
         return any(one.wave.name in closed and one.expects_share() for one in self.earlier(self))
 
     def expects_share(self) -> bool:
-        """Whether the mote's own piece of this page may yet come."""
+        """Whether this mote's own share of the page may still arrive."""
         return self._wants_piece and not (self.is_cut_off or self.is_over())
 
     def owed_before(self) -> int:
-        """The frames that it has yet to spend on the pages of earlier turns."""
+        """The frames that this mote has yet to spend on the pages of earlier rounds."""
         return sum([one.owed_frames() for one in self.earlier(self)])
 
     def _serve(self, now_s: int) -> None:
@@ -690,9 +755,10 @@ class Branch:
                 child.serve(self.terms, self._echo, page, outcome, due_in_s, self.heard, shared)
 
     def _may_make_pieces(self, child: Child, now_s: int) -> bool:
-        """Once all the data has come, or enough to fill an offer.
+        """Whether to compute and send `child` its shares now.
 
-        Without RAM for a piece, it waits for a sibling's offer to end.
+        The mote waits until all the data has come, or enough to fill a message. If it has no RAM for a share,
+        it also waits until a message to another child has ended.
         """
         if now_s < self._served_until_s and not (self.page and child.has_a_full_offer(self.page)):
             return False
@@ -706,9 +772,10 @@ class Branch:
         return 3 * _SHARED_PERCENT // 2 if self._courier.ways.is_fading else _SHARED_PERCENT
 
     def _crowd(self, whole: int) -> list[Child]:
-        """Many children that overhear, if one train of the page and what each misses cost less than pieces.
+        """The children to serve with one broadcast of the whole page, or [] if separate shares cost less.
 
-        So many pieces are as long as the `whole` page.
+        A broadcast pays when many children can overhear it, even counting the fragments that each will miss.
+        `whole` is the number of shares that together are as long as the page.
         """
         if len(self._children) <= SHARERS_MAX or not self._mote.radio.layer.overhears:
             return []
@@ -725,10 +792,11 @@ class Branch:
         return 100 - int(100 * self._mote.radio.neighbours[child.id].prr_min) + _ASKING_PERCENT
 
     def _share_batches(self, page: Page, now_s: int) -> tuple[list[Child], bytes]:
-        """Keep large children in step, so that one train serves all. Return those that wait, and its data.
+        """Send the next batches once for all children that need much of the page, keeping them in step.
 
-        A fork that is still being served, or a child that is passing a batch on, would miss a fifth of them.
-        So they wait for the whole page, but only near the owner, since each such wait is half a minute.
+        Return the children that must wait, and the batches that were sent. A child that is busy relaying
+        would miss a fifth of the frames. So near the leader such children wait for the whole page. Further
+        down they do not, since each such wait is half a minute.
         """
         crowd = self._crowd(max(page.pieces_max, 1))
         if 2 * len([one for one in crowd if one.batches_had() < one.batches]) > len(crowd):
@@ -763,14 +831,17 @@ class Branch:
     # Reporting
 
     def _has_news(self) -> bool:
-        """Once the page is decided, news need go only as far as a mote that can serve any want."""
+        """Whether this mote has anything new to report: readings, votes, or a change in a gateway's wish.
+
+        Once the page is decided, news need go only as far as a mote that has the whole page.
+        """
         is_of_use = not self.is_over() or (self.page is not None and not self.page.is_whole)
         has_news = is_of_use and (bool(self.cargo) or self.marks.has_news())
         wants = self._gateway_wants()
         return has_news or wants > self._asked or (self._is_chosen and wants < self._asked)
 
     def _report_due_s(self) -> int:
-        """When the next should go, or -1 if none need."""
+        """When the next report to the parent is due: a time, 0 for at once, or -1 if none is needed."""
         if not self._reports or self._has_rest or (self._is_awaited and not self.is_busy):
             return 0
         if not (self._is_awaited or self._has_news()):
@@ -789,7 +860,10 @@ class Branch:
         return self._reported_s + slowness * (REPORT_EVERY_S if self.is_busy else _LATE_GAP_S)
 
     def _has_a_full_report(self) -> bool:
-        """In a busy survey such cargo goes at once, since the last page may still need the RAM."""
+        """Whether enough readings wait here to fill a report, in a busy survey.
+
+        They then go at once, since the previous page may still need the RAM.
+        """
         return self._mote.is_busy and weight_of(self.cargo) >= _CARGO_BYTES_MAX
 
     def _held_max(self) -> int:
@@ -815,7 +889,10 @@ class Branch:
         self._transfer.note_waiting(self.motes())
 
     def _fill(self, report: Report) -> None:
-        """Readings that the mote has no frames for are dropped, and their sources send them again."""
+        """Fill `report` with this subtree's readings, votes and counts.
+
+        Readings that the mote has no frames for are dropped, and their sources send them again.
+        """
         report.gateway = self._asked = self._gateway_wants()
         # Where listening costs nothing, every mote asks for the outcome, and so can witness the seal.
         report.has_source = int(self.has_source() or self._mote.radio.layer.overhears)
@@ -843,7 +920,10 @@ class Branch:
         report.lacking = self.lacking() if report.parts else b""  # all so far, and not just the news (X1)
 
     def candidates(self) -> list[int]:
-        """For the next owner, the best last. A relay does not stand, since it has this page to pay for."""
+        """This subtree's best candidates to lead the next round, the best last.
+
+        A relay does not stand, since it has this page to pay for.
+        """
         found = [one for child in self._children for one in child.candidates]
         if len(found) < HEIRS and not self._stakes.may_have_twin:
             found += self._timetable.candidacy(self.wave.forecast)
@@ -859,16 +939,20 @@ class Branch:
         self.step()
 
     def _spare_frames(self) -> int:
-        """Those that this wave may use. Where turns overlap, earlier pages have the first claim."""
+        """The frames of this mote's radio budget that the round may still use.
+
+        Where rounds overlap, earlier pages have the first claim.
+        """
         budget = self._mote.radio.budget
         kept = _BOLD_KEPT_FRAMES if self._is_bold() else _KEPT_FRAMES * (1 + self._courier.ways.is_foggy)
         freed = budget.freed_within(self._mote.crossing_s) if self._courier.ways.slowness > 1 else 0
         return max(budget.bulk_left() + freed - kept - budget.overdraft - self.owed_before(), 0)
 
     def affords(self, unsent_weight: int = 0) -> int:
-        """The readings of full length that this mote can pass on, as can each large relay below it.
+        """The largest page, in full-length readings, that this mote and the large relays below it can pass
+        on.
 
-        It has yet to pay for lifting cargo of `unsent_weight`.
+        `unsent_weight` is the bytes of readings that the mote has yet to send up, which also cost frames.
         """
         large = [
             child.affords
@@ -878,9 +962,11 @@ class Branch:
         return min(large + [self._own_affords(unsent_weight)])
 
     def _lifts(self) -> int:
-        """A relay that limits the page lifts little more than its branch's part, or it could serve none.
+        """The most readings that this mote may pass up towards the leader in this round.
 
-        That is its part of the motes or of the new readings, since a few sources may take them all.
+        A relay that is short of frames passes up little more than its subtree's fair part, or it could not
+        pass the page down afterwards. That part is reckoned by motes or by new readings, since a few sources
+        may take them all.
         """
         affords, motes, new = self._own_affords(), self.motes(), self.sums()[EARNING]
         is_burst = motes <= 2 * new <= 4 * motes and new > self._timetable.new_readings
@@ -900,12 +986,14 @@ class Branch:
         return min(affords, self._part_of(page, new))
 
     def _part_of(self, readings: int, new: int) -> int:
-        """A quarter more than the part of so many that comes from this branch, which has `new` ones."""
+        """This subtree's fair part of so many `readings`, plus a quarter. The subtree has `new`
+        new readings.
+        """
         by_motes = 5 * readings * self.motes() // (4 * max(self.wave.forecast.reach, 1))
         return max(by_motes, 5 * readings * new // (4 * max(self._timetable.new_readings, 1)))
 
     def _tries_up(self) -> int:
-        """In hundredths, of each frame to its parent."""
+        """The tries that each frame to the parent is expected to take, in hundredths."""
         return 100 * 100 // max(self._courier.ways.percent(self.parent), 20)
 
     def _own_affords(self, unsent_weight: int = 0) -> int:
@@ -915,11 +1003,13 @@ class Branch:
         return min(most, readings * spare // self._cost_percent())
 
     def _is_bold(self) -> bool:
-        """Whether it plans with little margin, as a busy survey must, and can in calm weather."""
+        """Whether this mote budgets its frames with little margin, as it does in a busy survey in calm
+        weather.
+        """
         return self._mote.is_busy and self._courier.is_calm()
 
     def _passed_weight(self) -> int:
-        """Of the readings that it has not dropped, and so that the page may have."""
+        """The bytes of readings that this mote has not dropped, and that may therefore be in the page."""
         is_relay = self.wave.depth and self._mote.has_overlaps
         return self._lifted_weight + weight_of(self.cargo) if is_relay else self._mote.page_weight
 

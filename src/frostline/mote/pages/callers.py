@@ -1,9 +1,9 @@
-"""Which callers must show that they hear this mote, before it follows their wave.
+"""Protects a mote from following leaders whose callers it can hear, but who cannot hear it.
 
-A mote that follows a wave puts its own turn off, and spends frames on its reports. If the caller cannot hear
-them, that is all that happens, turn after turn. So once waves have been followed in vain, a caller is first
-asked a question, and its wave waits for the answer. Motes that get none hold their own turns, as they do in
-any partition.
+A mote that joins a flood (a *wave*) puts off leading a round itself, and spends frames on its reports. If the
+caller cannot hear those reports, that effort is wasted in round after round. So a mote that has followed
+floods in vain first asks each caller a question, and joins only when the answer comes. Motes that get no
+answer hold their own rounds, as they do in any partition.
 """
 
 from typing import TYPE_CHECKING, Final
@@ -36,13 +36,16 @@ class Callers:
         self._asked = [one for one in self._asked if one[2].name != name]
 
     def is_doubted(self, caller: int, was_deaf: bool, now_s: int) -> bool:
-        """The caller `was_deaf` if it was this mote's parent in the last wave, and took no report."""
+        """Whether `caller` must answer a question before this mote joins its flood.
+
+        `was_deaf` is true if the caller was this mote's parent in the last tree, and took no report.
+        """
         self._asked = [one for one in self._asked if now_s < one[1] + _WARY_S]
         is_in_vain = self._vain_turns >= _VAIN_TURNS and now_s >= self._vain_s + _VAIN_S
         return was_deaf or is_in_vain or bool(self._asked)
 
     def hold(self, caller: int, wave: "Wave", now_s: int) -> bool:
-        """Return whether to ask that caller now."""
+        """Keep the caller's `wave` until the caller answers. Return whether to send it the question now."""
         for one, asked_s, held in self._asked:
             if one == caller and held.rank() == wave.rank() and now_s < asked_s + _AGAIN_S:
                 return False
@@ -51,7 +54,7 @@ class Callers:
         return True
 
     def release(self, caller: int, now_s: int) -> "Wave | None":
-        """The wave of a caller that has answered."""
+        """Return the wave that was kept for `caller`, now that it has answered, or None if there is none."""
         for one, asked_s, wave in self._asked:
             if one == caller and now_s < asked_s + _AGAIN_S:
                 return wave

@@ -1,4 +1,4 @@
-"""The fragments of a long message, each made only when the link layer asks for it.
+"""Cuts a long message into fragments (*cars*), each made only when the link layer asks for it.
 
 A message that waits for its neighbour therefore takes no RAM beyond its own bytes, and a batch that is being
 passed on takes none beyond the page's.
@@ -40,6 +40,6 @@ class _Cars:
 
 
 def cars_of(data: bytes, start: int, size: int, tag: int, missing: int) -> Sequence[bytes]:
-    """The fragments whose bits are set in `missing`."""
+    """The fragments of `data` that are still to be sent: fragment n is, if bit n of `missing` is set."""
     numbers = bytes([one for one in range(-((start - len(data)) // size)) if missing >> one & 1])
     return cast("Sequence[bytes]", _Cars(data, start, size, tag, numbers))

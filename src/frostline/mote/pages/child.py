@@ -1,4 +1,8 @@
-"""A parent's end of one link of a wave's tree: what that branch wants, and sending it."""
+"""A parent's record of one child in a round's tree: what the child's subtree needs, and sending that.
+
+The child sends *reports* up. The parent sends *offers* down, with the page's batches or with single motes'
+shares (*pieces*).
+"""
 
 from collections.abc import Callable
 from typing import Final
@@ -31,7 +35,11 @@ _DATA_BYTES_MAX: Final = 4_200  # in an offer
 
 
 class Child:
-    """A child is an id with a nonce, so twins, or two boots, are two. `on_sent` follows each message."""
+    """One child, as its parent sees it.
+
+    A child is identified by its id and a nonce, so two devices with one id, or two boots of one device, count
+    as two children. `on_sent` is called after each message to the child.
+    """
 
     def __init__(
         self, mote: Context, courier: Courier, child: int, nonce: bytes, on_sent: Callable[[], None]
@@ -83,20 +91,24 @@ class Child:
         return held + GROUP_BYTES * len(self.groups) + len(self.claim) + len(self.lacking)
 
     def forget_keys(self, size: int) -> int:
-        """Free about so many bytes, if it can. Return how many it has."""
+        """Free about `size` bytes by forgetting which readings the child already has. Return the
+        bytes freed.
+        """
         count = min(-(-max(size, 0) // KEY_BYTES), len(self.kept))
         self.kept = self.kept[: len(self.kept) - count]
         return KEY_BYTES * count
 
     def lacks_percent(self, passed_weight: int) -> int:
-        """Of a page, at most. A little more than a page may have been lifted, and keys take room too.
+        """At most what percentage of the page the child lacks, given the readings that it sent up and keeps.
 
-        Its readings are in the page only if its parent has passed them on, and that has `passed_weight`.
+        Those readings are in the page only if the parent passed them on, and `passed_weight` is the bytes
+        that it did. A little more than a page may have been sent up, and the keys that replace readings take
+        room too.
         """
         return 100 - 80 * min(len(self.kept) * self._kept_weight, passed_weight) // self._mote.page_weight
 
     def next_look_s(self, now_s: int) -> int:
-        """When its parent should look at it again, or 0 if it is not waited for."""
+        """When the parent should next check on this child, or 0 if it is not waiting for the child."""
         if now_s >= self._awaited_until_s:
             return 0
         if self.takes_batches and self._transfer and self.keeps_up(now_s):
@@ -104,7 +116,9 @@ class Child:
         return self._recall_s or self._awaited_until_s
 
     def awaits_offer(self) -> bool:
-        """Whether it listens for one: it has reported all, or has had the first of several."""
+        """Whether the child is listening for an offer: it has reported everything, or awaits a
+        further offer.
+        """
         return not self._knows_outcome and (not self._has_more or self._offers > 1)
 
     def keeps_up(self, now_s: int) -> bool:
@@ -121,7 +135,10 @@ class Child:
         return self.batches - bool(self._transfer)
 
     def take_recall(self, now_s: int) -> bool:
-        """Whether it has just been silent for so long that it may have rebooted."""
+        """Whether to call the child again now, because it has been silent so long that it may have rebooted.
+
+        This is true only once for each silence.
+        """
         if not 0 < self._recall_s <= now_s < self._awaited_until_s:
             return False
         self._recall_s = 0
@@ -131,7 +148,10 @@ class Child:
         self._recall_s = min(self._recall_s, self._mote.now_s())
 
     def note_unanswered(self) -> None:
-        """It may have died. Its children hear the search for it, and are waited for in its place."""
+        """Handle a call that the child did not answer: if its subtree is large, search for a route to it.
+
+        The child may have died. Its own children hear the search, and the parent waits for them in its place.
+        """
         now_s = self._mote.now_s()
         if (
             self.motes() >= SEEK_FOR_MOTES
@@ -142,7 +162,9 @@ class Child:
             self._courier.seek(self.id)
 
     def note_rebooted(self) -> None:
-        """It is called back and waited for, if its branch has more to give or to get."""
+        """Handle the news that the child has rebooted: call it again, if its subtree has more to
+        send or get.
+        """
         is_owed = not self._offers or self.wants or (self.has_source and not self._knows_outcome)
         if not (self.next_look_s(self._mote.now_s()) or (is_owed and self.is_ready and self.motes() > 1)):
             return
@@ -151,7 +173,11 @@ class Child:
         self.is_ready, self._recall_s = False, self._mote.now_s()
 
     def note_replaced(self) -> None:
-        """Its id has joined again, here or elsewhere. Unless it was silent, that may be a twin."""
+        """Stop waiting for this child, because a mote with its id has joined the tree again, here or
+        elsewhere.
+
+        Unless the child had fallen silent, the newcomer may be a second device with the same id.
+        """
         if not self._recall_s:
             self.stop()
             self._awaited_until_s, self.is_ready = 0, False
@@ -166,14 +192,17 @@ class Child:
         self._recall_s += (slowness - 1) * REPORT_EVERY_S
 
     def choose(self) -> None:
-        """The page is for a gateway in its branch. If it has the page already, the list of motes tells it."""
+        """Pick this child to get the whole page, for a gateway below it.
+
+        If the child has the page already, it is told by being sent the list of motes.
+        """
         self.is_chosen, self._heard = True, b""
 
     def lacks(self, number: int) -> bool:
         return number > self.reports or number in self._overtaken
 
     def take_report(self, report: Report) -> None:
-        """One that it `lacks`."""
+        """Update this record from the child's report. The caller has checked with `lacks` that it is new."""
         self.is_sought, self.lacking = False, highest_counts(self.lacking, report.lacking)
         if report.number > self.reports:
             first = max(self.reports + 1, 2, report.first, report.number - _OVERTAKEN_MAX)
@@ -203,13 +232,20 @@ class Child:
                 self.wants += ids_in(chunk, places)[: WANTS_MAX - len(self.wants)]
 
     def note_echo(self, number: int) -> None:
-        """The parent begins its report of this number. An owner's only one is its closing of the page."""
+        """Record how many of the child's reports had come when the parent began its own report `number`.
+
+        This later shows the child whether the leader had its report before closing the page. For the leader,
+        closing the page counts as its only report.
+        """
         if number <= _ECHOES_MAX:
             self._echoes.extend(bytes(number - 1 - len(self._echoes)))
             self._echoes.append(min(self.reports, _ECHOES_MAX))
 
     def next_batches(self, page: Page) -> bytes:
-        """As many as there is room for. A single one is the page's own bytes, and not a copy."""
+        """The next batches of `page` to send to the child, as many as there is RAM for.
+
+        A single batch is returned as the page's own bytes, and not as a copy.
+        """
         size = len(page.batches[0])
         batches = page.batches[self.batches : self.batches + _DATA_BYTES_MAX // size]
         if len(batches) > 1:
@@ -217,7 +253,9 @@ class Child:
         return batches[0] if len(batches) == 1 else b"".join(batches)
 
     def serve_list(self, terms: Terms, echo: int, listed: bytes, due_in_s: int) -> None:
-        """Send the round's list, if it lacks that. It goes before any of the page."""
+        """Send the child the round's list of earlier pages to vote on, if it lacks that. It precedes the
+        page.
+        """
         if listed and self.is_ready and not (self._transfer or self._has_terms):
             offer = self._next_offer(terms, echo, due_in_s)
             offer.is_list, offer.data = 1, listed
@@ -225,7 +263,9 @@ class Child:
             self._send(offer, bool(offer.has_more))
 
     def serve_heir(self, terms: Terms, echo: int, due_in_s: int) -> None:
-        """Send the bare terms at once, if the next turn's leader is in its branch."""
+        """Send the page's terms at once, without data, if the next round's leader is in the
+        child's subtree.
+        """
         if self.is_ready and not (self._transfer or self._offers) and self._has_heir(terms):
             offer = self._next_offer(terms, echo, due_in_s)
             offer.has_more = int(self.takes_batches or bool(self.wants))
@@ -268,9 +308,10 @@ class Child:
         heard: bytes,
         shared: bytes,
     ) -> None:
-        """Send what is next, if anything is. `echo` is what the parent's own offer had.
+        """Send the child whatever it needs next: the page's terms, batches, shares or the leader's decision.
 
-        `shared` is the batches of the train that the child is to share, if it is.
+        `echo` comes from the offer that the parent itself received. `shared` is the batches, if any, that
+        have just been broadcast to this child together with others.
         """
         if self._transfer or not self.is_ready:
             return
@@ -303,7 +344,9 @@ class Child:
             )
 
     def _has_heir(self, terms: Terms | None) -> bool:
-        """The first, whose wave will tell the outcome to all."""
+        """Whether the next round's leader is in the child's subtree. Its flood will tell all motes the
+        decision.
+        """
         return terms is not None and any(one % PLACES_MAX in terms.heirs[:1] for one in self.candidates)
 
     def _fill_with_batches(self, offer: Offer, page: Page, shared: bytes) -> None:
@@ -329,19 +372,24 @@ class Child:
             offer.data, offer.has_more = b"".join(pieces), int(len(pieces) < len(ready))
 
     def has_a_full_offer(self, page: Page) -> bool:
-        """Whether so many of the pieces that it wants have come that they need not wait for the rest."""
+        """Whether enough of the shares that the child wants are ready to fill a message, so that they can go
+        now.
+        """
         least = _DATA_BYTES_MAX * _FULL_PERCENT // (100 * page.piece_bytes) + 1
         if self._transfer or len(self.wants) < least or page.pieces_held() < least:
             return False
         return len([mote for mote in self.wants if page.has_piece(mote)]) >= least
 
     def _room(self, wanted: int) -> int:
-        """For the data of its next offer. It leaves a third of the free RAM, in case this child is silent."""
+        """The bytes of RAM that the next offer's data may take.
+
+        A third of the free RAM is left over, in case this child is silent and the offer has to be kept.
+        """
         free_bytes = self._courier.free_bytes(3 * min(wanted, _DATA_BYTES_MAX) // 2 + 1)
         return min(2 * free_bytes // 3, _DATA_BYTES_MAX)
 
     def holds_ram(self) -> bool:
-        """Whether a message to it has bytes of its own, which will be free when that has arrived."""
+        """Whether a message on its way to this child takes RAM, which will be free once it has arrived."""
         return self._transfer is not None and self._transfer.count > 0 and not self._transfer.is_of_the_page
 
     def _on_end(self, has_arrived: bool) -> None:

@@ -1,4 +1,8 @@
-"""A source's claims, by which it asks leaders to list its held pages (journal/late-seal.md)."""
+"""Lets a source ask leaders to seal its held pages late (journal/late-seal.md).
+
+A page is *held* if a quorum stored it while nothing could seal. The source's request is a *claim*. The leader
+answers it with a *list* of such pages, on which all motes vote again.
+"""
 
 from typing import Final
 

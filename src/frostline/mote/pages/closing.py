@@ -1,6 +1,8 @@
-"""Closing a page: its coding, the readings that it takes, and the forecast for the next turn.
+"""How the leader closes a page: it chooses the code and the readings, and forecasts the next round.
 
-The owner's own flash stands for any mote's. Nothing here looks at a weight, and no seal rests on any of it.
+The leader takes its own flash as typical of every mote's. It never looks at the code's coefficients, and no
+seal's safety rests on these choices. The result is the page's *terms*, which the leader sends down the tree.
+*Cargo* is the readings that have reached the leader, and a *place* is a mote's index in the code.
 """
 
 from contextlib import suppress
@@ -77,9 +79,10 @@ def has_reboots(branch: Branch) -> bool:
 
 
 class Closing:
-    """What the owner would make of its wave as it stands. `has_failed` is of the last page.
+    """The page that the leader would close now, given the motes and readings that have reported so far.
 
-    `announced_s` is the period that the wave announced, if that is not the usual one.
+    `has_failed` says whether the previous page failed. `announced_s` is the time to the next round that the
+    flood announced, if that is not the usual period.
     """
 
     def __init__(
@@ -106,7 +109,10 @@ class Closing:
         self.listing: Listing | None = None  # of the round, once it is closed
 
     def _layout(self, with_absent: bool) -> tuple[int, bytes]:
-        """The terms' ids and gaps. Absent members have places if that can be, since they may yet come."""
+        """Which mote ids get a place in the code: a bound on the ids, and the packed gaps of unused ids.
+
+        With `with_absent`, members that have not reported get places too, since they may yet come.
+        """
         tally = self._tally
         ids = max(tally.ids() * with_absent, self._branch.marks.ids())
         least = max(tally.members // _GAP_SHARE, _GAP_MIN) if with_absent else 1
@@ -116,7 +122,12 @@ class Closing:
         return places_for(layout[0], self._mote.config.stripes, layout[1])
 
     def _plan_for(self, places: int, absent: int, most_bytes: int, has_spares: bool = True) -> Plan | None:
-        """It spares as many votes as cost no more flash and, if all is calm, no more rows for each mote."""
+        """Choose a code for so many `places`, with `absent` members missing, or None if none fits
+        `most_bytes`.
+
+        The code tolerates as many missing votes as it can at no cost in flash and, in calm weather, with no
+        more rows for each mote.
+        """
         shape, quorum = self._mote.shape, self._mote.config.quorum
         plan = thin_bound.choose_with_slack(places, absent, shape, quorum, most_bytes, has_spares)
         is_calm = self._is_calm()
@@ -134,7 +145,10 @@ class Closing:
         return plan
 
     def _leaner(self, plan: Plan, absent: int, has_spares: bool) -> Plan:
-        """In calm weather, the thinnest shares that still spare enough votes, and then as many as can be."""
+        """Improve `plan` for calm weather: the smallest shares that still tolerate enough missing votes.
+
+        Among codes with shares of that size, it takes the one that tolerates the most.
+        """
         shape, quorum = self._mote.shape, self._mote.config.quorum
         least = max(quorum * _LEAN_SPARE_PERCENT // 100, 2 * usual_slack(quorum))
         spare, size = least, plan.batch_bytes - 1
@@ -150,7 +164,10 @@ class Closing:
         return not (self._is_at_risk or self._is_sparse())
 
     def _plan_to_seal(self, most_bytes: int, doubting: int) -> tuple[Plan, tuple[int, bytes]] | None:
-        """With its layout. It looks only among the codes for which those present are holders enough."""
+        """Choose a code with which the motes present can seal the page, and return it with its `_layout`.
+
+        Return None if they are too few for any code.
+        """
         config, tally, absent = self._mote.config, self._tally, self._tally.absent()
         if tally.members < config.quorum:  # the bound would let the whole roster be blind
             return None
@@ -173,9 +190,10 @@ class Closing:
         return self._tally.could_seal(plan.blind_max(), spares, doubting)
 
     def _plan_to_store(self) -> Plan:
-        """Any quorum of its holders decodes it. Fewer may share few rows, so each then mixes them all.
+        """Choose the code for a page that can be stored but not sealed now.
 
-        With motes enough, the page can be held, and can seal under the roster that a roll call would leave.
+        Any quorum of the motes that store it can decode it. If fewer are present, each mixes all the rows.
+        With enough motes, the page can seal later, under the roster that a roll call would leave.
         """
         mote, present = self._mote, max(self._tally.present(), 1)
         places, usual_bytes = self._places(self._usual), mote.state.store.room.batch_bytes
@@ -198,7 +216,10 @@ class Closing:
         return Obstacle.ROSTER_IN_DOUBT if self._plan_to_seal(PART_BYTES_MAX, 0) else Obstacle.TOO_FEW_MOTES
 
     def close(self, before: list[bytes]) -> tuple[Terms, list[bytes]]:
-        """The terms and the batches. A round with a list always has a page, if only of one empty batch."""
+        """Close the page, and return its terms and its batches.
+
+        A round that also votes on earlier pages always has a page of its own, if only of one empty batch.
+        """
         branch, config = self._branch, self._mote.config
         self.listing = listing = self._list_for(branch.claim())
         plan, layout = self._sealing or (self._plan_to_store(), self._usual)
@@ -235,7 +256,10 @@ class Closing:
         return terms, self._pack(terms, cargo)
 
     def _admit(self, forecast: Forecast, most: int, period_s: int) -> None:
-        """The next turn has other relays, so it is expected to afford what the last few did on average."""
+        """Set in `forecast` how many waiting readings the next round admits.
+
+        The next round has other relays, so it is expected to afford what the last few did on average.
+        """
         last, page = self._branch.wave.forecast, self._page_readings
         affords = min(max(self._affords(), page // 3), 5 * page // 4)
         forecast.room = max((2 * (last.room or page) + affords) // 3, 1)
@@ -251,7 +275,10 @@ class Closing:
         return None
 
     def _census(self, plan: Plan | None) -> Census:
-        """`plan` is that of the round's page, if it has one."""
+        """Count how many of the motes present belong to each group (groups.py).
+
+        `plan` is the code of the round's page, if it has one.
+        """
         config, name = self._mote.config, self._branch.wave.name
         present, counts = max(self._tally.present(), self._sums[ABLE], 1), self._branch.groups()
         if not plan:
@@ -261,9 +288,10 @@ class Closing:
         return take_census(present, counts, config.stripes, new_group, spared)
 
     def _within_spare_room(self) -> list[bytes]:
-        """The cargo, less the backlog that would take the window's room to seal.
+        """The readings that have arrived, less any old ones for which the flash has no room to spare.
 
-        Sources hold theirs back too, but one that has missed pages sees more room than the others have.
+        Sources hold such readings back too, but a source that has missed pages sees more room than the others
+        have.
         """
         mote, cargo, store = self._mote, self._branch.cargo, self._mote.state.store
         backlog = [one for one in cargo if age_minutes(one) > _BACKLOG_MINUTES and not fresh_in([one])]
@@ -273,12 +301,15 @@ class Closing:
         return [one for one in cargo if not (self.can_seal and one in waiting)]
 
     def _filled(self, cargo: list[bytes]) -> list[int]:
-        """The readings in each batch that it would make."""
+        """How many readings each batch would have, if `cargo` were packed into batches."""
         bodies = (one[RANK_BYTES:-MAC_BYTES] for one in cargo)
         return fill_batches(bodies, self._mote.shape.generation_size, self._mote.shape.symbol_bytes)
 
     def _with_receipts(self, cargo: list[bytes], batches: list[int], plan: Plan) -> list[bytes]:
-        """The readings of those batches, or fewer if the busiest source's piece would not fit a message."""
+        """Cut `cargo` down to the readings that fill these `batches`, or to fewer if one source has too many.
+
+        A source gets a receipt for each of its readings, and those must fit in one message with its share.
+        """
         counts: dict[int, int] = {}
         most = taken = 0
         for number, readings in enumerate(batches):
@@ -292,9 +323,10 @@ class Closing:
         return cargo[:taken]
 
     def _worth_storing(self, cargo: list[bytes]) -> list[bytes]:
-        """None by a mote alone, nor if readings have come again for the sake of motes that have gone since.
+        """The readings of `cargo` that are worth storing in this round. Usually that is all of them.
 
-        If a gateway waits for the page, fresh readings still go, since they are due at the office in an hour.
+        None are if the leader is alone, or if they were sent again for motes that have since gone. If a
+        gateway waits for the page, fresh readings still go, since they are due at the office in an hour.
         """
         last, quorum = self._branch.wave.forecast, self._mote.config.quorum
         if not (last.can_seal or self.can_seal) and has_grown(self._tally.present(), last.reach, quorum):
@@ -302,7 +334,10 @@ class Closing:
         return cargo if self._branch.motes() > 1 else []
 
     def _flash_batches(self, plan: Plan) -> int:
-        """Thick shares and a backlog may take only what is to spare."""
+        """The most batches of this code that the flash has room for in this round.
+
+        Larger shares than usual, and a backlog, may take only the room that is to spare.
+        """
         mote, store = self._mote, self._mote.state.store
         usual_bytes = _USUAL_PERIODS * mote.config.stripes * mote.period_s * store.room.hour_bytes // HOUR_S
         room_bytes = max(store.page_room_bytes(mote.state.now_s) - HEAD_BYTES_MAX, 0)
@@ -321,12 +356,16 @@ class Closing:
         return is_foggy(self._sums, self._branch.wave.forecast.is_sparse)
 
     def _whole(self) -> int:
-        """About so many pieces of this page are as long as its batches."""
+        """About how many motes' shares of this page are together as long as the page itself."""
         coding = self._sealing[0].coding if self._sealing else None
         return whole_pieces(self._mote.config, 23 * coding.unknowns // (25 * coding.sums) if coding else 0)
 
     def _affords(self) -> int:
-        """Relays have reckoned with shares as thin as the last turn's, and small ones with its weather."""
+        """The most readings that the relays can afford to carry in this page.
+
+        Their own estimate is corrected, since they assumed the last round's size of share, and small relays
+        its weather too.
+        """
         affords = self._branch.affords() * CARGO_BYTES // self._weight
         expected = whole_pieces(self._mote.config, self._branch.wave.forecast.whole)
         affords = affords * (expected + min(self._whole(), expected)) // (2 * expected)
@@ -342,7 +381,10 @@ class Closing:
         return self._is_crowded or self._is_foggy() or self._affords() < min(wanted, self._page_readings)
 
     def _paced_s(self, cargo: list[bytes]) -> int:
-        """The period that the load calls for. Each turn takes frames, so a mesh that has none slows down."""
+        """The seconds until the next round that the present load of readings calls for.
+
+        Each round takes frames, so a mesh that is short of frames slows down.
+        """
         if not cargo or self._is_crowded or self._is_foggy() or 2 * self._affords() < len(self._branch.cargo):
             return self._announced_s
         ages = [age_minutes(one) for one in cargo if fresh_in([one])]
@@ -356,7 +398,7 @@ class Closing:
         return self._mote.soonest_s if is_far_behind and not self.can_seal else self._mote.sooner_s
 
     def _in_step_s(self, taken: int) -> int:
-        """How much sooner the next turn comes if a relay's frames have left fresh readings behind.
+        """How many seconds early to hold the next round, if a relay's budget has left fresh readings behind.
 
         A frame counts against the budget for 65 minutes. At the usual period so long a time has three turns,
         and then a quarter of an hour in which the relay's frames lie idle.
@@ -370,13 +412,19 @@ class Closing:
         return 0
 
     def _sooner_for(self, listing: Listing | None) -> int:
-        """More lists follow a full one, and any list may leave a few pages for another leader."""
+        """How many seconds early to hold the next round, because more held pages wait to be sealed.
+
+        More lists follow a full `listing`, and any list may leave a few pages for another leader.
+        """
         if not listing or self._is_strained():
             return 0
         return self._mote.soonest_s if listing.is_full else self._mote.sooner_s
 
     def _sooner_for_a_gateway(self) -> int:
-        """If enough motes for an alarm are missing, the office needs a second round within the hour."""
+        """How many seconds early to hold the next round, so that a gateway can confirm that motes are silent.
+
+        If enough motes for an alarm are missing, the office needs a second round within the hour.
+        """
         mote = self._mote
         if self._missed() < REGION_MOTES or self._is_crowded or self._is_foggy():
             return 0
@@ -384,7 +432,7 @@ class Closing:
         return min(max(mote.period_s - _CONFIRMING_S, 0), mote.sooner_s) * is_wanted
 
     def _missed(self) -> int:
-        """How many fewer motes have come than the last turn foretold."""
+        """How many fewer motes have reported than the last round's forecast expected."""
         tally = self._tally
         return min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
 
@@ -410,7 +458,12 @@ class Closing:
         ) and mote.state.store.spare_bytes() > 0
 
     def _forecast(self, room: int, taken: int, period_s: int) -> Forecast:
-        """The chances admit a little more than a page, so however much waits, a turn lifts about one."""
+        """Make the forecast for the next round: its weather, its load, and each reading's chance of being
+        sent.
+
+        The chances admit a little more than a page, so however much waits, about one page of readings
+        travels.
+        """
         sums, tally = self._sums, self._tally
         room = max(room, self._page_readings * 2 // 3)  # the next turn has other relays
         will_be_fresh = max(sums[FRESH] - taken, 0) + self._mote.config.readings_per_hour * period_s // HOUR_S
@@ -441,9 +494,10 @@ class Closing:
         return forecast
 
     def _pack(self, terms: Terms, cargo: list[bytes]) -> list[bytes]:
-        """All but the last are padded to one length, so that the terms need only two.
+        """Pack `cargo` into the page's batches, and write their sizes into `terms`.
 
-        It empties `cargo` as it goes, since the RAM has no room for a page twice.
+        All batches but the last are padded to one length, so that the terms need only two lengths. `cargo` is
+        emptied on the way, since the RAM has no room for a page twice.
         """
         key, shape = self._mote.config.mesh_key, self._mote.shape
         batches: list[bytes] = []

@@ -48,12 +48,14 @@ def page_readings(config: "MoteConfig", shape: "BatchShape") -> int:
 
 
 def whole_pieces(config: "MoteConfig", foretold: int) -> int:
-    """About how many pieces are together as long as a page. It is never fewer than with the usual shares."""
+    """About how many motes' shares are together as long as a page: `foretold`, or the usual
+    number if more.
+    """
     return max(foretold, 1 + config.quorum // 3)
 
 
 def usual_period_s(config: "MoteConfig", shape: "BatchShape") -> int:
-    """The seconds from one turn to the next, unless the next is hurried."""
+    """The seconds from one round to the next, unless the next is brought forward."""
     filled_s = USUAL_PERCENT * page_readings(config, shape) * (HOUR_S // 100) // config.readings_per_hour
     return min(max(filled_s, _PERIOD_MIN_S), PERIOD_MAX_S)
 
@@ -75,7 +77,10 @@ class Context:
         self.resize(parts, period_s)
 
     def resize(self, parts: "RoundParts", period_s: int) -> None:
-        """Work out all that follows from the settings. The drone may raise those, even in mid-round."""
+        """Compute all the sizes and times that follow from the survey's settings.
+
+        The drone may raise those settings, even in mid-round.
+        """
         self.config = config = parts.config
         self.page_readings = page_readings(config, self.shape)
         self.page_weight = self.page_readings * usual_weight(config.record_bytes)  # of its cargo, in bytes
@@ -99,9 +104,12 @@ class Context:
         return int(self.timers.now_s)
 
     def has_twin(self) -> bool:
-        """A board that the drone has dismissed claims no id."""
+        """Whether another device is known to use this mote's id.
+
+        It is false on a board that the drone has dismissed, since that board claims no id.
+        """
         return self.state.is_disowned and not self.state.is_on_another_board
 
     def wear_mj(self) -> int:
-        """What its radio has spent in the last days."""
+        """The energy that this mote's radio has spent in the last few days, in millijoules."""
         return int(self.radio.layer.air_bytes) // _AIR_BYTES_PER_MJ

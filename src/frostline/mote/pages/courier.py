@@ -1,10 +1,13 @@
-"""Getting a message of any length to a neighbour, over the link or round it.
+"""Delivers a message of any length to a neighbour, directly or by a detour.
 
-The receiver answers a message with the fragments that it lacks, unless the link's acknowledgement says as
-much. Until that is none, the sender tries the link, and after a pause tries it again. Meanwhile its scouts
-look for a helper that can reach the receiver (scouts.py). A helper takes the whole message and does the same.
-Nothing tells the origin, which would halve the pace.
-If many motes wait and no scout comes back, it searches for a longer way (search.py).
+A long message goes in fragments (*cars*), sent back to back in a burst (a *train*). The receiver answers with
+the fragments that it lacks, unless the link's acknowledgement already says so. The sender retries, with
+pauses, until none is lacking.
+
+Meanwhile the sender looks for a *helper*: another neighbour that can reach the receiver (scouts.py). A helper
+takes the whole message and delivers it in the same way. The origin is not told, since that would halve the
+pace. If many motes wait and no helper is found, the sender searches for a longer route (search.py).
+
 A message may arrive twice, out of order or never, and the round allows for each.
 """
 
@@ -150,7 +153,10 @@ class Courier:
         return parcel
 
     def share(self, bulk: bytes, motes: list[int]) -> None:
-        """Send it once for all of them, if the link layer can. A `Transfer` of it to each must follow."""
+        """Broadcast the fragments of `bulk` once to all of `motes`, if the link layer can.
+
+        A `Transfer` of the same bytes to each mote must follow, to repair what that mote missed.
+        """
         layer = self.radio.layer
         motes = [mote for mote in motes if not self.scouts.helper_for(mote)]
         cars = cars_of(bulk, 0, CAR_BYTES if layer.acknowledges else FRAGMENT_BYTES, crc32(bulk) & 0xFF, -1)
@@ -182,7 +188,10 @@ class Courier:
         return held
 
     def release(self) -> bool:
-        """Give up the oldest message that is arriving, or else one that it helps. Return whether any was."""
+        """Free RAM by dropping one message, and return whether there was one to drop.
+
+        The oldest half-received message goes first, and then one that this mote is relaying as a helper.
+        """
         helped = [one for one in self.transfers if one.helpers]
         if len(self._arriving) > bool(helped):
             self._arriving.pop(0)
@@ -192,7 +201,10 @@ class Courier:
         return bool(helped)
 
     def forget(self) -> None:
-        """What came under the old key may be forged, and would go on under the new."""
+        """Drop all messages in transit, because the mesh key has changed.
+
+        A message that came under the old key may be forged, and must not go on under the new one.
+        """
         self._undelivered = []
         for transfer in list(self.transfers):
             transfer.stop()
@@ -216,7 +228,7 @@ class Courier:
         return self.radio.layer.acknowledges and is_steady
 
     def is_flickering(self) -> bool:
-        """Whether all motes are awake, and a link that is silent will soon be good again."""
+        """Whether the weather is *flicker*: links drop out briefly and return, and all motes stay awake."""
         return self.radio.layer.acknowledges and self.ways.slowness > 1 and not self.ways.is_foggy
 
     def hasty_tries(self) -> int:
@@ -234,9 +246,10 @@ class Courier:
                 transfer.take_way(via)
 
     def will_help(self, fragments: int, is_pressed: bool) -> bool:
-        """Whether it would take a message of so many for another mote. If so, it listens for that.
+        """Whether this mote will relay a message of so many `fragments` as a helper. If so, it listens for
+        it.
 
-        The frames of a busy relay limit the page, so it must be pressed.
+        A busy relay agrees only if the request `is_pressed`, since its frames limit the size of the page.
         """
         if not is_pressed and self.radio.budget.spent() + self.owed_frames() > _BUSY_FRAMES:
             return False
@@ -256,7 +269,9 @@ class Courier:
             Transfer(self, origin, Seek, Seek(self.radio.mote, self.radio.mote).pack())
 
     def take_seek(self, sender: int, seek: Seek) -> bool:
-        """Return whether it is a search that the mote had not heard of."""
+        """Handle a route request, or the answer to one. Return whether it is a request that is new to this
+        mote.
+        """
         if seek.origin == seek.target:
             for transfer in list(self.transfers):
                 if transfer.to == sender:
@@ -285,7 +300,7 @@ class Courier:
         )
 
     def take_frame(self, sender: int, frame: bytes) -> bool:
-        """Return whether that may have made anything due at once."""
+        """Handle a frame from `sender`. Return whether other work may now be due at once."""
         radio = self.radio
         if not radio.layer.acknowledges:  # or it has counted the frame itself
             radio.skip(sender, frame)
@@ -377,7 +392,11 @@ class Courier:
             self._deliver(origin, kind, message)
 
     def _assemble(self, origin: int, count: int, rest: bytes, is_own: bool) -> tuple[bytes, int]:
-        """The message, if it has just become whole, and a bit for each fragment that is missing."""
+        """Join the fragments of a message from `origin`. Return the message, and a bit for each missing
+        fragment.
+
+        The message is empty unless it has just become whole.
+        """
         digest, tag, head = (
             rest[:DIGEST_BYTES],
             rest[DIGEST_BYTES : DIGEST_BYTES + 1],
@@ -403,7 +422,7 @@ class Courier:
         return message, 0
 
     def _take_cars(self, origin: int, tag: bytes, train: list[bytes]) -> dict[int, bytes]:
-        """Return all of that message's, which becomes the newest."""
+        """Store the fragments in `train`, and return all that have come of that message, by number."""
         cars: dict[int, bytes] = {}
         held = 0
         for one in list(self._arriving):
@@ -427,7 +446,9 @@ class Courier:
 
 
 class Transfer:
-    """One message on its way. `on_end` is told whether it or a helper has it, unless it is stopped.
+    """One message on its way to a neighbour, with its retries and detours.
+
+    `on_end` is told whether the neighbour or a helper has the message, unless the transfer is stopped.
 
     One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
     What arrives is `message` and then `bulk`. `period_s` and `tries` are a `Parcel`'s.
@@ -524,13 +545,18 @@ class Transfer:
             )
 
     def note_found(self) -> None:
-        """A search has shown a way, which may take all the helpers that a message can have."""
+        """Take up the route to the target that a search has just found.
+
+        That route may need all the helpers that a message is allowed.
+        """
         self.helpers, self._before = min(self.helpers, 1), self._before[:1]
         for via in self._courier.search.via(self.to):
             self.take_way(via)
 
     def take_way(self, via: int) -> None:
-        """Go by a neighbour that has just reached the target, unless the one that is being tried answers."""
+        """Send the message through `via`, which has just reached the target, unless the current
+        hop answers.
+        """
         is_free = self.hop < 0 or (self.hop == self.to and not self._is_heard)
         may_go = via == self.to or self.helpers < HELPERS_MAX
         if is_free and may_go and via != self.hop and not (self.is_brief or self._has_arrived):
@@ -538,9 +564,10 @@ class Transfer:
             self._try_next_hop(self._has_link_acks)
 
     def _known_way(self) -> list[int]:
-        """The helper to try before the link, as a list of one or none. It is never one that had it before.
+        """The helper to try before the direct link, as a list of one id or none.
 
-        A helper follows the way that a search has shown, unless ways last too short a time for that.
+        It is never a mote that has already had the message. A helper follows the route that a search has
+        found, unless routes last too short a time for that.
         """
         courier = self._courier
         found = courier.scouts.helper_for(self.to)
@@ -614,7 +641,7 @@ class Transfer:
                 self._try(True)
 
     def _wait_for_room(self) -> None:
-        """The receiver hears trains and keeps nothing of them, so its RAM is full, as with a page that waits.
+        """Pause the transfer, because the receiver hears the fragments but has no RAM to keep them.
 
         To go on at once would spend all of this mote's frames within minutes. Where radios sleep it waits
         only in bad weather, since the highest rates have not been tried with it (journal/scouts.md).
@@ -628,7 +655,10 @@ class Transfer:
         return int(self._courier.timers.now_s) > self._progress_s + self._give_up_s
 
     def _try(self, with_fragments: bool) -> None:
-        """Fragments go only if all of them can be paid for."""
+        """Make one try at sending the message over the current hop.
+
+        With `with_fragments` its missing fragments go too, but only if the radio budget covers them all.
+        """
         courier = self._courier
         cars: Sequence[bytes] = ()
         self._end_try()
@@ -666,9 +696,9 @@ class Transfer:
         courier.radio.post(parcel, self.hop)
 
     def _hasty_effort(self) -> tuple[float, int]:
-        """A parcel's `period_s` and `tries`, where links fade.
+        """How hard the link layer should try where links fade, as a `Parcel`'s `period_s` and `tries`.
 
-        In flicker a link that has failed is *watched*, with a single try in each pass.
+        Where links drop out only briefly, a link that has failed gets a single try in each pass.
         """
         courier, passes = self._courier, self._passes + 1 if self.hop == self.to else 1
         sleepy = _SLEEPY_PASSES * (_WATCHED_TIMES * (1 + self._is_awaited) if courier.is_flickering() else 1)
@@ -682,7 +712,7 @@ class Transfer:
         return AWAKE_S, 1 if is_watched else courier.hasty_tries()
 
     def _on_called(self) -> None:
-        """The link layer is done with the parcel."""
+        """Handle the end of the link layer's tries: rate the link, and set how long to wait for an answer."""
         parcel, wait_s = self._parcel, _ORDER_S
         if parcel and self.count >= _LONG_FRAGMENTS and self._passes < 2:
             self._courier.ways.note_calls(self.hop, parcel.is_acknowledged, parcel.misses)
@@ -697,7 +727,10 @@ class Transfer:
         self._courier.timers.after(wait_s, self._look)
 
     def _usual_tries(self) -> int:
-        """In hundredths. A long message that gave a poor link up too soon would cross it once more."""
+        """How many tries a call usually takes, in hundredths, as this transfer reckons it.
+
+        A long message must not give up a poor link too soon, or it would have to cross that link once more.
+        """
         courier = self._courier
         on_link = cost_of(courier.ways.percent(self.hop)) if self.count and self.hop >= 0 else 0
         return max(courier.usual_tries, min(on_link, _USUAL_TRIES_MAX))
@@ -730,7 +763,10 @@ class Transfer:
             self._try_next_hop(self._has_link_acks)
 
     def _try_next_hop(self, with_fragments: bool) -> None:
-        """A target that may have some of the fragments from an earlier pass is first asked which."""
+        """Try the next route to the target: the direct link or a helper.
+
+        A target that may have some of the fragments from an earlier try is first asked which.
+        """
         courier, stalled_s = self._courier, int(self._courier.timers.now_s) - self._progress_s
         self._end_try()
         self._has_reached |= self._is_heard and self.hop == self.to

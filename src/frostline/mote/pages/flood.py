@@ -1,4 +1,8 @@
-"""Passing a wave on. Whoever calls a mote first becomes its parent, so the waits here shape the tree."""
+"""Passes the leader's flood (a *wave*) on to this mote's neighbours, which builds the round's tree.
+
+Whoever calls a mote first becomes its parent. So a worn or busy mote waits before it calls (its *toll*), and
+thereby gets fewer children.
+"""
 
 from collections.abc import Callable
 from functools import partial
@@ -51,7 +55,11 @@ _GONE_HOURS: Final = 2  # of silence, where a living neighbour is overheard in e
 
 
 def _toll_ms(excess: int, unit: int, power: int, most_ms: int) -> int:
-    """A second at one `unit`. A high power shuns the few that matter, while the many slow no flood."""
+    """How long a mote delays its flood for having spent `excess` more than others, in milliseconds.
+
+    The delay is a second at an excess of one `unit`, and grows with that `power`. A high power keeps the few
+    most worn motes from relaying, while the many others do not slow the flood.
+    """
     toll_ms, percent = 1_000, min(100 * max(excess, 0) // unit, 1_000)
     for _ in range(power if percent > 50 else 0):
         toll_ms = min(toll_ms * percent // 100, most_ms)
@@ -59,9 +67,10 @@ def _toll_ms(excess: int, unit: int, power: int, most_ms: int) -> int:
 
 
 class Flood:
-    """Calls each neighbour that has not called. `on_done` is told when none is waited for.
+    """One mote's part in a flood: it calls each neighbour that has not called it.
 
-    `on_note` is told of each neighbour whose radio acknowledges, and with what, or with -1 if none does.
+    `on_done` is called when no neighbour is waited for. `on_note` is given each neighbour that was called and
+    the number in its acknowledgement, or -1 if none came.
     """
 
     def __init__(
@@ -93,7 +102,11 @@ class Flood:
         self._are_woken = False  # they were asleep, but a rival wave has most likely called them since
 
     def start(self, wave: Wave, peers: list[int], owed_frames: int) -> None:
-        """Its `peers` in the last tree are called however their links seem, since those spanned the mesh."""
+        """Choose the neighbours to call with `wave` and when, and begin calling.
+
+        `peers` are this mote's neighbours in the last tree. They are called however poor their links seem,
+        since that tree spanned the mesh.
+        """
         mote, ways, forecast = self._mote, self._courier.ways, wave.forecast
         have_dozed = forecast.is_early or ((wave.repeat or wave.is_closed) and not ways.is_fading)
         self._period_s = DOZING_S if have_dozed else AWAKE_S
@@ -147,7 +160,11 @@ class Flood:
         self._settle(-1)
 
     def _wear_toll_ms(self, wave: Wave) -> int:
-        """A quiet turn spares more motes, until its flood runs short of time, as where most seem worn."""
+        """How long this mote delays its flood because it has used more energy than others, in milliseconds.
+
+        In a quiet round more motes delay, until the flood runs short of time, as it does where most motes
+        seem worn.
+        """
         mote, usual_mj, toll_ms = self._mote, wave.forecast.wear, 0
         excess_mj = mote.wear_mj() - usual_mj
         if wave.depth > _NEAR_DEPTH:
@@ -167,7 +184,10 @@ class Flood:
             self._at_ms = self._waiting[0][0]
 
     def call(self, neighbour: int, period_s: float = DOZING_S, tries: int = 0) -> None:
-        """With no `tries`, until the link layer gives up."""
+        """Send the flood to `neighbour`, unless a call to it is under way.
+
+        If `tries` is 0, the link layer decides when to give up.
+        """
         if neighbour not in self._calls:
             on_end = partial(self._on_end, neighbour)
             self._calls[neighbour] = Transfer(
@@ -175,11 +195,14 @@ class Flood:
             )
 
     def unheard(self) -> int:
-        """Of its `calls`. Where two collided, the neighbour has mostly called back."""
+        """How many of this mote's calls went to neighbours that have not been heard from since.
+
+        A call that merely collided is mostly not counted, since that neighbour has called back.
+        """
         return len([one for one in self._unanswered if one in self._courier.ways.silent])
 
     def recall(self, child: int) -> None:
-        """It may have rebooted, and would then join again."""
+        """Call a silent child again. If it has rebooted, it will then join the tree again."""
         self._passes, self._spare = 1, []
         self.call(child, DOZING_S, self._courier.hasty_tries() * self._courier.ways.is_fading)
 
@@ -208,7 +231,11 @@ class Flood:
         self._settle(neighbour)
 
     def _passes_for(self, neighbour: int) -> int:
-        """Where links fade, one that has other neighbours in common with this mote has mostly joined."""
+        """How many times to go round calling `neighbour` before giving up.
+
+        Where links fade, a neighbour that shares other neighbours with this mote has mostly joined through
+        them.
+        """
         ways = self._courier.ways
         if ways.slowness == 1 or ways.is_foggy or (shared := ways.in_common(neighbour)) < _WELL_LINKED // 2:
             return _PASSES + ways.slowness - 1
@@ -222,7 +249,7 @@ class Flood:
             self.call(self._failed.pop(), period_s, 0 if is_last else self._courier.hasty_tries())
 
     def note_joined(self, neighbour: int) -> None:
-        """It is in this wave, and needs no call."""
+        """Cancel any call to `neighbour`, which has already joined this flood."""
         self._waiting = [one for one in self._waiting if one[1] != neighbour]
         self._failed = [one for one in self._failed if one != neighbour]
         if neighbour in self._calls:

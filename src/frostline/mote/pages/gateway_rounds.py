@@ -94,13 +94,17 @@ class GatewayRounds(PageRounds):
         return WANTS_NEWS if taken and not taken.lacks_batches() else WANTS_PAGE
 
     def _misses(self, turn: int) -> int:
-        """The pages before that turn's that it lacks and has yet to tell of, as `Report.missed` has them."""
+        """Which pages before round `turn` the gateway lacks and has not yet reported, packed for
+        `Report.missed`.
+        """
         had = {one.turn for one in self._taken if not one.lacks_batches()}
         ages = range(self._ripe_turns(), min(turn - self._told_turn, MISSED_TURNS))
         return sum([1 << age for age in ages if turn - age not in had])
 
     def _ripe_turns(self) -> int:
-        """After so many turns, a page that has not come is given up. All gateways must agree on this."""
+        """The number of rounds after which a page that has not come is given up. All gateways must agree on
+        it.
+        """
         return 1 + self._mote.has_overlaps
 
     def _join(self, wave: Wave, parent: int) -> Branch:
@@ -156,7 +160,9 @@ class GatewayRounds(PageRounds):
         return items
 
     def _news_of(self, taken: _Taken) -> list[Item]:
-        """The round's news, if that has changed."""
+        """The news of this round for the office (its decision, and which motes were heard), or [] if
+        unchanged.
+        """
         terms, outcome = taken.terms, self._stakes.outcome_of(taken.name)
         if not (terms and (taken.heard or outcome)):
             return []

@@ -1,4 +1,7 @@
-"""Taking a round's census (formats/census.py), and the groups that one mote belongs to.
+"""The census of a round (formats/census.py), which lets a source tell whether new motes are within reach.
+
+The motes that are present when a page is stored form a *group*, and each mote remembers its last few groups.
+A later round counts how many of its motes are in each group. The others are *strangers* to that group.
 
 A census is taken only while nothing seals. No seal rests on it: a wrong count costs a copy, or delays one.
 """
@@ -15,10 +18,11 @@ from frostline.mote.store.registers import GROUPS, Registers
 def take_census(
     present: int, counts: list[tuple[int, int]], stripes: int, new_group: int = 0, spared: int = 0
 ) -> Census:
-    """The leader's census, with the groups that are most like the present motes first.
+    """Build the leader's census from `counts`, with the groups that best match the motes present first.
 
-    A round that stores a page founds the `new_group`, unless an old one is near enough. That is so if the
-    motes that have come and gone take at most two thirds of the strangers that the page's code has `spared`.
+    A round that stores a page founds `new_group`, unless an old group is near enough. It is near enough if
+    the motes that have come or gone number at most two thirds of `spared`, the strangers that the page's code
+    tolerates.
     """
     census = Census(present, counts)
     changes = sorted(
@@ -34,7 +38,10 @@ def take_census(
 
 
 def after_joining(own: list[int], census: Census) -> list[int]:
-    """A mote's groups once it has joined the first of the census. It forgets the least like the present."""
+    """A mote's list of groups after it has joined the first group of `census`.
+
+    If the list is too long, the groups that least match the motes now present are dropped.
+    """
     counted = [group for group, _ in census.counts]
     kept = [one for one in counted[1:] if one in own] + [one for one in own if one not in counted]
     return (counted[:1] + kept)[:GROUPS_MAX]
@@ -54,7 +61,9 @@ class Groups:
             return []
 
     def note_counted(self, page: bytes, census: Census) -> None:
-        """The census of that page has counted this mote, which so joins any group that the page founds."""
+        """Record that the census of `page` counted this mote. If the page founds a group, the
+        mote joins it.
+        """
         founded = group_number(page, census.present, self._config.stripe, self._config.stripes)
         if census.counts and census.counts[0][0] == founded:
             with suppress(OSError):

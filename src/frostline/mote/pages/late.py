@@ -1,6 +1,8 @@
-"""A mote's own part in late seals: its vote on a round's list, and its claims as a source.
+"""A mote's part in sealing pages late, which were stored at a time when nothing could seal.
 
-journal/late-seal.md has the rules that the comments here name, and model/late.pml checks them.
+The leader sends a *list* of such pages, and each mote votes once for all of them that it has. A source asks
+for a list with a *claim*. journal/late-seal.md has the rules that the comments here name, and model/late.pml
+checks them.
 """
 
 from contextlib import suppress
@@ -54,7 +56,10 @@ class LateSeals:
         return self._list if name == self._round else b""
 
     def vote(self, name: bytes) -> None:
-        """Read the listed shares back, and record that. The round's own share has just been stored (L1)."""
+        """Vote on the pages that round `name` lists: read their shares back, and record the vote on flash.
+
+        The round's own share must just have been stored (rule L1).
+        """
         if names := parse_list(self.list_of(name)):
             state, self._lacking = self._mote.state, _LACKS_ALL
             with suppress(OSError, NoRoom):

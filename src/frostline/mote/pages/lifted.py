@@ -1,7 +1,8 @@
-"""A child is not sent the readings that it has lifted. So a relay pays for each reading once, up or down.
+"""Leaves out of a batch the readings that the child itself sent up (*lifted*), and so already has.
 
-An *abridged* batch is its head, a bit for each reading that is left out, each reading or else its key, and
-its tail. A digest of the whole batches comes first, so that nothing but those can be made of them.
+A relay then pays for each reading once, up or down. Such an *abridged* batch is its head, a bit for each
+reading that is left out, each reading or else a short key to it, and its tail. A digest of the whole batches
+comes first, so that the child can check what it rebuilds.
 """
 
 from typing import Final
@@ -44,7 +45,10 @@ def abridged(mesh_key: bytes, batches: list[bytes], keys: list[bytes]) -> bytes:
 
 
 def restored(mesh_key: bytes, data: bytes, sizes: list[int], lifted: list[bytes]) -> bytes:
-    """The batches, whose lengths begin `sizes`, or nothing if that fails. It takes from `lifted`."""
+    """Rebuild whole batches from the abridged `data`, or return b"" if that fails.
+
+    `sizes` are the batches' lengths. The readings that were left out are taken out of `lifted`.
+    """
     keys = [key_of(body_in(one)) for one in lifted]
     digest, data, parts = data[:DIGEST_BYTES], data[DIGEST_BYTES:], []
     for size in sizes:

@@ -88,9 +88,9 @@ class Listing:
         return len(self._bounds)
 
     def count(self, tally: Tally, lacking: bytes, holders: int) -> tuple[bytes, int]:
-        """Which pages have sealed, as counts of 1, and how many have not.
+        """Decide which listed pages have sealed. Return a packed 1 or 0 for each page, and how many have not.
 
-        Each page is tested with its own bound, and with the voters that lack it taken off (L5).
+        Each page is tested against its own bound, without the voters that lack it (rule L5).
         """
         bounds, voters = parse_counts(self._bounds), tally.voters()
         needed = {

@@ -1,8 +1,9 @@
-"""The sets that one mote keeps for one wave, and what of them has yet to go towards the owner.
+"""The bitmaps in which a round gathers who is present and who has voted, and their way up to the leader.
 
-Sets merge by union, so a vote may be repeated, or take any number of ways, and counts once. A union would
-hide two devices at one place. So `HERE` alone is moved and never copied, and where two of them meet the place
-is `DOUBLED`. model/sets.pml checks these rules.
+Each mote has a *place* in the bitmaps, and a *mark* is one flag for it, such as `HERE` or `HOLDS`. Bitmaps
+merge by union, so a vote counts once however often it is repeated. A union would hide two devices with one
+id. So `HERE` alone is moved and never copied, and where two of them meet the place is marked `DOUBLED`.
+model/sets.pml checks these rules.
 """
 
 from typing import Final
@@ -42,11 +43,14 @@ class Marks:
         self._unsent: list[int] = []
 
     def add(self, place: int, marks: int) -> None:
-        """What this mote says of itself."""
+        """Set these `marks` for the mote's own `place`."""
         self.merge(pack_part(marks, place // CHUNK_PLACES, 1 << place % CHUNK_PLACES))
 
     def merge(self, frame: bytes) -> None:
-        """Take all of a frame, or none if it is `Malformed`. One that is taken twice doubles its `HERE`."""
+        """Merge the bitmaps of a child's `frame` into these. If it is `Malformed`, nothing is merged.
+
+        Merging a frame twice would mark its `HERE` places as `DOUBLED`.
+        """
         parts = parse_parts(frame)
         for _, chunk, places in parts:
             room = self.places - chunk * CHUNK_PLACES
@@ -68,7 +72,7 @@ class Marks:
             self._unsent[chunk] |= news
 
     def held_bytes(self) -> int:
-        """Packed, as the gaps between places in a byte each or as a bitmap, and then their marks."""
+        """The RAM that these bitmaps would take on a board, packed as lists of gaps or as bits."""
         return min(self.heard + len(self.known), len(self.known) * CHUNK_BYTES) + -(
             -_STATE_BITS * self.heard // 8
         )
@@ -81,20 +85,23 @@ class Marks:
         return [one for chunk, places in enumerate(self.having[mark]) for one in ids_in(chunk, places)]
 
     def pack_known(self) -> bytes:
-        """Every place heard of, as parts. It is only for a gateway, and is never merged into any set."""
+        """Pack the set of all places that were heard of, for a gateway. It is never merged into
+        any bitmap.
+        """
         return b"".join([pack_part(0, chunk, places) for chunk, places in enumerate(self.known) if places])
 
     def news(self) -> int:
-        """The number of places of which there is unsent news."""
+        """The number of places whose marks have changed since they were last sent to the parent."""
         return sum([count(places) for places in self._unsent])
 
     def has_news(self) -> bool:
         return any(self._unsent)
 
     def take_frame(self, room: int) -> bytes:
-        """As much of the news as fits, and some if `room` is `PART_BYTES_MAX` or more.
+        """Pack as many unsent marks as fit in `room` bytes, and count them as sent.
 
-        It may be sent to one neighbour only, which must know a repeat of it for one.
+        Some always fit if `room` is `PART_BYTES_MAX` or more. The frame may go to one neighbour only, which
+        must be able to recognise a repeat of it.
         """
         frame = b""
         for chunk in range(len(self.known)):
@@ -109,11 +116,15 @@ class Marks:
         return frame
 
     def say_again(self) -> None:
-        """Treat everything as unsent, since a frame may have been lost. A `HERE` that has gone stays gone."""
+        """Count all marks as unsent, since a frame may have been lost. A `HERE` that was sent is not sent
+        again.
+        """
         self._unsent[:] = self.known
 
     def _alike(self, chunk: int) -> tuple[int, int]:
-        """Some unsent places, and the marks that each of them has."""
+        """Pick some unsent places of this chunk that all have the same marks. Return the marks and the
+        places.
+        """
         marks, places = 0, self._unsent[chunk]
         for mark in _MARKS:
             if having := places & self.having[mark][chunk]:

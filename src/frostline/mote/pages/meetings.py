@@ -1,9 +1,9 @@
-"""Whom a mote listens for in a *quiet* turn, which is one that may take its time (pace.py).
+"""Which neighbours a mote listens for in a *quiet* round, which takes longer to save energy (pace.py).
 
-In any other turn a mote samples for anybody, so that it is ready to help. In a quiet one it is on standby
-once the flood has passed, and samples only the meeting channels of those neighbours in the tree from which it
-expects a call. Both ends of a link work out how often, from what they have told each other. If they differ,
-the caller falls back on the standby samples. journal/quiet-turns.md has the reasons.
+In any other round a mote listens for anybody, so that it is ready to relay. In a quiet round it goes on
+standby once the flood has passed. It then listens only for a parent or child from which it expects a call, on
+the channel that the two have agreed. Both ends work out how often from what they have told each other. If
+they differ, the caller falls back on the standby samples. journal/quiet-turns.md has the reasons.
 """
 
 from typing import Final

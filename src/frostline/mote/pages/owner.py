@@ -1,7 +1,9 @@
-"""One turn at its owner: when to close the page, when to flood again, and the outcome.
+"""The leader's side of one round: when to close the page, when to flood again, and whether it has sealed.
 
-The one repair is another wave. It mends a dead relay, a reboot and a lost branch alike. It also brings in a
-new roster, but only before the close: a page is counted under the roster that stood then, or is given up.
+In the code the leader is the *owner*, a round is a *turn*, and a flood with its tree is a *wave*. The
+leader's one repair is to flood again, which mends a dead relay, a reboot and a lost subtree alike. A new
+flood can also bring in a new roster, but only before the page closes. A page is counted under the roster that
+stood then, or is given up.
 """
 
 from collections.abc import Callable
@@ -78,7 +80,10 @@ class Owner:
         self._wave: tuple[Branch, Tally] | None = None
 
     def flood(self) -> None:
-        """Votes outlast a wave. It raises `OSError` if the roster cannot be read."""
+        """Start a flood for this round, or another one. Votes from its earlier floods stay valid.
+
+        Raises `OSError` if the roster cannot be read.
+        """
         mote, config, roster = self._mote, self._mote.config, self._mote.roster
         members = roster.members_of(self._stripe)
         last = self._wave[0] if self._wave else None
@@ -149,15 +154,21 @@ class Owner:
             self._gather(branch, tally, is_still)
 
     def _has_weather_broken(self, branch: Branch) -> bool:
-        """Since the last turn. The first has none to go by, and its calls collide more than most."""
+        """Whether the weather has turned bad since the last round, to judge by this flood's unanswered calls.
+
+        It is false in the first round, which has nothing to compare with, and whose calls collide more than
+        most.
+        """
         is_known = self._forecast.is_fading or self._forecast.is_foggy or is_lossy_ground(self._mote.radio)
         return self._turn > 1 and not (is_known or branch.wave.repeat) and has_broken(branch.sums())
 
     def _flood_for_weather(self, branch: Branch) -> None:
-        """Begin again with the right forecast, so that motes stay awake to help, and wait for each other.
+        """Flood again with a forecast of bad weather, so that motes stay awake to relay and wait for each
+        other.
 
-        A turn that went on as in calm weather would spend its relays on searches, and its heirs would take
-        it for dead. Those who have reported are asleep, as they are before an early turn.
+        A round that went on as in calm weather would waste its relays' frames on searches, and the next
+        leaders would take it for dead. Motes that have already reported are asleep, so they are called as for
+        an early round.
         """
         self._forecast = forecast = self._forecast.copy()
         forecast.is_sparse = forecast.is_fading = forecast.is_early = 1
@@ -231,14 +242,20 @@ class Owner:
         return Closing(self._mote, branch, tally, self._stakes.failures > 0, self._period_s)
 
     def _has_its_cargo(self, branch: Branch) -> bool:
-        """Whether nearly all of the admitted readings have come, or a page of them. Marks travel faster."""
+        """Whether nearly all the expected readings have reached the leader, or enough to fill a page.
+
+        The leader must ask, since news of who is present travels faster than readings.
+        """
         sums, mote = branch.sums(), self._mote
         admitted = sums[FRESH] - sum(sums[WAITING : WAITING + AGES])
         most_weight = min(mote.page_weight, CARGO_BYTES * branch.affords())
         return 100 * len(branch.cargo) >= 97 * admitted or 100 * weight_of(branch.cargo) >= 97 * most_weight
 
     def _has_found_more(self, closing: Closing, tally: Tally) -> bool:
-        """Than its wave foretold. Sources have kept back what is stored, and newcomers may not stay."""
+        """Whether many more motes have reported than the flood's forecast said, as when a partition ends.
+
+        Sources have then held back readings that are worth sending at once, since the newcomers may not stay.
+        """
         if self._forecast.can_seal or self._could_seal:
             return False
         reach = tally.members - tally.absent()
@@ -269,16 +286,21 @@ class Owner:
             self._decide(branch, tally, False)
 
     def _lacks_holders(self, tally: Tally, page: Page) -> bool:
-        """Whether so many of those present lack a page that may be held that it might never seal late.
+        """Whether too many of the motes present have failed to store a page that is to be sealed later.
 
-        Half of what its code spares is left for the motes that are wiped or silent by then.
+        They may use up half of the missing votes that its code tolerates. The other half is left for motes
+        that are wiped or silent by then.
         """
         config, holders = self._mote.config, tally.holders()
         lacking, spared = page.terms.census.present - holders, config.quorum - 1 - self._blind_max
         return page.terms.bound > 0 and (2 * lacking > spared or not can_hold(config, holders))
 
     def _awaits_late_votes(self, branch: Branch, tally: Tally) -> bool:
-        """Listed pages may need more votes than the round's own, which waits for them a short while."""
+        """Whether to wait a little longer before deciding, for votes on the earlier pages that the round
+        lists.
+
+        Those pages may need more votes than the round's own page does.
+        """
         if not self._listing:
             return False
         mote, self._sealed_s = self._mote, self._sealed_s or self._mote.now_s()

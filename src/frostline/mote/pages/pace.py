@@ -1,8 +1,8 @@
-"""How soon one turn may follow another, and the period that the load calls for.
+"""How soon one round (*turn*) may follow another, and the period that the load of readings calls for.
 
-A mesh that is offered far more than its k closes a page whenever the usual page's readings have gathered.
-A reading then costs the same frames and flash as at the usual rate, and only waits less. The period shrinks
-at once, and grows back by half in each turn. journal/rounds-follow-the-load.md has the reasons.
+A mesh that is offered far more than its k closes a page whenever a usual page's readings have gathered. A
+reading then costs the same frames and flash as at the usual rate, and only waits less. The period shrinks at
+once, and grows back by half in each round. journal/rounds-follow-the-load.md has the reasons.
 """
 
 from typing import TYPE_CHECKING, Final
@@ -68,7 +68,7 @@ class Pace:
         self._paid_s = now_s + owed_s + self._shortest_s
 
     def earliest_s(self, forecast: "Forecast", is_urgent: bool) -> int:
-        """When a source may start a turn that is not due."""
+        """The earliest time at which a source may start an unscheduled round."""
         gap_s = self._shortest_s if forecast.period_s else self._crossing_s // 2
         if forecast.is_strained:  # as is common among thousands, so a first alarm still goes at once
             is_first = is_urgent and self.joined_s >= self._asked_s + self._hurried_s
@@ -96,13 +96,16 @@ class Pace:
         return self._store.spare_bytes() > max(room.spare_bytes // 2, room.hour_bytes)
 
     def longest_s(self, last: "Forecast") -> int:
-        """The period that a wave announces, after a turn with that forecast. Its terms may shorten it."""
+        """The period that a new flood announces, given the `last` round's forecast.
+
+        The leader may shorten it when it closes the page.
+        """
         if not (last.period_s and self.has_spare_flash()):
             return self._usual_s
         return min(max(3 * last.period_s // 2, self._shortest_s), self._usual_s)
 
     def period_s(self, last: "Forecast", load: Load) -> int:
-        """The period that this load calls for, after a turn with that forecast."""
+        """The seconds until the next round that `load` calls for, given the `last` round's forecast."""
         # A reading counts as new in the first wave that it is offered to, which may have been a rival's.
         new = max(load.readings, len([age for age in load.ages if 60 * age <= self._elapsed_s]))
         if load.urgent > (not last.period_s) and not load.is_strained:

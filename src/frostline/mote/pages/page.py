@@ -35,7 +35,10 @@ _HEAD_BYTES: Final = 3  # with under 128 receipts
 
 
 def receipts_max(sums_bytes: int) -> int:
-    """The readings that one source may have in a page whose pieces have such sums."""
+    """The most readings that one source may have in a page, so that its piece fits in a message.
+
+    `sums_bytes` is the size of the sums in each piece.
+    """
     return max(_BODY_BYTES_MAX - sums_bytes, 0) // RECEIPT_BYTES
 
 
@@ -44,7 +47,7 @@ def stripe_of_page(name: bytes, stripes: int) -> int:
 
 
 def _count_in(data: bytes, at: int) -> tuple[int, int]:
-    """The receipts of the piece that begins there, and whether their count takes a second byte."""
+    """Read the count of receipts of the piece at offset `at`. Return it, and 1 if it takes two bytes or 0."""
     longer = data[at + 2] >> 7
     return data[at + 2] & 127 | longer * data[at + 3] << 7, longer
 
@@ -128,14 +131,14 @@ class Page:
         return len(self._pieces)
 
     def take_piece(self, mote: int, is_source: bool = True) -> bytes:
-        """The piece of a mote for which `has_piece` is true.
+        """Return the piece for `mote`, for which `has_piece` must be true.
 
-        Only a source's needs a search for its receipts.
+        Receipts are searched for only if the mote `is_source`.
         """
         return self._pieces.get(mote) or self._make_piece(mote, self._receipts_of([mote] * is_source))
 
     def pieces_within(self, motes: list[int], room: int) -> list[bytes]:
-        """The pieces of the first of those motes, as many as fit in so many bytes, but one at least."""
+        """The pieces for `motes`, in order, as many as fit in `room` bytes but at least one."""
         motes = motes[: max(room // self.piece_bytes, 1)]
         receipts = self._receipts_of([one for one in motes if one not in self._pieces])
         pieces: list[bytes] = []

@@ -31,7 +31,9 @@ class Resends:
         self._told_turn = 0  # the last whose terms named a missed page
 
     def note_missed(self, turn: int, missed: int) -> None:
-        """`missed` is from the terms of that turn."""
+        """Record which earlier pages no gateway has. `missed` is as the leader of round `turn`
+        announced it.
+        """
         self._told_turn = turn if missed else min(self._told_turn, turn)
         stored: list[tuple[int, OwnReading]] = []
         for its_turn, one in self._stored:
@@ -42,7 +44,10 @@ class Resends:
         self._stored = stored
 
     def to_offer(self, wave: Wave) -> "list[OwnReading]":
-        """None during a surge or a fog, since the relays need their frames for fresh readings."""
+        """The readings to send again in this round, because no gateway got their page.
+
+        There are none during a surge or a fog, since the relays then need their frames for fresh readings.
+        """
         mote, forecast = self._mote, wave.forecast
         missed = [one for turn, one in self._stored if turn == _MISSED]
         if not missed or wave.turn <= self._told_turn + _SOUND_TURNS or not mote.pace.has_spare_flash():
@@ -57,9 +62,10 @@ class Resends:
     def take_receipts(
         self, turn: int, page: "Page", receipts: set[bytes], pending: "list[OwnReading]"
     ) -> None:
-        """`pending` are the page's readings that the mote had offered for a seal.
+        """Remember which of this mote's readings are in `page`, in case no gateway gets it.
 
-        Any other that the page has is forgotten, so a gateway costs a reading one more copy at most.
+        Only those in `pending`, which were sent for a seal, are remembered. Any other is forgotten, so a
+        gateway costs a reading one more copy at most.
         """
         addresses = {one.address for one in pending}
         stored = [pair for pair in self._stored if pair[1].address not in addresses]

@@ -69,7 +69,7 @@ _ASKING_GAP_S: Final = 20  # at most, between requests for lists, which would ot
 
 
 class PageRounds(Round):
-    """Every 27 minutes or sooner an owner floods, gathers a page of readings, and counts the votes for it."""
+    """The default round. Every 27 minutes or sooner a leader floods, gathers a page and counts its votes."""
 
     def __init__(self, parts: RoundParts) -> None:
         self._parts = parts
@@ -150,7 +150,9 @@ class PageRounds(Round):
         self._alarm.note_reading(is_urgent)
 
     def note_hello(self, sender: int) -> None:
-        """Two motes that meet long after their boots measure their link now."""
+        """Handle a hello from `sender`. If it is a new neighbour, send hellos back so that both measure the
+        link.
+        """
         radio = self._mote.radio
         is_new = (
             radio.says_hellos and sender in radio.neighbours.table and not radio.neighbours[sender].is_known
@@ -163,13 +165,19 @@ class PageRounds(Round):
             self._strangers = self._strangers[1 - _STRANGERS_MAX :] + [sender]
 
     def _may_be_split(self) -> bool:
-        """More were absent from the last turn than promise 7 allows."""
+        """Whether the mesh may be partitioned: the last round could not seal, or many members were absent.
+
+        "Many" is more than promise 7 allows.
+        """
         config, forecast = self._mote.config, self._timetable.forecast
         absent = self._mote.roster.size() // config.stripes - forecast.reach
         return not forecast.can_seal or 6 * absent > config.quorum
 
     def on_clock_gap(self) -> None:
-        """A page that it closed now might have readings of hours that its name does not show."""
+        """Give up any round that this mote leads and has not closed, because its clock has jumped.
+
+        A page that it closed now might have readings of hours that the page's name does not show.
+        """
         own = self._mote.config.mote
         self._drop([one for one in self._branches if one.parent == own and not one.terms])
 
@@ -236,7 +244,11 @@ class PageRounds(Round):
             branch.release_cargo(self._excess_bytes(wanted))
 
     def _make_room(self) -> None:
-        """A closed page comes before cargo, since all have paid for it."""
+        """Free RAM until the round is within its limit, dropping the least valuable data first.
+
+        Readings on their way up are dropped before a closed page, since many motes have already paid for the
+        page.
+        """
         self._courier.has_grown = False
         if self._excess_bytes():
             self._drop([one for one in self._branches[:-1] if one.is_over() and one.owes_gateway()])
@@ -251,7 +263,10 @@ class PageRounds(Round):
                 self._drop(self._branches[:1])
 
     def _take_wave(self, sender: int, wave: Wave, has_answered: bool = False) -> None:
-        """A mote follows the highest wave, and answers a lower one with it."""
+        """Handle a flood from `sender`: join it if it outranks the flood that this mote follows.
+
+        If it ranks lower, the mote answers with its own flood.
+        """
         best = self._branches[-1] if self._branches else None
         if not (best or wave.turn):  # it only asks for this mote's wave (`_ask_for_the_wave`)
             return
@@ -286,7 +301,10 @@ class PageRounds(Round):
             self._parts.note_version(sender, wave.roster_version)
 
     def _is_doubted(self, caller: int, last: Branch | None) -> bool:
-        """Whether the caller must first show that it hears this mote. `last` is of the last wave followed."""
+        """Whether `caller` must first show that it hears this mote (callers.py).
+
+        `last` is the mote's branch in the last tree that it joined.
+        """
         if last and last.terms and caller in last.peers():
             return False
         was_deaf = last is not None and last.is_cut_off and last.parent == caller
@@ -312,7 +330,11 @@ class PageRounds(Round):
             self._ask_for_the_wave(sender)
 
     def _ask_for_the_wave(self, neighbour: int) -> None:
-        """A child of its twin's takes their id to have joined, so calls it only in answer to a lower wave."""
+        """Make `neighbour` send its current flood, by sending it a flood of the lowest rank.
+
+        This is needed where a second device has this mote's id. Its children take that id to have joined
+        already, so they would not call.
+        """
         if self._courier.may_answer(neighbour, Wave):
             lowest = Wave(bytes(PAGE_NAME_BYTES), 0, 0, 0, self._timetable.forecast)
             Transfer(self._courier, neighbour, Wave, lowest.pack(), is_brief=True)
@@ -330,7 +352,10 @@ class PageRounds(Round):
             Transfer(self._courier, sender, Report, unknown.pack(), is_brief=True)
 
     def _is_owner_unaware(self, branch: Branch, offer: Offer) -> bool:
-        """A clock that is fast enough closes the page before any report has told it that it is."""
+        """Whether the leader, this mote's parent, has started the round too early and does not know it.
+
+        A leader with a very fast clock closes the page before any report has told it so.
+        """
         forecast, wave = offer.terms.forecast, branch.wave
         is_sudden = self._timetable.is_sudden and wave.turn == self._timetable.turn and not forecast.is_sudden
         return is_sudden and wave.depth == 1 and forecast.reach < self._mote.config.quorum
@@ -486,7 +511,9 @@ class PageRounds(Round):
             self._mote.timers.after(0, self._owner.look)
 
     def _period_for(self, branch: Branch) -> float:
-        """Between the samples that this wave needs, or 0 if it needs none."""
+        """The seconds between the radio's samples that this round needs of the mote, or 0 if it
+        needs none.
+        """
         ways, is_waiting = self._courier.ways, branch.is_busy or branch.awaits_offer()
         if branch.flood.is_quiet:  # so its meetings do for the rest
             return AWAKE_S if ways.is_fading or branch.flood.is_busy else 0.0

@@ -1,9 +1,9 @@
-"""Finding a way round a link that works just now, before any message is sent along it.
+"""Finds a detour round a failed link, and tests it before any message is sent along it.
 
-Where links come and go, a message that is handed to a helper on a guess often meets a second dead link. It
-then wanders, at the price of all its fragments for each hop, and ends where nobody can deliver it. So its
-holder keeps it, and sends a `Scout` of one frame to a few neighbours at once. Each calls the target, or asks
-further neighbours, and the first good news to come back shows the way (journal/scouts.md).
+Where links come and go, a message that is handed to a neighbour on a guess often meets a second dead link. It
+then wanders, at the price of all its fragments for each hop. So the sender keeps the message, and sends a
+one-frame probe (a `Scout`) to a few neighbours at once. Each calls the target, or asks further neighbours.
+The first to report success becomes the *helper* that relays the message (journal/scouts.md).
 """
 
 from collections.abc import Callable
@@ -53,7 +53,9 @@ class Scouts:
         self._ways: dict[int, tuple[int, int]] = {}  # by target: when that helper last led to it
 
     def note_way(self, target: int, via: int) -> None:
-        """A frame has just gone to or come from `target` through the neighbour `via`, which may be itself."""
+        """Record that a frame has just passed to or from `target` through `via`, which may be `target`
+        itself.
+        """
         if target == via:
             self._ways.pop(target, None)
             return
@@ -87,7 +89,9 @@ class Scouts:
             self._ask(scout, [], before, most)
 
     def _ask(self, scout: Scout, first: list[int], but: list[int], most: int) -> None:
-        """The way that a search has shown is asked too, however long it is."""
+        """Send `scout` to some neighbours. The next hop of any route that a search has found is
+        always asked.
+        """
         but = but + scout.askers + [scout.target]
         guesses = min(scout.guesses, scout.helpers)
         asked = [one for one in self._search.via(scout.target) if one not in but + first] + first

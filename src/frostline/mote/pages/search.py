@@ -1,7 +1,7 @@
-"""Finding a long way round a link, where the neighbours' lists show none that works.
+"""Finds a long detour round a link, where the neighbours' lists of links show none that works.
 
-A `Seek` spreads for a few hops, and each mote notes its cheapest way back. The target answers along that
-way, and so shows each mote on it the way there.
+A route request (`Seek`) spreads for a few hops, and each mote notes its cheapest way back. The target answers
+along that way, and so shows each mote on it the route to the target.
 """
 
 from typing import TYPE_CHECKING, Final
@@ -40,12 +40,12 @@ class Search:
         self._next_s = 0  # when it may begin another
 
     def via(self, target: int) -> list[int]:
-        """The next hop, if a search has shown one."""
+        """The next hop towards `target` that a recent search has found, as a list of one id or none."""
         since_s = int(self._timers.now_s) - _TRAIL_KEPT_S
         return [one.via for one in self._trails if one.to == target and one.at_s > since_s]
 
     def may_begin(self) -> bool:
-        """If so, it is taken to."""
+        """Whether this mote may start a search now. If so, the search is counted as started."""
         now_s = int(self._timers.now_s)
         if now_s < self._next_s or self._ways.are_all_lossy() or not self._radio.budget.bulk_left():
             return False
@@ -53,7 +53,10 @@ class Search:
         return True
 
     def note_answer(self, target: int, via: int) -> None:
-        """Only as it first comes, or one that is handed back would leave a loop."""
+        """Record that `target` has answered a search through `via`.
+
+        Only the answer's first arrival counts, or an answer that is handed back would leave a loop.
+        """
         since_s = int(self._timers.now_s) - _SEEK_EVERY_S // 2
         if not any(one.to == target and one.at_s > since_s for one in self._trails):
             self._note_way(target, via, 0)
@@ -63,7 +66,10 @@ class Search:
         self._trails = others[1 - _TRAILS_MAX :] + [_Trail(target, via, cost, int(self._timers.now_s))]
 
     def take(self, sender: int, seek: Seek) -> bool:
-        """Add the last hop to it, and return whether it is news that the mote should act on."""
+        """Handle a route request: add the last hop's cost to it, and note the way back to its origin.
+
+        Return whether the request is new, so that the mote should answer it or pass it on.
+        """
         seek.cost += cost_of(self._ways.percent(sender))
         seek.hops += 1
         since_s = int(self._timers.now_s) - _SEEK_EVERY_S * 3 // 4

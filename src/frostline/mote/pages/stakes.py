@@ -1,7 +1,8 @@
-"""All that the round takes from a mote's flash, and all that it puts there: readings, shares and seals.
+"""A mote's own part in each page (its *stake*): the readings that it sends, its share, and its vote.
 
-The order of the writes is what makes a seal safe. A share is synced and read back before each vote for it,
-and a reading is sealed only on a receipt for it in a page, and the news that this page has sealed.
+All of the round's reads and writes of flash are here, and their order is what makes a seal safe. A share is
+synced and read back before each vote for it. A reading is sealed only on a receipt that shows it to be in a
+page, together with the news that this page has sealed.
 """
 
 from collections.abc import Callable
@@ -49,7 +50,7 @@ _IS_OLD: Final = 1 << 15  # added to either of those two
 
 
 def number_of(name: bytes) -> int:
-    """What events call a page by."""
+    """The number by which logged events refer to the page with this `name`."""
     return int.from_bytes(name[3:], "big")
 
 
@@ -65,7 +66,10 @@ def age_minutes(cargo: bytes) -> int:
 
 
 def _rank_of(kind: int, minutes: int) -> int:
-    """A clock that has jumped can make an urgent reading too old for its kind."""
+    """The priority of a reading of this `kind` and age. Readings with lower numbers go first.
+
+    The age is clamped, since a clock that has jumped can make an urgent reading too old for its kind.
+    """
     minutes = min(max(minutes, 0), _OLDEST_FIRST - 1 - _NEWEST_FIRST)
     if kind & _OLDEST_FIRST:
         return kind + _OLDEST_FIRST - 1 - minutes
@@ -77,15 +81,16 @@ def urgent_in(cargo: list[bytes]) -> int:
 
 
 def fresh_in(cargo: list[bytes]) -> int:
-    """The weight of its fresh readings."""
+    """The total bytes of the fresh readings in `cargo`."""
     return weight_of([one for one in cargo if one[0] < _IS_OLD >> 8])
 
 
 def affordable(cargo: list[bytes], affords: int, lifted: int = 0, lifted_fresh: int = 0) -> list[bytes]:
-    """Old readings may take only half of what else relays can afford, since fresh ones may need them next.
+    """The first readings of `cargo` that a relay can afford to send up.
 
-    That half is for all of a relay's reports together. The owner would take no more of what they bring.
-    The three numbers are weights, in bytes.
+    The relay `affords` so many bytes in all, and has sent `lifted`, of which `lifted_fresh` were fresh. Old
+    readings may take only half of what fresh ones leave, over all its reports, since fresh ones may need the
+    frames next. The leader would take no more of them anyway.
     """
     fresh = fresh_in(cargo)
     most = max(fresh, (affords + fresh + lifted_fresh) // 2 - lifted)
@@ -93,7 +98,7 @@ def affordable(cargo: list[bytes], affords: int, lifted: int = 0, lifted_fresh: 
 
 
 class _Stake:
-    """What one boot knows of one page."""
+    """What this mote knows of one page and its own part in it. It is kept in RAM only."""
 
     def __init__(self, name: bytes) -> None:
         self.name = name
@@ -113,7 +118,10 @@ class _Stake:
 
 
 class Stakes:
-    """`on_missed` is told when a page has sealed without this mote."""
+    """This mote's part in each recent page: it offers readings, stores shares, votes and records seals.
+
+    `on_missed` is called when a page has sealed without this mote.
+    """
 
     def __init__(self, mote: Context, on_missed: Callable[[], None]) -> None:
         self.order = VoteOrder()
@@ -140,7 +148,7 @@ class Stakes:
         return self._stakes[-1]
 
     def forget(self) -> None:
-        """Its receipts and outcomes may be forged."""
+        """Forget all recent pages after a change of key, since their receipts and decisions may be forged."""
         self._stakes, self.late, self._resends = [], LateSeals(self._mote), Resends(self._mote)
 
     def outcome_of(self, name: bytes) -> Outcome | None:
@@ -168,11 +176,13 @@ class Stakes:
         return bool(self._stake_in(name).offered) or self._resends.offered_in == name
 
     def withdraw(self, name: bytes) -> None:
-        """That page will hardly be closed, so its readings are free."""
+        """Take back the readings offered for page `name`, which is unlikely to close, so that they can go
+        again.
+        """
         self._stake_in(name).offered = []
 
     def offer_readings(self, wave: Wave, sums: list[int]) -> list[bytes]:
-        """The mote's own cargo. It counts its readings in `sums`."""
+        """Choose and pack this mote's readings for the round, and add their counts to `sums`."""
         mote, stake = self._mote, self._stake_in(wave.name)
         if wave.is_closed or stake.is_closed:
             return []
@@ -260,14 +270,19 @@ class Stakes:
         return ranked[: max(OFFERED_MAX - len(held), _OFFERED_MIN)]
 
     def _make_room(self, readings: int, newest: _Stake) -> None:
-        """The oldest offers are forgotten, and their readings go again."""
+        """Forget the oldest offers until so many more `readings` can be tracked. Their readings will go
+        again.
+        """
         for stake in reversed(self._stakes):
             readings += len(stake.offered) * (stake is not newest)
             if readings > OFFERED_MAX:
                 stake.offered, stake.receipted = [], None if stake.receipted is None else []
 
     def _chosen(self, forecast: Forecast) -> "tuple[list[OwnReading], int]":
-        """And how many young ones were left out. A backlog goes for its seal only while there is room."""
+        """Pick the pending readings to offer. Return them, and how many young ones were left out.
+
+        A backlog is sent for its seal only while the flash has room for it.
+        """
         source, state, can_seal = self._mote.source, self._mote.state, bool(forecast.can_seal)
         has_room = not forecast.can_seal or state.store.can_take_backlog(state.now_s)
         if not forecast.can_seal:
@@ -279,7 +294,9 @@ class Stakes:
         return chosen, max(source.pending_count - backlog - len(chosen), 0)
 
     def _held(self, forecast: Forecast) -> set[int]:
-        """The positions of the readings whose pages may yet be decided."""
+        """The flash addresses of readings not to offer now, because they are in pages that may yet be
+        decided.
+        """
         mote = self._mote
         held: set[int] = set()
         crossings = _HELD_BACK_CROSSINGS + _FADING_CROSSINGS * bool(forecast.is_fading or forecast.is_foggy)
@@ -303,7 +320,11 @@ class Stakes:
         )
 
     def can_vote(self, wave: Wave) -> bool:
-        """A mote that has moved to a newer roster backs no seal under the old, so that the old one closes."""
+        """Whether this mote may store and vote for the page of `wave`.
+
+        A mote that has moved to a newer roster votes for no seal under the old one, so that sealing under the
+        old one ends.
+        """
         if self.may_have_twin and not wave.depth:  # nobody calls an owner's id, so its twin would go unheard
             return False
         return self._can_store(wave.name) and not self._mote.roster.rules_out(
@@ -311,11 +332,17 @@ class Stakes:
         )
 
     def could_vote(self, wave: Wave) -> bool:
-        """As it joins. A boot's first vote is never for a page that was closed before then (order.py)."""
+        """Whether this mote, as it joins `wave`, expects to be able to vote.
+
+        The first vote after a boot is never for a page that was closed before the mote joined (order.py).
+        """
         return self.can_vote(wave) and bool(self.order.votes or not wave.is_closed)
 
     def note_joined(self, wave: Wave) -> None:
-        """A page is closed within a quarter of an hour, so what the mote did an hour ago was in others."""
+        """Record when this mote joined `wave`, which helps it to tell later whether its id is duplicated.
+
+        A page is closed within a quarter of an hour, so whatever the mote did an hour ago was in other pages.
+        """
         state, stake = self._mote.state, self._stake_in(wave.name)
         if wave.rank() <= self._last_rank:  # so it has dropped a wave, and cannot tell which it was in
             state.remembers_since_s = state.clock.monotonic_s
@@ -323,7 +350,12 @@ class Stakes:
         stake.turn = wave.turn
 
     def _note_twins(self, stake: _Stake, twins: list[int]) -> None:
-        """A lone device doubles its id only by joining a wave twice, in one boot or in two."""
+        """Handle the leader's list of duplicated ids (`twins`), and give up this mote's id if it is truly
+        shared.
+
+        A lone device can appear twice only by joining a flood twice, in one boot or in two. So the mote gives
+        up its id only if it is sure that it joined once.
+        """
         mote = self._mote
         has_joined_once = stake.is_echoed and stake.joined_s > mote.state.remembers_since_s + HOUR_S
         self.may_have_twin |= mote.config.mote in twins
@@ -331,7 +363,7 @@ class Stakes:
             mote.give_up_id(number_of(stake.name))
 
     def vote(self, wave: Wave) -> int:
-        """Its marks, or 0 if it has none to cast."""
+        """Read this mote's share back, and return the flags of its vote, or 0 if it cannot vote."""
         positions = self._stake_in(wave.name).positions
         with suppress(OSError):
             if positions and self.can_vote(wave) and self._mote.state.pages.reads_back(positions):
@@ -339,7 +371,9 @@ class Stakes:
         return 0
 
     def lacking_in(self, name: bytes) -> bytes:
-        """The exceptions to its vote, if that round has a list."""
+        """Which of the earlier pages that round `name` lists this mote lacks, as packed counts, if it lists
+        any.
+        """
         return self.late.lacking_in(name) if self._stake_in(name).has_list else b""
 
     def take_terms(self, name: bytes, terms: Terms, is_echoed: bool) -> None:
@@ -370,7 +404,10 @@ class Stakes:
             self._note_fresh(name, terms)
 
     def take_piece(self, page: Page, piece: bytes, early: tuple[int, int] | None) -> None:
-        """`early` is as `VoteOrder` takes it."""
+        """Store this mote's share from `piece`, and note which of its readings have receipts there.
+
+        `early` is passed on to `VoteOrder` (order.py).
+        """
         state, stake, terms = self._mote.state, self._stake_in(page.name), page.terms
         stake.plan = page.plan
         receipts = set(page.receipts_in(piece))
@@ -397,9 +434,12 @@ class Stakes:
         self._settle(stake)
 
     def _note_fresh(self, name: bytes, terms: Terms) -> None:
-        """Also if nothing is stored, or a full flash could never show that its pages are old.
+        """Add the page's count of fresh readings to the store's total, by which it judges the age of its
+        shares.
 
-        A page may come in wave after wave, and counts once. One that was closed before the boot may have.
+        This is done even if no share is stored, or a full flash could never show that its pages are old. A
+        page counts once, however often it comes. A page that was closed before this boot may have been
+        counted already.
         """
         state, stake = self._mote.state, self._stake_in(name)
         is_first_time = not stake.is_counted and (stake.is_echoed or self._has_counted)
@@ -413,7 +453,7 @@ class Stakes:
     # Outcomes
 
     def take_outcome(self, outcome: Outcome) -> bool:
-        """Return whether it is news."""
+        """Record the leader's decision on a page, and act on it. Return whether the decision was new."""
         mote, stake = self._mote, self._stake_in(outcome.name)
         if stake.outcome:
             return False
@@ -430,7 +470,11 @@ class Stakes:
         return True
 
     def _settle(self, stake: _Stake) -> None:
-        """The outcome and the piece may come in either order."""
+        """Seal this mote's readings in a page, or release them, once both its receipts and the decision have
+        come.
+
+        The two may come in either order.
+        """
         mote, outcome, receipted = self._mote, stake.outcome, stake.receipted
         if outcome:
             self.late.settle(outcome)

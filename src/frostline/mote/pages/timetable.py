@@ -1,7 +1,9 @@
-"""When the next turn is due, and when this mote would start it. All times are relative.
+"""The election timer: when the next round (*turn*) is due, and when this mote would lead it.
 
-Nothing that other motes have said puts a turn off for long, unless they go on saying it. A wave puts it off
-by one period (callers.py has the waves that come to nothing). A mote whose clock seems fast holds its turns
+Each leader names a few successors (*heirs*), who start the next round in order. All times are relative.
+
+Nothing that other motes have said puts a round off for long, unless they go on saying it. A flood puts it off
+by one period (callers.py handles floods that come to nothing). A mote whose clock seems fast holds its rounds
 back only while most of the neighbours that answer say that none is due.
 """
 
@@ -88,7 +90,9 @@ class Timetable:
         self._nays = 0  # less the ayes, since the last asking
 
     def start(self) -> None:
-        """Begin with no knowledge of any turn. Motes that know of one answer this mote's wave with theirs."""
+        """Start the timer with no knowledge of any round. Motes that know of one will correct this mote's
+        flood.
+        """
         self.due_s = self._mote.now_s() + (_HELLOS_S if self._mote.radio.says_hellos else _DISCOVERY_S)
         self.is_early = False
         self._mote.timers.cancel(self._start_early)
@@ -98,9 +102,9 @@ class Timetable:
         return self.turn, self.due_s, self._delay_s
 
     def resume(self, hint: tuple[int, ...]) -> None:
-        """Take the timing up from a hint, after a short outage.
+        """Restart the timer after a short outage, from the `hint` that was saved before it.
 
-        The hint is no surer than a neighbour's word.
+        The hint is trusted no more than a neighbour's word.
         """
         mote = self._mote
         self.turn, due_s, delay_s = max(hint[0], 0), hint[1], max(hint[2], 0)
@@ -140,9 +144,10 @@ class Timetable:
             self._wait(self._delay_s)
 
     def _watch(self, wave: Wave, forecast: Forecast, rank: int) -> None:
-        """An owner may die. So an heir starts the next turn early, unless this one is seen to go on.
+        """If this mote is a successor, set a timer to start the next round early should the leader die.
 
-        The last heirs look for the terms, and the first of the new ones for the outcome.
+        `rank` is its position among the successors. The timer is cancelled when the round is seen to go on:
+        the previous successors look for the page to close, and the first of the new ones for the decision.
         """
         mote = self._mote
         in_s = self.due_in_s() - mote.sooner_s + rank * mote.crossing_s
@@ -154,7 +159,11 @@ class Timetable:
             mote.timers.cancel(self._start_early)
 
     def note_outcome(self, wave: Wave, reach: int) -> None:
-        """The next turn waits for those who came after this page was closed, or they would miss each."""
+        """Record that the round is decided and that `reach` motes took part, so that the next waits for as
+        many.
+
+        Otherwise motes that came after this page closed would miss every page.
+        """
         if wave.turn == self.turn:
             self._mote.timers.cancel(self._start_early)
             if reach > self.forecast.reach:
@@ -194,7 +203,9 @@ class Timetable:
                 self._wait(HEIRS * mote.crossing_s + self.election_s())
 
     def election_s(self) -> int:
-        """Draw how long this mote waits in an election. So few are early that the first is mostly alone."""
+        """Draw this mote's random delay before it would lead a round. Short delays are rare, so floods seldom
+        clash.
+        """
         mote = self._mote
         share = 1 + log(1 - mote.rng.random()) / log(mote.config.deployed + 1)
         return max(int(_ELECTION_CROSSINGS * mote.crossing_s * share), 0)
@@ -220,7 +231,12 @@ class Timetable:
         mote.radio.layer.expect_calls("awaiting", AWAKE_S, in_s, longest_s)
 
     def _hold_back(self) -> None:
-        """Those that found its last turn sudden may have been slow themselves, or be gone."""
+        """Put off leading a round, because this mote's clock seems fast, and ask the neighbours if one is
+        due.
+
+        The mote leads after all once they stop saying no. The motes that found its last round early may have
+        been slow themselves, or be gone.
+        """
         may_be_lost = 0 < self._unanswered < _UNANSWERED_MAX
         if (self._nays > 0 or may_be_lost) and self._askings < _ASKINGS_MAX:
             self._askings, self._nays = self._askings + 1, 0
@@ -234,9 +250,8 @@ class Timetable:
             self._start_early()
 
     def may_ask(self) -> bool:
-        """Whether the mote may start a turn that is not due.
-
-        It must trust its clock, and have had company.
+        """Whether this mote may start an unscheduled round. It must trust its clock, and have met other
+        motes.
         """
         return self.turn > 0 and self.forecast.reach > 1 and not self._is_fast
 
@@ -247,9 +262,11 @@ class Timetable:
             self._wait(HEIRS * self._mote.crossing_s + self.election_s())
 
     def note_led(self, largest_percent: int) -> None:
-        """This mote has led a turn, in which one child had so many of the motes.
+        """Record that this mote has led a round in which one child's subtree had `largest_percent` of the
+        motes.
 
-        A leader in a pocket has one way out, whose relay must lift the whole page and then fork it.
+        A high figure shows a badly placed leader: its one way out is a relay that must carry the whole page
+        both ways.
         """
         self._lopsided = (largest_percent - _USUAL_LARGEST_PERCENT) // _LINK_PERCENT * self._mote.is_busy
 

@@ -1,4 +1,7 @@
-"""What a mote knows of its neighbours' links: which of its own are worth a flood, and the ways round each."""
+"""What a mote knows of the links around it: which neighbours to call in a flood, and the detours to each.
+
+Neighbours exchange *lists* of their best links. A *way* is a detour through another neighbour, the *helper*.
+"""
 
 from typing import TYPE_CHECKING, Final
 
@@ -25,7 +28,10 @@ _JITTER: Final = 120  # a hop's cost, so that each round of tries takes other wa
 
 
 class Ways:
-    """Links are in percent of frames delivered, in the worse direction."""
+    """This mote's table of its neighbours' links, and its view of the weather.
+
+    A link's quality is the percentage of frames that it delivers, in its worse direction.
+    """
 
     def __init__(self, radio: "Transceiver", rng: Random) -> None:
         self._radio = radio
@@ -43,34 +49,45 @@ class Ways:
         self.is_sparse, self.slowness = bool(forecast.is_sparse), _FADING_SLOWNESS if self.is_fading else 1
 
     def take_sums(self, sums: list[int]) -> None:
-        """A large branch shows this turn's weather, for which its relay has to pay.
+        """Update this mote's view of the weather from its subtree's counts (`sums`), if the subtree is large.
 
-        Its `slowness` stays as its neighbours have it, and so it does not cease to listen for them either.
+        The relay has to pay for this round's weather. Its `slowness` stays as its neighbours have it, so that
+        it does not stop listening for them.
         """
         was_sparse = self.is_sparse
         self.is_sparse, self.is_foggy = is_sparse(sums, was_sparse), is_foggy(sums, was_sparse)
         self.is_fading |= self.is_foggy or is_fading(sums, was_sparse)
 
     def are_all_lossy(self) -> bool:
-        """Whether a silent link is likelier to be unlucky than dead, and any way round it is no better."""
+        """Whether all links are lossy, so that a silent link is probably just unlucky, and no detour is
+        better.
+        """
         return self.is_foggy or is_lossy_ground(self._radio)
 
     def percent(self, neighbour: int) -> int:
-        """In bad weather only the links in use are seen to fall, so then a link's best counts for half."""
+        """The percentage of frames that the link to `neighbour` delivers.
+
+        In bad weather only the links in use are seen to fall, so the figure is then averaged with the link's
+        best.
+        """
         link = self._radio.neighbours[neighbour]
         now = link.prr_min
         return max(int(50 * (now + (max(now, link.best) if self.is_fading else now))), 1)
 
     def note_calls(self, neighbour: int, was_answered: bool, misses: int) -> None:
-        """Trains measure only the way in. So half of the calls that fail count against a link too."""
+        """Update a link's rating from a call to `neighbour` and its `misses`.
+
+        Received bursts measure only the way in. So half of the calls that fail count against a link too.
+        """
         link = self._radio.neighbours.table.get(neighbour)
         if link and not self.is_sparse:
             link.note_calls(was_answered, misses)
 
     def own_list(self, are_awake: bool = False) -> dict[int, int]:
-        """The best links. Unless the neighbours `are_awake`, only those over which one can be woken.
+        """This mote's best links, as a percentage for each neighbour.
 
-        A flood leaves out a link that has a way round, and must still reach a mote that sleeps.
+        Unless the neighbours `are_awake`, only links over which a neighbour can be woken are listed. A flood
+        skips a link that has a detour, and that detour must still reach a sleeping mote.
         """
         links = self._radio.neighbours
         worth = [mote for mote in links.worth_calling() if are_awake or not links.is_only_awake(mote)]
@@ -78,7 +95,10 @@ class Ways:
         return {mote: -negated for negated, mote in best[:LINKS_MAX]}
 
     def take_list(self, neighbour: int, percents: dict[int, int]) -> None:
-        """Both ends judge their link now, by the same two lists, so that neither waits in vain for a call."""
+        """Store a neighbour's list of links, and work out which detours to it beat the direct link.
+
+        Both ends judge their link now, by the same two lists, so that neither waits in vain for a call.
+        """
         for gone in [mote for mote in self._lists if mote not in self._radio.neighbours.table]:
             self.forget(gone)
         if len(percents) <= LINKS_MAX and (neighbour in self._lists or len(self._lists) < _LISTS_MAX):
@@ -93,12 +113,16 @@ class Ways:
         self._vias.pop(neighbour, None)
 
     def renew(self) -> None:
-        """At each flood."""
+        """Now and then forget one neighbour's list at random, so that it is fetched afresh. Call at each
+        flood.
+        """
         if self._lists and not self._rng.randrange(_RENEWED_FLOODS):
             self.forget(sorted(self._lists)[self._rng.randrange(len(self._lists))])
 
     def unlisted(self) -> list[int]:
-        """Those that are worth asking for their lists. Over lossy links, many such calls jam the rest."""
+        """The neighbours to ask for their lists of links. Over lossy links, many such calls would jam the
+        rest.
+        """
         links = self._radio.neighbours
         found = [mote for mote in links.table if mote not in self._lists and links.is_sound_asleep(mote)]
         best = self.own_list() if found else {}
@@ -124,7 +148,9 @@ class Ways:
             self.silent = self.silent[1 - _LISTS_MAX :] + [neighbour]
 
     def for_a_flood(self) -> dict[int, int]:
-        """The neighbours to call, and for each how many ways of two better hops lead to it."""
+        """The neighbours to call in a flood, each with its number of two-hop detours that beat the direct
+        link.
+        """
         links, counts = self._radio.neighbours, {}
         worth = links.worth_calling()
         working = [mote for mote in worth if self._is_working(mote) and not links.is_only_awake(mote)]
@@ -142,7 +168,10 @@ class Ways:
         return counts
 
     def helpers(self, target: int, but: list[int], may_be_far: bool = True) -> list[int]:
-        """The neighbours that have the best ways to it, of one hop or, if they `may_be_far`, of two."""
+        """The neighbours through which `target` is best reached, the best first, leaving out those in `but`.
+
+        They reach it in one hop, or in two if `may_be_far`.
+        """
         found = []
         for via, first in sorted(self.own_list(self.is_fading).items()):
             if via == target or via in but:
@@ -158,7 +187,11 @@ class Ways:
         return [via for _, via in sorted(found)[:_HELPERS_TRIED]]
 
     def strangers_to(self, target: int, but: list[int]) -> list[int]:
-        """Good neighbours in a random order. Lists leave out some links, so any of them may have a way."""
+        """Good neighbours in random order, to try as helpers to `target` although no list shows their link to
+        it.
+
+        Lists leave out some links, so any of them may have one.
+        """
         links = self.own_list(self.is_fading)
         found = [
             one for one in sorted(links) if links[one] >= _ASKED_PERCENT and one != target and one not in but
@@ -167,5 +200,5 @@ class Ways:
 
 
 def cost_of(percent: int) -> int:
-    """The tries that a call and its answer take over such a link, in hundredths."""
+    """The tries that a call and its answer take, in hundredths, over a link that delivers this `percent`."""
     return 1_000_000 // max(percent * percent, 1)

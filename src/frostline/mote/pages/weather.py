@@ -1,4 +1,7 @@
-"""What a branch's sums say of the weather. The leader puts its verdict in the forecast for the next turn."""
+"""Judges the weather from a subtree's counts of calls and failures (its *sums*).
+
+The leader puts its judgement in the forecast for the next round.
+"""
 
 from typing import TYPE_CHECKING, Final
 
@@ -41,7 +44,7 @@ def is_fading(sums: list[int], was_sparse: int) -> bool:
 
 
 def has_broken(sums: list[int]) -> bool:
-    """Whether so many calls have gone unheard that a turn is in for flicker or fog."""
+    """Whether so many calls have gone unanswered that the round must expect failing or lossy links."""
     return sums[MOTES] >= SAMPLE_MOTES and _FOGGY_SHARE * sums[UNHEARD] > sums[CALLS]
 
 
