@@ -16,43 +16,44 @@ A kind may have these endings: `-urgent` marks the event's readings, `-leader` b
 last leader, and `-early` buries them in the event's first hour. `rate-twice` offers twice K.
 """
 
-import tempfile
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
 from math import dist, inf
 from pathlib import Path
 from random import Random
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import click
 
+from benchmarks.site_runs import (
+    BURIED_SHARE,
+    LARGE_MOTES,
+    USUAL_HOURS,
+    print_table,
+    site_options,
+    site_season,
+    timeliness,
+)
 from frostline.audit.check import check_history
 from frostline.audit.history import History
 from frostline.audit.record import LedgerRow, read_record
-from frostline.audit.sweep import sweep
 from frostline.cli.main import main
-from frostline.cli.options import jobs_option
 from frostline.compiled import restart_compiled
 from frostline.formats.reading import is_marked_urgent
-from frostline.formats.survey import DEFAULT_HOLDERS, HOUR_S, PAYLOAD_BYTES
+from frostline.formats.survey import HOUR_S, PAYLOAD_BYTES
 from frostline.mote.events import RoundStarted
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import is_accepted
 from frostline.record.figures import figures_of
 from frostline.record.ledger import Offer, UrgentOffer
 from frostline.record.mote_events import read_mote_events
-from frostline.sim.scenario.resolve import lone_fault, resolve_scenario
+from frostline.sim.scenario.resolve import lone_fault
 from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.simulator import Simulator
 
 _RECORD_BYTES = 28
-_FLASH_BYTES = 4 << 20
 _USUAL_PER_HOUR = 6  # of each mote
 _BUSY_TIMES = 5
-_LARGE_MOTES = 1_000
 _EVENT_FROM_HOUR, _EVENT_HOURS = 2, 4
-_BURIED_SHARE = 0.4
-_IN_TIME_HOURS = 1.5  # promise 7
 _HEADINGS = (
     *(
         "case",
@@ -72,7 +73,7 @@ class Case(NamedTuple):
 
     name: str
     seed: int
-    hours: float = 13.5
+    hours: float = USUAL_HOURS
     radio: str = "board"
     grade: str = "rough"
     quorum: int | None = None
@@ -132,17 +133,10 @@ class Result(NamedTuple):
 
 
 @click.command(help=__doc__)
-@click.argument("cases", nargs=-1, required=True)
-@click.option("--seeds", default="1", metavar="FIRST-LAST")
-@click.option("--hours", default=13.5)
-@click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="board")
-@click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
-@click.option("--quorum", type=int, help="In place of half of a small site, or of 920 in 3,000.")
-@click.option("--keep", type=Path, help="Leave the runs in this folder.")
-@jobs_option
+@site_options
 def paces(
     cases: Sequence[str],
-    seeds: str,
+    seeds: range,
     hours: float,
     radio: str,
     grade: str,
@@ -150,39 +144,16 @@ def paces(
     keep: Path | None,
     jobs: int | None,
 ) -> None:
-    numbers = range(int(seeds.split("-")[0]), int(seeds.split("-")[-1]) + 1)
-    runs = [(Case(name, seed, hours, radio, grade, quorum), keep) for name in cases for seed in numbers]
-    click.echo(f"| {' | '.join(_HEADINGS)} |\n{'| --: ' * len(_HEADINGS)}|")
-    for result in sweep(_play_somewhere, runs, jobs):
-        click.echo(f"| {' | '.join(result.cells())} |")
+    runs = [Case(name, seed, hours, radio, grade, quorum) for name in cases for seed in seeds]
+    print_table(_HEADINGS, play, runs, keep, jobs)
 
 
 def season(case: Case) -> ResolvedScenario:
-    """A survey that `survey new` refuses is played all the same, since the limits are set from these runs."""
     hours = case.buried_at + 0.5 if case.buried_at < inf else case.hours
-    table = {
-        "name": "pace",
-        "seed": case.seed,
-        "hours": hours,
-        "readings_per_hour": 1,
-        "basin": {"motes": case.motes, "shape": "reference"},
-        "radio": {"shadowing": case.grade},
-        "flight": [{"at": hours - 0.1}],
-    }
-    light = resolve_scenario(table).on_radio(case.radio)
     traffic: dict[int, list[Offer]] = {}
     for offer in sorted(_offers(case, min(hours, case.buried_at) * HOUR_S)):
         traffic.setdefault(int(offer.at_s // HOUR_S), []).append(offer)
-    settings = site_settings(case.motes, case.record_bytes, case.quorum)
-    return replace(light, readings_per_hour=case.k, traffic=traffic, **settings)
-
-
-def site_settings(motes: int, record_bytes: int, quorum: int | None) -> dict[str, Any]:
-    """The fields of a scenario that suit a site of this size."""
-    if motes >= _LARGE_MOTES:  # as the promises have it
-        return {"chosen_quorum": quorum or motes * 920 // 3_000, "record_bytes": record_bytes}
-    settings = {"flash_bytes": _FLASH_BYTES, "record_bytes": record_bytes, "may_grow": True}
-    return settings | {"chosen_quorum": quorum or motes // 2, "holders": min(motes // 3, DEFAULT_HOLDERS)}
+    return site_season(case, traffic, {"name": "pace", "hours": hours, "flight": [{"at": hours - 0.1}]})
 
 
 def _offers(case: Case, end_s: float) -> Iterator[Offer]:
@@ -198,7 +169,7 @@ def _offers(case: Case, end_s: float) -> Iterator[Offer]:
     every_s = HOUR_S * (case.motes + (_BUSY_TIMES - 1) * len(busy)) / offered
     for mote in motes:
         is_marker = words[0] == "marker" and mote == busy[0]
-        at_s = 60.0 if case.motes < _LARGE_MOTES or is_marker else rng.uniform(0, every_s)
+        at_s = 60.0 if case.motes < LARGE_MOTES or is_marker else rng.uniform(0, every_s)
         while at_s < end_s:
             is_sliding = mote in sliding and at_s >= _EVENT_FROM_HOUR * HOUR_S
             is_marked = (is_sliding and "urgent" in words) or is_marker
@@ -206,12 +177,6 @@ def _offers(case: Case, end_s: float) -> Iterator[Offer]:
             at_s += 60 if is_sliding or is_marked else every_s / (_BUSY_TIMES if mote in busy else 1)
     for hour in range(1, int(end_s // HOUR_S)) if words[0] == "urgent" else ():
         yield offer((hour + 0.6 * rng.random()) * HOUR_S, rng.choice(motes), True)
-
-
-def _play_somewhere(run: tuple[Case, Path | None]) -> Result:
-    case, keep = run
-    with tempfile.TemporaryDirectory() as name:
-        return play(case, keep / f"{case.name}-{case.seed}" if keep else Path(name))
 
 
 def play(case: Case, run: Path) -> Result:
@@ -231,12 +196,10 @@ def play(case: Case, run: Path) -> Result:
     )
     end, figures = min(played.hours, case.buried_at), figures_of(run)
     watched = [row for row in record.ledger if 1 < row.at < end - 0.35 and _is_watched(case, row)]
-    waits = sorted(_minutes(row) for row in record.ledger if row.at <= end - _IN_TIME_HOURS)
     return Result(
         case,
         is_accepted(simulator.survey),
-        sum(wait <= 60 * _IN_TIME_HOURS for wait in waits) / len(waits),
-        waits[len(waits) * 99 // 100],
+        *timeliness(record.ledger, end),
         sum(2 < row.sealed_at <= end for row in record.ledger) / (end - 2),
         sorted(map(_minutes, watched)),
         max([0.0] + [60 * (end - row.at) for row in record.ledger if row.reading not in home]),
@@ -269,7 +232,7 @@ def _bury(simulator: Simulator, case: Case) -> None:
     nearest = sorted(
         range(case.motes), key=lambda one: dist(basin.positions_m[one], basin.positions_m[middle])
     )
-    burial = {"at": simulator.hour, "kind": "destroy", "motes": nearest[: round(_BURIED_SHARE * case.motes)]}
+    burial = {"at": simulator.hour, "kind": "destroy", "motes": nearest[: round(BURIED_SHARE * case.motes)]}
     faults.inject(lone_fault(burial, basin, case.seed, 0, faults.dead))
 
 

@@ -11,7 +11,6 @@ minutes are not owed, so the usual 13.5 hours judge 12. The energy and the seals
 hour, in which the motes boot. With `--bury`, 40% of the motes are destroyed just before the flight.
 """
 
-import tempfile
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
@@ -22,25 +21,28 @@ from typing import NamedTuple
 
 import click
 
-from benchmarks.paces import site_settings
+from benchmarks.site_runs import (
+    BURIED_SHARE,
+    IN_TIME_HOURS,
+    USUAL_HOURS,
+    print_table,
+    site_options,
+    site_season,
+    timeliness,
+)
 from benchmarks.uneven_traffic import loggers_at_once
 from frostline.audit.check import check_run
 from frostline.audit.record import read_record
-from frostline.audit.sweep import sweep
 from frostline.cli.main import main
-from frostline.cli.options import jobs_option
 from frostline.compiled import restart_compiled
 from frostline.csv_files import rows_of
-from frostline.formats.survey import HOUR_S, Survey
+from frostline.formats.survey import DEFAULT_WINDOW_HOURS, HOUR_S, Survey
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.settings import is_accepted
-from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.simulator import Simulator
 
-_IN_TIME_HOURS = 1.5  # promise 7
 _IN_TIME_SHARE = 0.99
-_BURIED_SHARE = 0.4
 _HEADINGS = (
     *("case", "seed", "hours", "survey", "in 90 min", "minutes for 99%", "sealed an hour"),
     *("radio, mJ: mean, busiest 1%", "random motes that decode", "breaches", "holds"),
@@ -52,11 +54,24 @@ class Case(NamedTuple):
 
     name: str
     seed: int
-    hours: float = 13.5
+    hours: float = USUAL_HOURS
     radio: str = "board"
     grade: str = "rough"
     quorum: int | None = None
     is_buried: bool = False
+    window_hours: int = DEFAULT_WINDOW_HOURS
+
+    @property
+    def motes(self) -> int:
+        return int(self.name.split(":")[0])
+
+    @property
+    def k(self) -> int:
+        return int(self.name.split(":")[1])
+
+    @property
+    def record_bytes(self) -> int:
+        return int(self.name.split(":")[2])
 
 
 class Result(NamedTuple):
@@ -86,73 +101,49 @@ class Result(NamedTuple):
 
 
 @click.command(help=__doc__)
-@click.argument("cases", nargs=-1, required=True)
-@click.option("--seeds", default="1", metavar="FIRST-LAST")
-@click.option("--hours", default=13.5)
-@click.option("--radio", type=click.Choice(["ideal", "cc2420", "board"]), default="board")
-@click.option("--grade", type=click.Choice(["rough", "harsh"]), default="rough")
-@click.option("--quorum", type=int, help="In place of the usual one.")
+@site_options
 @click.option("--bury", is_flag=True, help="Destroy 40% of the motes just before the flight.")
+@click.option("--window", default=DEFAULT_WINDOW_HOURS, help="The survey's window, in hours.")
 @click.option("--protocol", default=DEFAULT_PROTOCOL)
-@click.option("--keep", type=Path, help="Leave the runs in this folder.")
-@jobs_option
 def rate(
     cases: Sequence[str],
-    seeds: str,
+    seeds: range,
     hours: float,
     radio: str,
     grade: str,
     quorum: int | None,
     bury: bool,
+    window: int,
     protocol: str,
     keep: Path | None,
     jobs: int | None,
 ) -> None:
-    numbers = range(int(seeds.split("-")[0]), int(seeds.split("-")[-1]) + 1)
-    runs = [Case(name, seed, hours, radio, grade, quorum, bury) for name in cases for seed in numbers]
-    click.echo(f"| {' | '.join(_HEADINGS)} |\n{'| --: ' * len(_HEADINGS)}|")
-    for result in sweep(partial(_play_somewhere, protocol, keep), runs, jobs):
-        click.echo(f"| {' | '.join(result.cells())} |")
+    runs = [Case(name, seed, hours, radio, grade, quorum, bury, window) for name in cases for seed in seeds]
+    print_table(_HEADINGS, partial(play, protocol=protocol), runs, keep, jobs)
 
 
 def season(case: Case) -> ResolvedScenario:
-    motes, k, record_bytes = map(int, case.name.split(":"))
-    burial = {"at": case.hours - 0.002, "kind": "destroy", "fraction": _BURIED_SHARE}
+    burial = {"at": case.hours - 0.002, "kind": "destroy", "fraction": BURIED_SHARE}
     table = {
         "name": "rate",
-        "seed": case.seed,
         "hours": case.hours,
-        "readings_per_hour": 1,
-        "basin": {"motes": motes, "shape": "reference"},
-        "radio": {"shadowing": case.grade},
         "fault": [burial] * case.is_buried,
         "flight": [{"at": case.hours - 0.001}],
     }
-    return replace(
-        resolve_scenario(table).on_radio(case.radio),
-        readings_per_hour=k,
-        traffic=loggers_at_once(motes, k, record_bytes, case.hours, case.seed),
-        **site_settings(motes, record_bytes, case.quorum),
-    )
-
-
-def _play_somewhere(protocol: str, keep: Path | None, case: Case) -> Result:
-    with tempfile.TemporaryDirectory() as name:
-        return play(case, keep / f"{case.name}-{case.seed}" if keep else Path(name), protocol)
+    traffic = loggers_at_once(case.motes, case.k, case.record_bytes, case.hours, case.seed)
+    return replace(site_season(case, traffic, table), window_hours=case.window_hours)
 
 
 def play(case: Case, run: Path, protocol: str = DEFAULT_PROTOCOL) -> Result:
     survey = _simulate(case, run, protocol)
     findings, ledger = check_run(run), read_record(run).ledger
-    waits = sorted(row.sealed_at - row.at for row in ledger if row.at <= case.hours - _IN_TIME_HOURS)
     spent_mj: Counter[str] = Counter()
     for row in rows_of(run / "radio.csv"):
         spent_mj[row["mote"]] += float(row["energy_mj"]) * (int(row["hour"]) >= 1) / (case.hours - 1)
     return Result(
         case,
         is_accepted(survey),
-        sum(wait <= _IN_TIME_HOURS for wait in waits) / len(waits),
-        60 * waits[len(waits) * 99 // 100],
+        *timeliness(ledger, case.hours),
         sum(1 < row.sealed_at <= case.hours for row in ledger) / (case.hours - 1),
         (fmean(spent_mj.values()), fmean(mj for _, mj in spent_mj.most_common(max(len(spent_mj) // 100, 1)))),
         int(findings["2"].figures.get("needed_random", 0)),
@@ -168,7 +159,7 @@ def _simulate(case: Case, run: Path, protocol: str) -> Survey:
         if int(hour) > len(said):
             said.append(hour)
             waiting_s = [one.offer.at_s for one in simulator.ledger if one.state == "pending"]
-            late = sum(hour - at_s / HOUR_S > _IN_TIME_HOURS for at_s in waiting_s)
+            late = sum(hour - at_s / HOUR_S > IN_TIME_HOURS for at_s in waiting_s)
             where = f"{case.name}, seed {case.seed}, hour {hour:.0f}"
             click.echo(f"{where}: {len(waiting_s):,} readings wait, of which {late:,} are late", err=True)
 
