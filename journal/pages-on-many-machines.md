@@ -68,3 +68,13 @@ It had the pilot's second setting, and was to last 52 hours. In the first three,
 Then the run was left unattended for 30 minutes, and the borrowed machines were taken back with the observer's folder, which is the only copy of the record. Next time, copy that folder off as the run goes.
 
 The trial took 2.2 core-hours, the pilot 13.4 and the lost run 60.7.
+
+## Asked again, of release 0.6.0
+This part too was written before any machine was borrowed.
+
+The round has changed since the lost run: it has held readings, late votes, lean shares and scouts. At most 300 real processes have played it. So there are two questions, in this order.
+
+1. **Does the new round keep every promise in the brief's own case, `landslide.toml`, on 3,000 real processes of one machine?** That takes all 32 cores for half an hour, and ours are busy with
+   simulations that last hours. One borrowed machine of 32 cores is the least that answers it.
+2. **The question at the top of this page,** with the same three conditions. The first run cannot answer it, since its clock waits for the slowest process, its frames cross no network, and it drops no unsynced write.
+   The pilot showed that 25 machines of four cores are enough at 36 seconds an hour, and nothing smaller has been shown to seal. The observer's folder is copied off as the run goes.
