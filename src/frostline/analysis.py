@@ -84,7 +84,7 @@ def load(
 
 
 class SurveyWarning(UserWarning):
-    """The tables lack something that their reader might count on."""
+    """A warning that the loaded tables lack something that their reader might count on."""
 
 
 class _Measurements(NamedTuple):
@@ -182,7 +182,7 @@ class SurveyData:
 
     @cached_property
     def readings(self) -> pd.DataFrame:
-        """Every payload as bytes, by the time at which its mote took it."""
+        """A table of every reading's raw payload, ordered by the time at which its mote took it."""
         every = self._readings.values()
         ats_s = _joined((one.at_s for one in every), float)
         stamps_s = (
@@ -217,7 +217,10 @@ class SurveyData:
 
     @cached_property
     def flags(self) -> pd.DataFrame:
-        """Error codes, the rival values of each conflict, and impossible times, as the sensors gave them."""
+        """A table of the values that are not plain measurements, as the sensors gave them.
+
+        Those are error codes, values that conflict with each other, and values with impossible times.
+        """
         flags = [flag for one in self._by_mote.values() for flag in one.flags]
         types = {"mote": int, "time": _TIME, "depth_m": float, "value_c": float, "flag": _FLAGS}
         table = pd.DataFrame(flags, columns=Flag._fields).astype(types)
@@ -225,7 +228,11 @@ class SurveyData:
 
     @cached_property
     def sources(self) -> pd.DataFrame:
-        """When each mote took readings that are `missing`, `refused` some, or was `silent` about some."""
+        """A table of the intervals for which a mote's readings are not all in the archive.
+
+        Its `kind` says whether readings are `missing`, the mote `refused` some, or it fell `silent` and may
+        have had more.
+        """
         rows = [(mote, *row[:-1]) for mote, account in self._accounts.items() for row in account.rows()]
         table = pd.DataFrame(rows, columns=["mote", "kind", "from", "until", "readings"])
         times = {key: self._times(table[key].replace(np.inf, np.nan)) for key in ("from", "until")}
@@ -388,7 +395,9 @@ class SurveyData:
 
     @cached_property
     def _profiles(self) -> tuple[pd.DataFrame, Any, tuple[float, ...]]:
-        """A row for each measurement; the °C of each by depth; and the depths."""
+        """The temperature profiles as arrays: a table with a row for each, their °C by depth, and
+        the depths.
+        """
         depths_m, by_mote = self._probe.depths_m, self._by_mote
         every, ats_s, are_sealed = by_mote.values(), [], []
         for mote, profiles in by_mote.items():
@@ -407,7 +416,10 @@ class SurveyData:
         return table, values_c.reshape(-1, len(depths_m)), depths_m
 
     def _least_sure(self, measurement: Measurement) -> Recovered:
-        """A profile that was merged is sealed, or of a complete hour, only if all its readings are."""
+        """The reading whose state and hour stand for a profile that may have been merged from several.
+
+        Such a profile counts as sealed, or as in a complete hour, only if all its readings are.
+        """
         if not measurement.merged:
             return measurement.reading
         readings = measurement.reading, *measurement.merged
@@ -448,7 +460,7 @@ class SurveyData:
         return _in_utc(np.asarray(ats_s, float) + (start.timestamp() if start else np.nan))
 
     def _bounds(self, bounds_s: Any) -> tuple[pd.DatetimeIndex, pd.DatetimeIndex]:
-        """The earliest and the latest times, rounded outwards, from a row of survey seconds for each."""
+        """Turn pairs of survey seconds into the earliest and the latest dates, rounded outwards."""
         earliest_s, latest_s = np.where(np.isinf(bounds_s), np.nan, bounds_s).T
         return self._times(earliest_s), self._times(np.ceil(latest_s))
 
@@ -504,5 +516,5 @@ def _objects(columns: Iterable[Sequence[object]], count: int) -> Any:
 
 
 def _in_utc(unix_s: Any) -> pd.DatetimeIndex:
-    """NaN is no time."""
+    """Turn Unix seconds into a pandas index in UTC. NaN becomes `NaT`."""
     return pd.DatetimeIndex(np.floor(unix_s).astype("datetime64[s]"), tz="UTC")

@@ -18,7 +18,10 @@ TORN = "INCOMPLETE.txt"
 
 
 def require_replaceable(path: Path, opening: bytes) -> None:
-    """A command may replace only what it wrote itself. `opening` is a pattern for how such a file begins."""
+    """Raise an error if `path` holds a file that this command did not write, and so may not replace.
+
+    `opening` is a pattern for how the command's own files begin.
+    """
     if path.is_file() and path.stat().st_size and not begins_as(path, opening):
         raise in_the_way(path)
 
@@ -51,10 +54,11 @@ def draft_path(path: Path) -> Path:
 
 @contextmanager
 def atomic_writes(may_drop: bool = False) -> Iterator[Callable[[Path], Path]]:
-    """Yields a function that says where to write a file aside. They take their places once all are written.
+    """Replace several files together, and only once all of them have been written.
 
-    So a full disk, or any other failure, leaves what was there as it was. With `may_drop`, so does
-    deleting a draft.
+    It yields a function that gives a draft's path for each final path. A full disk, or any other failure,
+    leaves the old files as they were. With `may_drop`, a draft that the caller deletes also leaves its old
+    file.
     """
     drafts: dict[Path, Path] = {}
 
@@ -74,7 +78,10 @@ def atomic_writes(may_drop: bool = False) -> Iterator[Callable[[Path], Path]]:
 
 @contextmanager
 def publishing(folder: Path, way_on: str) -> Iterator[None]:
-    """While files that belong together take their places. Ctrl-C waits, and a kill leaves a warning."""
+    """Guard the moment in which files that belong together are moved into `folder`.
+
+    Ctrl-C is put off until the end. A kill leaves a warning file, which gives the advice `way_on`.
+    """
     caught: list[int] = []
     numbers = _STOPPING_SIGNALS if threading.current_thread() is threading.main_thread() else ()
     before = {number: signal.signal(number, lambda got, _: caught.append(got)) for number in numbers}
@@ -91,9 +98,10 @@ def publishing(folder: Path, way_on: str) -> Iterator[None]:
 
 @contextmanager
 def sole_writer(folder: Path) -> Iterator[None]:
-    """For files that belong together. Two writers would share their drafts, and publish each other's.
+    """Lock `folder` against other commands that write into it, or raise `UserError` if one is doing so.
 
-    The lock is not on the folder itself, which may be the drone's, where it would turn a flight away.
+    Two writers would share their drafts, and publish each other's. The lock is not on the folder itself,
+    which may be the drone's, where it would turn a flight away.
     """
     is_new, lock = not folder.exists(), folder / _LOCK
     folder.mkdir(parents=True, exist_ok=True)

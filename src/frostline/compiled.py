@@ -42,7 +42,7 @@ def restart_compiled() -> None:
 
 
 def environment_of_the_source() -> dict[str, str]:
-    """For another process, which is to run the source even if this one is on the compiled build."""
+    """The environment in which a child process runs the Python source, even if this one is compiled."""
     folders = [one for one in os.environ.get("PYTHONPATH", "").split(os.pathsep) if one != str(_BUILD.parent)]
     return {**os.environ, "PYTHONPATH": os.pathsep.join(folders), "FROSTLINE_PLAIN": "1"}
 

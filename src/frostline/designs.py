@@ -17,12 +17,19 @@ Design = TypeVar("Design")
 
 
 class Designs(Mapping[str, Design]):
-    """Where the rivals are not installed, asking for one raises `UserError`, even with `in`."""
+    """A mapping from names to designs, which imports a rival only when it is asked for.
+
+    Where the rivals are not installed, asking for one raises `UserError`, even with `in`.
+    """
 
     def __init__(
         self, kind: str, own: Mapping[str, Design], rivals: Mapping[str, str], frozen: Mapping[str, str]
     ) -> None:
-        """`rivals` gives each one's place in `rivals/`, as "module:Class", and `frozen` its last commit."""
+        """Make the table from the package's `own` designs and the `rivals`.
+
+        `rivals` gives each rival's place in `rivals/` as "module:Class". `frozen` gives the last commit of
+        each design that no longer runs.
+        """
         self._frozen = frozen
         self.rivals = rivals
         self._kind = kind

@@ -61,7 +61,7 @@ class BatchName(NamedTuple):
 
 
 def batch_capacity(generation_size: int, symbol_bytes: int) -> int:
-    """How many readings fit in `generation_size` symbols of this size."""
+    """How many readings fit in a batch of `generation_size` symbols of this size."""
     room = generation_size * symbol_bytes - _HEAD_BYTES - DIGEST_BYTES
     counts = range(min(room // BODY_BYTES, _READINGS_MAX), 0, -1)
     return next((count for count in counts if count * BODY_BYTES + syndrome_bytes(count) <= room), 0)
@@ -75,13 +75,19 @@ def trimmed_capacity(generation_size: int, symbol_bytes: int, record_bytes: int)
 
 
 def trimmed_bytes(readings: int, record_bytes: int) -> int:
-    """The most content of a batch whose payloads have that mean length without their trailing zeros."""
+    """The most bytes that a batch of so many `readings` takes, if their payloads average `record_bytes`.
+
+    Trailing zeros of a payload are not counted.
+    """
     each_bytes = 1 + _SHORTEST + record_bytes
     return _HEAD_BYTES + 1 + readings * each_bytes + syndrome_bytes(readings) + DIGEST_BYTES
 
 
 def fill_batches(bodies: Iterable[bytes], generation_size: int, symbol_bytes: int) -> list[int]:
-    """How many readings go in each batch, in order. A body lacks its MAC, and may lack its trailing zeros."""
+    """Divide readings among batches in order, and return how many go in each.
+
+    `bodies` are the readings without their MACs, and perhaps without their trailing zeros.
+    """
     room = generation_size * symbol_bytes - _HEAD_BYTES - 1 - DIGEST_BYTES
     least, counts = batch_capacity(generation_size, symbol_bytes), [0]
     first = differences = longest = total = 0
@@ -120,7 +126,10 @@ def pack_batch(mesh_key: bytes, name: BatchName, readings: Sequence[bytes], gene
 
 
 def _share_columns(bodies: list[bytes]) -> tuple[int, bytes]:
-    """The mask of the places at which all that are so long agree. Then those bytes, and each one's own."""
+    """Compress readings by writing only once each byte that is the same in all of them.
+
+    Return a bit mask of those bytes' offsets, and the data: the common bytes, and then each reading's own.
+    """
     longest = max(bodies, key=len, default=b"")
     differences = 0
     for body in bodies:
@@ -140,7 +149,9 @@ def _trimmed(bodies: list[bytes]) -> bytes:
 
 
 class Layout:
-    """Where a content's parts lie, by its own word."""
+    """The offsets and lengths of the parts of a packed batch, as its header gives them. Nothing
+    is verified.
+    """
 
     def __init__(self, content: bytes) -> None:
         count, form = int.from_bytes(content[:1]), int.from_bytes(content[1:2]) - _TRIMMED
@@ -163,7 +174,9 @@ class Layout:
             starts.append(starts[-1] + length - bisect_left(shared, length))
 
     def own_bytes(self, body: bytes) -> bytes:
-        """What is written of one of its readings, which is cut to its length here."""
+        """The bytes that the batch stores for one reading: `body` without those that all readings have in
+        common.
+        """
         return b"".join(
             [body[start:end] for is_shared, start, end in _stretches(self._shared) if not is_shared]
         )
@@ -197,7 +210,9 @@ def _set_bits(mask: int) -> tuple[int, ...]:
 
 @lru_cache(maxsize=_MASKS_KEPT)
 def _stretches(shared: tuple[int, ...]) -> list[tuple[bool, int, int]]:
-    """Whether each is shared, its start and its end."""
+    """Cut a reading's bytes into spans that are common to the batch or not: (is shared, start,
+    end) for each.
+    """
     edges = sorted(set(shared) ^ {at + 1 for at in shared} | {0, BODY_BYTES})
     return [(start in shared, start, end) for start, end in zip(edges, edges[1:])]
 

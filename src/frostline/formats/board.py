@@ -1,4 +1,7 @@
-"""What a real board adds to the cc2420 (benchmarks/radio.md), and how large each effect is."""
+"""The delays and imperfections that the simulator adds to the CC2420 radio, to model a real board.
+
+benchmarks/radio.md describes each effect.
+"""
 
 from typing import Annotated, Final
 
@@ -14,7 +17,10 @@ _Warming = Annotated[float, Meta(ge=0, le=60, description="degrees Celsius, from
 
 
 class Board(Struct, frozen=True):
-    """The defaults are `--radio board`. A scenario's [radio.board] may set others, for an experiment."""
+    """The size of each of a board's effects.
+
+    The defaults are those of `--radio board`. A scenario's [radio.board] may set others, for an experiment.
+    """
 
     reply_ms: _Milliseconds = 2.0  # from a result until the radio has the next order
     write_ms: _Milliseconds = 1.0  # more, for each write to flash

@@ -30,7 +30,7 @@ def cargo_of(rank: int, reading: bytes) -> bytes:
 
 
 def body_in(cargo: bytes) -> bytes:
-    """The item's whole reading, without its MAC."""
+    """The reading in an item of cargo, padded to its full length and without its MAC."""
     return cargo[RANK_BYTES:-MAC_BYTES] + bytes(CARGO_BYTES - len(cargo))
 
 

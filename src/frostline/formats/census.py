@@ -32,16 +32,20 @@ def summed(counts: list[tuple[int, int]]) -> list[tuple[int, int]]:
 
 
 class Census:
-    """`present` motes could store the round's page. `counts` has each group and its members among those."""
+    """One round's census.
+
+    `present` is the number of motes that could store the round's page. `counts` pairs each group with how
+    many of its members are among them.
+    """
 
     def __init__(self, present: int, counts: list[tuple[int, int]]) -> None:
         self.present = present
         self.counts = counts
 
     def strangers_to(self, group: int) -> int:
-        """The motes that are present, and are not known to be members of the group."""
+        """How many of the motes present are not known to be members of `group`."""
         return max(self.present - sum([count for one, count in self.counts if one == group]), 0)
 
     def absent_from(self, group: int, stripes: int) -> int:
-        """The members of the group that are not known to be present."""
+        """How many members of `group` are not known to be present."""
         return max(size_of(group, stripes) - self.present + self.strangers_to(group), 0)

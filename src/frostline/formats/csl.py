@@ -49,7 +49,10 @@ MESSAGES_BYTES: Final = FRAME_BYTES - _CALL_BYTES - _TRAIN_BYTES_MAX - MAC_BYTES
 
 
 class Train(Value):
-    """So many frames begin `delay` ticks after the call that announces them, and last for `ticks`."""
+    """The announcement of a *train*, which is a burst of frames that follows a call.
+
+    The burst begins `delay` ticks after the call, and lasts for `ticks`.
+    """
 
     def __init__(self, frames: int, delay: int, ticks: int, reply_wait: int, channel: int = 0) -> None:
         self.frames = frames
@@ -64,7 +67,10 @@ class Train(Value):
 
 
 class Call(Value):
-    """It carries short messages and perhaps announces a train. A retransmission keeps its `sequence`."""
+    """The frame that opens an exchange with a neighbour. It carries short messages, and may announce a burst.
+
+    A retransmission keeps its `sequence`.
+    """
 
     def __init__(
         self,
@@ -108,7 +114,10 @@ class Call(Value):
 
 
 class Ack(Value):
-    """It is made before the call comes, so it has a stamp and a report only after a wake-up frame."""
+    """The frame that acknowledges a call.
+
+    It is made before the call comes, so it has a stamp and a report of the link only after a wake-up frame.
+    """
 
     def __init__(
         self, level: int, is_unsteady: bool, stamp: int | None, percent_in: int = 0, note: int = 0
@@ -124,7 +133,10 @@ class Ack(Value):
 
 
 class Beacon(Value):
-    """One of a series for anyone. `session` is drawn at each boot. `links` is as in a `Hello`."""
+    """A frame that a mote broadcasts, in a series, so that neighbours find it and measure the link.
+
+    `session` is drawn at each boot. `links` is as in a `Hello`.
+    """
 
     def __init__(
         self,
@@ -178,7 +190,7 @@ def pack_call(key: bytes, sender: int, receiver: int, call: Call) -> bytes:
 
 
 def pack_tables(way_in: bytes, way_out: bytes) -> bytes:
-    """Either table may be empty, if it is unknown."""
+    """Pack a link's two tables, for the way in and the way out. Either may be empty, if it is unknown."""
     counts = (way_in or bytes(CHANNELS_USED)) + (way_out or bytes(CHANNELS_USED))
     return bytes([counts[at] << 4 | counts[at + 1] for at in range(0, len(counts), 2)])
 
@@ -194,7 +206,7 @@ def open_call(key: bytes, sender: int, receiver: int, frame: bytes) -> Call | No
 
 
 def read_call(frame: bytes) -> Call | None:
-    """What a frame says if it is a call, authentic or not."""
+    """Parse a frame as a `Call` without checking its MAC. Return None if it is not one."""
     body = frame[:-MAC_BYTES]
     if len(body) < _CALL_BYTES or body[0] & _KIND != _CALL:
         return None
@@ -245,7 +257,10 @@ def open_ack(key: bytes, sender: int, frame: bytes) -> Ack | None:
 
 
 def pack_beacon(key: bytes, sender: int, beacon: Beacon, next_key: bytes = b"") -> bytes:
-    """With a `next_key` it has a second MAC, for neighbours that have changed over without the sender."""
+    """Pack and sign a beacon.
+
+    With a `next_key` it gets a second MAC, for neighbours that have changed to that key before the sender.
+    """
     flags = (_UNSTEADY if beacon.is_unsteady else 0) | (_FLAG if beacon.is_search else 0)
     flags |= _SOUNDED if beacon.is_sounded else 0
     body = bytes((_BEACON | flags | (_AHEAD if next_key else 0) | int(beacon.lists_all),))
@@ -279,12 +294,15 @@ def open_beacon(key: bytes, sender: int, frame: bytes) -> Beacon | None:
 
 
 def pack_probe(key: bytes, sender: int) -> bytes:
-    """All of a mote's probes are the same. Only their times and channels matter."""
+    """Pack a probe, the short frame by which neighbours measure a channel.
+
+    All of a mote's probes are the same. Only their times and channels matter.
+    """
     return _signed(key, sender, MOTES_MAX, bytes((_BEACON | _SOUNDED,)))
 
 
 def is_authentic(key: bytes, sender: int, receiver: int, frame: bytes) -> bool:
-    """Whether it is any of the four, from that sender and under that key."""
+    """Whether `frame` is a frame of this link layer that `sender` signed under `key`."""
     kind = frame[0] & _KIND if frame else 0
     to = receiver if kind == _CALL else MOTES_MAX
     return kind in (_CALL, _ACK, _BEACON) and bool(_opened(key, sender, to, frame, kind))
@@ -299,6 +317,6 @@ def _signed(key: bytes, sender: int, receiver: int, body: bytes) -> bytes:
 
 
 def _opened(key: bytes, sender: int, receiver: int, frame: bytes, kind: int) -> bytes:
-    """The body of an authentic frame of that kind, or else nothing."""
+    """The frame without its MAC, if it is authentic and of this `kind`, or else b""."""
     body = frame[:-MAC_BYTES]
     return body if body and body[0] & _KIND == kind and _signed(key, sender, receiver, body) == frame else b""

@@ -17,7 +17,10 @@ _ISO_TIME = re.compile(
 
 
 class Calendar(NamedTuple):
-    """When hour 0 was. Without that, as in a scenario that names no `start`, there are only survey hours."""
+    """Converts survey hours to dates, given the date of hour 0.
+
+    Without that date, as in a scenario that names no `start`, there are only survey hours.
+    """
 
     start: datetime | None = None
 
@@ -33,12 +36,14 @@ class Calendar(NamedTuple):
         return self.start + timedelta(hours=hour) if self.start else None
 
     def date(self, hour: float) -> str:
-        """As in "2026-08-01 06:00", in UTC, or else nothing."""
+        """A survey hour as a date in UTC, such as "2026-08-01 06:00", or "" if the start is unknown."""
         time = self.time_of(hour + _ROUNDING_HOURS)
         return minute_of(time) if time else ""
 
     def when(self, hour: float, form: str = ".2f") -> str:
-        """As in "2026-08-01 06:00 UTC (hour 3.50)", or else "hour 3.50"."""
+        """A survey hour as text: "2026-08-01 06:00 UTC (hour 3.50)", or "hour 3.50" if the start
+        is unknown.
+        """
         number = f"{round(hour, 2) if form == 'g' else hour:{form}}"  # the date is not of the rounded hour
         return f"{self.date(hour)} UTC (hour {number})" if self.start else f"hour {number}"
 
@@ -47,20 +52,24 @@ UNDATED = Calendar()
 
 
 def minute_of(time: datetime) -> str:
-    """In UTC. Seconds are dropped, so that no deadline is put later than it is."""
+    """Format a time in UTC, to the minute. Seconds are dropped, so that no deadline is shown as later."""
     return f"{time.astimezone(UTC):%Y-%m-%d %H:%M}"
 
 
 def parse_time(text: str) -> datetime:
-    """ISO 8601, or else `ValueError`. Python alone takes 06.30 and 06:00.5 for 06:00, and the zone of
-    2026-08-01-09:00 for its time of day."""
+    """Parse an ISO 8601 time strictly, or raise `ValueError`.
+
+    Python's own parser takes 06.30 and 06:00.5 for 06:00, and the zone of 2026-08-01-09:00 for its time of
+    day.
+    """
     if not _ISO_TIME.fullmatch(text):
         raise ValueError(f"{text!r} is no time")
     return datetime.fromisoformat(text)
 
 
 def checked_start(given: str | datetime, named: str) -> datetime:
-    """Hour 0 as a person gave it, in ISO 8601. It is in UTC if it names no zone.
+    """Parse the survey's start as a person gave it, in ISO 8601, or raise `UserError`. With no zone it is
+    UTC.
 
     The result is always in UTC, since Python adds hours to a time on the wall clock of its zone.
     """

@@ -17,7 +17,7 @@ MAC_BYTES = FRAME_MAC_BYTES
 
 @named("start_tick nonce")
 class RoundName(NamedTuple):
-    """When a round began by its owner's clock, and a random number."""
+    """A round's unique name: when it began by its leader's clock, and a random number."""
 
     start_tick: int
     nonce: int
@@ -31,7 +31,7 @@ class RoundName(NamedTuple):
 
 @named("flags roster_version links", tuple)
 class Hello(NamedTuple):
-    """How well I hear my neighbours: `links` holds (mote, percent) pairs."""
+    """A mote's broadcast of how well it hears its neighbours. `links` holds (mote, percent) pairs."""
 
     flags: int
     roster_version: int
@@ -45,7 +45,7 @@ HELLO_ALL = 4  # `links` leaves out nobody whom I hear
 
 @named("to")
 class RosterRequest(NamedTuple):
-    """Send me your roster."""
+    """A request that the neighbour `to` send its roster."""
 
     to: int
 
@@ -61,10 +61,12 @@ class RosterPart(NamedTuple):
 
 @named("to stripe tag since_tick piece listed", bytes)
 class CopyRequest(NamedTuple):
-    """Send me your shares of the newest few pages that I lack, of that stripe, from this piece on.
+    """A request for copies of a neighbour's shares, of the newest few pages of `stripe` that the sender
+    lacks.
 
-    `listed` is the first name of a span, the name before which that ends, and a mark for each page that I
-    hold there. The answer repeats `tag`. `stripe` also says how far it may go (mote/refill/serving.py).
+    The answer starts at fragment number `piece`, and repeats `tag`. `listed` is the first page's name of a
+    span, the name before which the span ends, and a mark for each page there that the sender holds. `stripe`
+    also says how far the answer may go (mote/refill/serving.py).
     """
 
     to: int
@@ -77,9 +79,10 @@ class CopyRequest(NamedTuple):
 
 @named("to tag is_busy pages older spare_bytes")
 class NoCopy(NamedTuple):
-    """I have none of those, among so many `pages`. `older` is a digest of those before the span.
+    """The answer to a `CopyRequest` from a mote that has none of the wanted pages, among so many `pages`.
 
-    If `is_busy`, I have no frames to spare, and say nothing else.
+    `older` is a digest of its pages before the span. If `is_busy`, it has no frames to spare, and says
+    nothing else.
     """
 
     to: int
@@ -92,7 +95,10 @@ class NoCopy(NamedTuple):
 
 @named("to tag number checksum pieces data", bytes)
 class Copy(NamedTuple):
-    """That one of so many pieces of those shares. `checksum` is of all their bytes."""
+    """One fragment of the shares that answer a `CopyRequest`: fragment `number` of so many `pieces`.
+
+    `checksum` is of all the fragments' bytes together.
+    """
 
     to: int
     tag: int
@@ -104,7 +110,10 @@ class Copy(NamedTuple):
 
 @named("nonce heard")
 class WhoElse(NamedTuple):
-    """I have heard a frame under my own id, with the nonce that is `heard` or with none (mote/twins.py)."""
+    """A mote's challenge to another device that is using its id (mote/twins.py).
+
+    `nonce` identifies the sender's boot. `heard` is the nonce that it has heard from the other device, or 0.
+    """
 
     nonce: int
     heard: int
@@ -117,7 +126,10 @@ _CODEC: Codec[Message] = Codec(KINDS)
 
 
 def pack_frame(mesh_key: bytes, sender: int, sequence: int, message: Message) -> bytes:
-    """Listeners measure links by the gaps in `sequence` (mote/link/transceiver.py)."""
+    """Pack and sign a message as a frame.
+
+    Listeners measure links by the gaps in `sequence` (mote/link/transceiver.py).
+    """
     return sign_frame(mesh_key, sender, _CODEC.pack(message) + bytes((sequence & 0xFF,)))
 
 

@@ -49,7 +49,7 @@ _FRAGMENT: Final = FIRST_KIND + KINDS.index(Fragment)
 
 
 class Hop:
-    """A frame that the mote at place `at` of its `way` sends to the next."""
+    """One frame of a message's route. The mote at index `at` of `way` sends it to the next mote there."""
 
     def __init__(self, kind: type, way: list[int], at: int, body: bytes, helpers: int = 0) -> None:
         self.kind = kind

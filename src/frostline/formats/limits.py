@@ -22,7 +22,9 @@ _ADDED_MAX = 30_000  # in a survey's life. Each id is a bit of the roster, whose
 
 
 def ids_max(deployed: int) -> int:
-    """How many motes a survey can have in its life. An id is never given twice."""
+    """How many mote ids a survey can give out in its life, if it began with `deployed`. None is
+    given twice.
+    """
     return min(deployed + _ADDED_MAX, SOURCES_MAX)
 
 

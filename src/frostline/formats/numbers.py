@@ -28,7 +28,7 @@ def surely_before(number: int) -> int:
 
 
 def serial_of(salt: int) -> int:
-    """What a receipt calls a reading: its number, plus `NUMBERS` if its salt is odd.
+    """The *serial* by which a receipt names a reading: its number, plus `NUMBERS` if its salt is odd.
 
     The number alone would not do, since 0.2.0 counted salts by ones, and so gave two readings each number.
     """
@@ -36,7 +36,10 @@ def serial_of(salt: int) -> int:
 
 
 def range_name(start: int, end: int) -> str:
-    """What a notice calls the readings with the serials from `start` to just before `end`. It is no id."""
+    """A name for the readings with serials from `start` to just before `end`, for a notice to the sensor.
+
+    It stands where a reading's id would, but is not one.
+    """
     return f"#{start:x}-{end:x}"
 
 

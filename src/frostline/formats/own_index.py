@@ -20,7 +20,7 @@ def number_of(cut: bytes) -> int:
 
 
 class Run:
-    """A run that the mote is adding to. `position` is that of its last entry."""
+    """A run of sealed readings that the mote is collecting into one item. `position` is its last entry's."""
 
     def __init__(self, offset: int) -> None:
         self.offset = self.end = offset
@@ -34,7 +34,10 @@ class Run:
 
 
 def heads_of(run: bytes, known: list[bytes]) -> list[bytes]:
-    """Those of the `known` heads that a run stands for, or none if the mote has others."""
+    """Expand a run into the heads that it stands for, from those `known` to the drone.
+
+    The result is empty if the checksum shows that the mote has other readings under those numbers.
+    """
     offset, count = divmod(int.from_bytes(run[:4], "big"), 1 << 16)
     heads = known[offset : offset + count]
     return heads if len(heads) == count and crc32(b"".join(heads)) == int.from_bytes(run[4:], "big") else []

@@ -91,7 +91,7 @@ def is_copy(record: bytes) -> bool:
 
 
 def parse_copy(copy: bytes) -> tuple[int, bytes]:
-    """The mote whose share it is, and the record of that."""
+    """Split a copy's record into the mote whose share it is, and the share's own record."""
     marks = copy[0] & (OPENS_SHARE | CLOSES_SHARE)
     mote = int.from_bytes(copy[NAMED_BYTES:COPY_HEAD_BYTES], "big")
     return mote, share_record(name_in(copy), copy[COPY_HEAD_BYTES:], marks)
@@ -110,7 +110,7 @@ def late_vote_record(name: bytes, first: bytes, digest: int) -> bytes:
 
 
 def covered_by(late_vote: bytes) -> tuple[bytes, int]:
-    """The first page and the digest that `late_vote_record` was given."""
+    """Read from a late vote's record the first page that it covers, and the digest of the pages' names."""
     return late_vote[NAMED_BYTES:-_CRC_BYTES], int.from_bytes(late_vote[-_CRC_BYTES:], "big")
 
 
@@ -127,7 +127,7 @@ def time_in(visit: bytes) -> int:
 
 
 def tick_in(name: bytes) -> int:
-    """When the page's round began, by its root's clock."""
+    """The tick at which the round of the page with this `name` began, by its leader's clock."""
     return int.from_bytes(name[:3], "big")
 
 
@@ -143,7 +143,7 @@ def head_of(record: bytes) -> bytes:
 
 
 def blank_share(head: bytes) -> bytes:
-    """The share with that head, if all its sums were zero."""
+    """Rebuild a share from its `head` alone, with zeros in place of its sums."""
     return head[NAMED_BYTES + 1 :] + bytes(sum(head[NAMED_BYTES : NAMED_BYTES + 1]))
 
 
@@ -154,7 +154,7 @@ def sums_in(record: bytes) -> bytes:
 
 
 def with_sums(head: bytes, sums: bytes) -> bytes:
-    """The record, if `sums_in` of it gives those again."""
+    """Rebuild a share's record from its `head` and its `sums`. Check the result with `sums_in`."""
     return head[:NAMED_BYTES] + head[NAMED_BYTES + 1 :] + sums[1:]
 
 
@@ -166,7 +166,10 @@ def row_in(record: bytes) -> bytes:
 
 
 def with_row(head: bytes, row: bytes) -> bytes:
-    """A share's head with another row. With an empty row, the head is alike on all who stored the page."""
+    """A share's `head` with its row replaced by `row`.
+
+    With an empty row, the head is the same on all motes that stored the page.
+    """
     if head[0] & KIND_BITS != SHARE or len(head) <= NAMED_BYTES + 1:
         return head
     start, end = row_place(head[NAMED_BYTES + 1 :])
@@ -174,12 +177,14 @@ def with_row(head: bytes, row: bytes) -> bytes:
 
 
 def short_id_in(cut: bytes) -> bytes:
-    """The head of a reading, which tells it from its source's others."""
+    """The few bytes of a reading in short form that tell it from its source's other readings."""
     return cut[_PAYLOAD_START - _SHORT_ID_BYTES : _PAYLOAD_START]
 
 
 class Section:
-    """Entries that follow each other with nothing between. It has the marks of the first."""
+    """A run of consecutive log entries, summed up by their count and a digest. It has its first entry's
+    marks.
+    """
 
     def __init__(self, position: int, marks: int) -> None:
         self.position = position
@@ -221,12 +226,12 @@ def whole_reading(cut: bytes) -> bytes:
 
 
 def pack_item(record: bytes, marks: int) -> bytes:
-    """An item with no record ends a stream."""
+    """Pack a log record and its marks as an item for the drone. An item with no record ends a stream."""
     return bytes((marks, len(record))) + record
 
 
 def parse_items(raw: bytes) -> Iterator[tuple[bytes, int]]:
-    """What `pack_item` was given."""
+    """Yield the record and the marks of each item in `raw`. Raises `Malformed` if an item is cut short."""
     at, size = 0, len(raw)
     while at < size:
         start = at + 2

@@ -32,12 +32,18 @@ _FIELDS = f">{_HEAD_BYTES}s3s{PAYLOAD_BYTES}s{MAC_BYTES}s"
 
 
 def tick_of(at_s: float) -> int:
-    """The tick that holds this instant, clamped, because a wrong clock can say anything."""
+    """The tick that a reading taken at `at_s` is stamped with. It is clamped, since a clock may
+    be far wrong.
+    """
     return int(min(max(at_s / TICK_S, 0), LAST_TICK))
 
 
 def is_clamped(at_s: float) -> bool:
-    """Such a stamp is no time: a clock that was before hour 0, as at 1970, gave it to all its readings."""
+    """Whether a time is at an end of the stamps' range, so that it says nothing of when the reading was
+    taken.
+
+    A clock that was before hour 0, as at 1970, gives all its readings such a stamp.
+    """
     return tick_of(at_s) in (0, LAST_TICK)
 
 
@@ -102,7 +108,7 @@ def is_urgent(raw: bytes) -> bool:
 
 
 def stamp_s_of(reading: str) -> float:
-    """The time that its source signed."""
+    """The time, in survey seconds, that the source signed into the reading with this id."""
     return float(int(reading.split("-")[1], 16) * TICK_S)
 
 
@@ -115,7 +121,10 @@ def is_authentic(survey: "Survey", raw: bytes) -> bool:
 
 
 def true_mac(survey: "Survey", body: bytes) -> bytes:
-    """Nobody has the key of a mote that was never deployed, so such a source fails like any other forgery."""
+    """The MAC that a reading with this `body` must have, under its source's key.
+
+    Nobody has the key of a mote that was never deployed, so such a source fails like any other forgery.
+    """
     return _source_mac(survey.key_of(source_of(body)), body)
 
 

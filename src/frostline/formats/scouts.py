@@ -9,9 +9,9 @@ _ASKERS_MAX: Final = 8  # a message's holder, and as many helpers as it may have
 
 
 class Scout:
-    """Can you reach `target`? One that is on its way back says that its sender can.
+    """A probe that asks a neighbour whether it can reach `target`. On its way back, it means yes.
 
-    The target itself is sent one too, which says nothing: that it arrives is the answer.
+    The target itself is sent a scout too, which asks nothing: its arrival is the test.
     """
 
     def __init__(self, target: int, askers: list[int], fragments: int, helpers: int, guesses: int) -> None:

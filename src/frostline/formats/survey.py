@@ -51,7 +51,10 @@ def _mesh_key_of(master_key: bytes, epoch: int) -> bytes:
 
 @dataclass(frozen=True, slots=True)
 class Survey:
-    """What the drone carries. Every other key derives from `master_key`, which no mote holds."""
+    """A survey's settings and master key, as the drone carries them.
+
+    Every other key derives from `master_key`, which no mote holds.
+    """
 
     name: str
     deployed: int
@@ -80,7 +83,7 @@ class Survey:
 
     @property
     def motes(self) -> int:
-        """How many ids have been given. `deployed` sizes the survey for all its life, and never changes."""
+        """How many mote ids have been given out: those `deployed` at first, and those added since."""
         return self.deployed + self.added
 
     @property
@@ -110,7 +113,9 @@ class Survey:
         return stripe_of(self.mesh_key, self.stripes, mote)
 
     def is_quorum(self, motes: Collection[int]) -> bool:
-        """Whether these distinct motes are enough, and not picked by stripe."""
+        """Whether these distinct motes make a quorum. In a striped survey, each stripe must have its part
+        too.
+        """
         if len(motes) < self.quorum or self.stripes == 1:
             return len(motes) >= self.quorum
         counts = Counter(map(self.stripe_of, motes))
@@ -118,11 +123,11 @@ class Survey:
 
     @property
     def mesh_key(self) -> bytes:
-        """The first, which every mote is provisioned with."""
+        """The first mesh key, with which every mote is provisioned."""
         return self.mesh_key_of(0)
 
     def mesh_key_of(self, epoch: int) -> bytes:
-        """The mesh key that the drone made with this epoch."""
+        """The mesh key with this version number (`epoch`), derived from the master key."""
         return _mesh_key_of(self.master_key, epoch)
 
     def key_of(self, mote: int) -> bytes:

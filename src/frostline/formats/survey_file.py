@@ -31,7 +31,7 @@ _MAC_BYTES = 8
 
 
 def write_survey(path: Path, survey: Survey) -> None:
-    """Only its owner may read it, since it has the master key."""
+    """Write the survey's file so that only its owner can read it, since it has the master key."""
     path.touch(_OWNER_ONLY)
     path.chmod(_OWNER_ONLY)
     path.write_bytes(pack_survey(survey))
@@ -89,7 +89,10 @@ def _parse(values: dict[str, Any]) -> Survey:
 
 
 def _mac_of(survey: Survey, left_out: Container[str] = ()) -> str:
-    """With other settings than the motes were given, the drone would call hours complete that are not."""
+    """A MAC over the survey's settings, but those `left_out`, which shows whether the file was edited.
+
+    With other settings than the motes were given, the drone would call hours complete that are not.
+    """
     signed = {key: value for key, value in _constants(survey).items() if key not in left_out}
     settings = json.dumps(signed, sort_keys=True)
     return mac(survey.master_key, b"survey", settings.encode(), _MAC_BYTES).hex()

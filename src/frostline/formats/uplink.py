@@ -29,7 +29,7 @@ EMPTY = 3  # nobody had a reading to store
 
 @named("gateway disk number waiting_bytes oldest_age_s lost_batches is_disk_full")
 class Heartbeat(NamedTuple):
-    """Who sends an upload, and how that gateway is."""
+    """The first record of each upload: which gateway sends it, and the state of its disk and backlog."""
 
     gateway: int  # its mote's id
     disk: int  # 48 bits, drawn at random when the gateway's disk was first used
@@ -96,7 +96,7 @@ _CODEC: Codec[Heartbeat | Item] = Codec([Heartbeat, RoundNews, TakenBatch])
 
 
 def bitmap_of(motes: Iterable[int]) -> bytes:
-    """The ids in the form of `RoundNews.heard`."""
+    """Pack mote ids as a bitmap, as `RoundNews.heard` has them."""
     bits = sum(1 << mote for mote in sorted(set(motes)))
     return bits.to_bytes(-(-bits.bit_length() // 8), "little")
 

@@ -48,28 +48,37 @@ LAST = 0x80
 
 @named("format nonce", bytes)
 class OpenRequest(NamedTuple):
-    """Opens a visit in that format. The reply is an `OpenReply`. No later format may change this layout."""
+    """The drone's request to open a visit in this `format`. The reply is an `OpenReply`.
+
+    No later format may change this layout.
+    """
 
     format: int
     nonce: bytes  # it begins with the drone's time, so that a later opening has a greater one
 
     @property
     def is_probe(self) -> bool:
-        """A *probe* opens nothing. Its reply has no challenge, and only shows that the mote is in reach."""
+        """Whether this is only a *probe*, which opens no visit. Its reply just shows that the mote is in
+        reach.
+        """
         return self.nonce[NONCE_BYTES:] == PROBE_MARK
 
 
 def parts_of_nonce(nonce: bytes) -> tuple[bytes, bytes, bytes]:
-    """The drone's time, the count and the sortie's name. They compare as the numbers do."""
+    """Split an opening's nonce into the drone's time, its count of openings and the sortie's name.
+
+    Each part's bytes compare as its number does.
+    """
     size = NONCE_PART_BYTES
     return nonce[:size], nonce[size : 2 * size], nonce[2 * size : 3 * size]
 
 
 @named("earliest_s latest_s newest name", bytes)
 class TimeSync(NamedTuple):
-    """The true time at which the visit opened lay between the first two. The reply is a `FreshnessReport`.
+    """The drone's time for the mote: the visit opened between `earliest_s` and `latest_s` of true time.
 
-    It speaks of the opening and not of now, so it stays true however late or often it arrives.
+    It speaks of the opening and not of now, so it stays true however late or often it arrives. The reply is a
+    `FreshnessReport`.
     """
 
     earliest_s: int
@@ -80,7 +89,9 @@ class TimeSync(NamedTuple):
 
 @named("is_early")
 class FreshnessRequest(NamedTuple):
-    """Asked once after the data, so that no earlier `FreshnessReport` can pass for the reply."""
+    """Asks for a `FreshnessReport`. It is sent once after the data, so no earlier report can pass for the
+    reply.
+    """
 
     is_early: int = 0  # which makes it another request, to be asked before the mote is told the time
 
@@ -108,8 +119,10 @@ class RefusalsRequest(NamedTuple):
 
 @named("stream start form since_tick picked", bytes)
 class LogRequest(NamedTuple):
-    """The reply is a page of `Data`: the items of a stream from that position on (formats/page_log.py), and
-    then the position of the last. The next page begins with that one again, so that none can come between.
+    """Asks for the entries of one of the mote's logs (a `stream`), from position `start` on.
+
+    The reply is a page of `Data`: items (formats/page_log.py), and then the position of the last. The next
+    page begins with that item again, so that none can come between.
 
     With `since_tick` the mote picks the start: its last share of a page that is named for that tick or an
     earlier one, or the first of its readings after the last `ArchivedNotice`.
@@ -124,8 +137,10 @@ class LogRequest(NamedTuple):
 
 @named("start since_tick first numbers")
 class OwnIndexRequest(NamedTuple):
-    """As a `LogRequest` for the heads of the mote's readings, from a drone that has those with so many
-    `numbers` from the `first` on. The reply is abridged (formats/own_index.py).
+    """Asks for the index of the mote's own readings, leaving out those that the drone already has.
+
+    The drone has so many `numbers` from the `first` on. Otherwise it is like a `LogRequest`.
+    formats/own_index.py has the reply.
     """
 
     start: int
@@ -136,7 +151,7 @@ class OwnIndexRequest(NamedTuple):
 
 @named("position is_recent digest")
 class ArchivedNotice(NamedTuple):
-    """The archive has the mote's own readings from before that position. The reply is empty `Data`.
+    """Tells the mote that the archive has its own readings from before `position`. The reply is empty `Data`.
 
     The mote may erase them on this word, so it believes it only if it finds the same `digest` on its flash.
     """
@@ -158,16 +173,19 @@ class ErasedRequest(NamedTuple):
 
 @named("spans", bytes)
 class ErasedNotice(NamedTuple):
-    """The archive has the erased readings in these spans (formats/erased.py). The reply is empty `Data`."""
+    """Tells the mote that the archive has its erased readings in these `spans` (formats/erased.py).
+
+    The reply is empty `Data`.
+    """
 
     spans: bytes
 
 
 @named("epoch is_in_use roster_version body", bytes)
 class KeyGrant(NamedTuple):
-    """A mesh key, for a mote that holds the drone's own roster. The reply is a `KeyReport`.
+    """Hands a new mesh key to a mote that holds the drone's own roster. The reply is a `KeyReport`.
 
-    One with no body withdraws that key, if the mote has it as its next.
+    A grant with no `body` withdraws that key, if the mote has it as its next.
     """
 
     epoch: int  # a later key has a higher one
@@ -185,23 +203,28 @@ class KeyGrant(NamedTuple):
 
 @named("ids")
 class IdsNotice(NamedTuple):
-    """The survey has so many ids, which the drone's own files may forget. The reply is empty `Data`."""
+    """Tells the mote how many ids the survey has given out, in case the drone's own files lose that.
+
+    The reply is empty `Data`.
+    """
 
     ids: int
 
 
 @named("eui64", bytes)
 class BoardRequest(NamedTuple):
-    """The drone has this id on the radio with that EUI-64, or on none if it is empty. The reply is `Data`:
-    a byte that is 1 if this board is not that mote, and then its own EUI-64, if it has one.
+    """Tells a device which board, by its radio's EUI-64, the drone accepts as this mote. Empty means none.
 
-    Such a board has ceased to act as the mote before it replies, so no drone knows of one that goes on.
-    `EMPTIED`, in place of an EUI-64, asks whether this visit has had all that the board holds. If its flash
-    may have kept something back, the reply is empty, and the next flight waits for the board.
-    `EMPTIED_AGAIN` asks the same at a later visit. Damage is then taken to be lasting.
+    The reply is `Data`: a byte that is 1 if this board is not that mote, and then its own EUI-64, if it has
+    one. A board that is not the mote stops acting as the mote before it replies.
 
-    The reply to `WHICH_BOARD` is a *mark* that lasts for the boot, by which a flight tells apart any two
-    boards under one id. Another board that once ran as the mote adds the name of its dismissal.
+    Three special values of `eui64` ask other questions:
+
+    - `EMPTIED` asks whether this visit has had all that the board holds. If its flash may have kept something
+      back, the reply is empty, and the next flight waits for the board.
+    - `EMPTIED_AGAIN` asks the same at a later visit. Damage is then taken to be lasting.
+    - `WHICH_BOARD` asks for a mark that lasts for the boot, by which a flight tells two boards under one id
+      apart. Another board that once ran as the mote adds the name of its dismissal.
     """
 
     eui64: bytes
@@ -233,8 +256,10 @@ class Sizing(NamedTuple):
 
 @named("requests", bytes)
 class JointRequest(NamedTuple):
-    """Several short requests in one frame. The reply is `Data`: the first of their replies, as many as fit in
-    one fragment, since a mote's figures may change between two. Each message follows a byte for its length.
+    """Several short requests in one frame, each after a byte for its length.
+
+    The reply is `Data` with as many of their replies as fit in one fragment, since a mote's figures may
+    change between two fragments.
     """
 
     requests: bytes
@@ -274,9 +299,10 @@ Request = Union[
 
 @named("format roster_version has_health wall_s room_bytes neighbours life challenge", bytes)
 class OpenReply(NamedTuple):
-    """A mote's particulars. Its wall time, room and neighbours mean nothing unless `has_health`.
+    """A mote's reply to an `OpenRequest`: its format, roster version and state, and the visit's challenge.
 
-    A mote that refuses the visit's format gives no challenge. No later format may move the first field.
+    Its wall time, room and neighbours mean nothing unless `has_health`. A mote that refuses the visit's
+    format gives no challenge. No later format may move the first field.
     """
 
     format: int
@@ -304,7 +330,10 @@ HAS_ERASED = 1_024  # held readings, which have neither sealed nor been named in
 
 @named("roster_version pending visited_s run_salt run_readings run_stamp_s marks next_salt visit_name", bytes)
 class FreshnessReport(NamedTuple):
-    """What the drone needs to judge a mote (drone/state/)."""
+    """A mote's report of its roster, pending readings, clock and last visit, by which the drone judges it.
+
+    drone/state/ does the judging.
+    """
 
     roster_version: int
     pending: int  # its own readings that have not sealed
@@ -319,14 +348,17 @@ class FreshnessReport(NamedTuple):
 
 @named("raw", bytes)
 class Data(NamedTuple):
-    """Items of one kind, joined."""
+    """A reply of raw bytes, whose meaning depends on the request."""
 
     raw: bytes
 
 
 @named("epoch roster_version roster_ids epoch_in_use roster_digest", bytes)
 class KeyReport(NamedTuple):
-    """The epoch of the newest key that the mote holds. It drops a roster that the drone does not know."""
+    """A mote's report of its newest mesh key's version (`epoch`), the version in use, and its roster.
+
+    The mote drops a roster that the drone does not know.
+    """
 
     epoch: int
     roster_version: int
@@ -387,9 +419,10 @@ def in_pieces(raw: bytes, size: int) -> list[bytes]:
 
 
 def parse_request_frame(own_key: bytes, challenge: bytes, frame: bytes) -> tuple["Answering", int, int]:
-    """The exchange, a bitmap of the fragments that the drone has, and the stamp.
+    """Check and parse a frame from the drone, or raise `Malformed`.
 
-    Only an opening needs no challenge, and has no stamp.
+    Return the exchange that it belongs to, a bitmap of the reply's fragments that the drone has, and its
+    stamp. Only an opening needs no challenge, and has no stamp.
     """
     if not 0 < len(frame) <= FRAME_BYTES or frame[0] > _HEAD_BYTES_MAX:
         raise Malformed("it is no frame of a visit")
@@ -422,7 +455,10 @@ class Answering:
         return signed + mac(self._key, b"request", signed, _REQUEST_MAC_BYTES)
 
     def fragments(self, message: Iterable[bytes], had: int) -> Iterator[bytes]:
-        """The fragments that the drone lacks. It holds one and one piece of the message at a time."""
+        """Yield the frames of the reply `message`, leaving out those whose bits are set in `had`.
+
+        Only one fragment and one part of the message are in RAM at a time.
+        """
         place = 0
         waiting = b""
         for piece in self._with_mac(message):

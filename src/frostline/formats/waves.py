@@ -1,7 +1,8 @@
-"""The messages of the round of pages (journal/page-round.md). hops.py has the frames that carry them.
+"""The messages of a round (journal/page-round.md). hops.py has the frames that carry them.
 
-Each is a few fields of a fixed size, then integers of seven bits to a byte, and then whatever is left.
-A docstring's "I" is the sender.
+Each is a few fields of a fixed size, then integers of seven bits to a byte, and then whatever is left. A
+*wave* is one flood from the round's leader, and a *branch* is a mote with all the motes below it in that
+flood's tree.
 """
 
 from typing import Final
@@ -61,7 +62,7 @@ def _if_any(value: int) -> list[int]:
 
 
 class Forecast:
-    """What one turn has found, by which the next goes."""
+    """What one round found of the mesh, its load and its weather, from which the next round is planned."""
 
     def __init__(
         self,
@@ -126,7 +127,7 @@ def _forecast_in(reader: _Reader) -> Forecast:
 
 
 class Outcome:
-    """The news that a page has sealed, or that its owner has given it up. `holders` were known to hold it."""
+    """The leader's decision that a page has sealed, or is given up. `holders` motes were known to hold it."""
 
     def __init__(self, name: bytes, is_sealed: int, holders: int, lacking: int = 0) -> None:
         self.name = name
@@ -164,7 +165,10 @@ def parse_outcome(raw: bytes) -> Outcome:
 
 
 class Wave:
-    """You may join through me. The waves of one page have its `name`, and differ in `repeat`."""
+    """The flood's message, which invites a neighbour to join the round's tree below the sender.
+
+    The floods of one page all have its `name`, and differ in `repeat`.
+    """
 
     def __init__(self, name: bytes, turn: int, precedence: int, repeat: int, forecast: Forecast) -> None:
         self.name = name
@@ -181,7 +185,7 @@ class Wave:
         self.outcomes: list[Outcome] = []
 
     def rank(self) -> tuple[int, int, bytes, int]:
-        """A mote follows the highest."""
+        """The key by which competing floods are compared. A mote follows the flood with the highest."""
         return self.turn, -self.precedence, self.name, self.repeat
 
     def pack(self) -> bytes:
@@ -233,9 +237,10 @@ REGION_MOTES: Final = 10  # if so many fall silent, the office must name them wi
 
 
 class Report:
-    """What is news of my branch. The first, which is empty, makes me your child under that `nonce`.
+    """A child's message to its parent, with what is new in its branch: readings, votes and counts.
 
-    One with the number 0 answers an offer, and says that I know no such nonce.
+    The first report is empty, and makes the sender a child under `nonce`. A report numbered 0 answers an
+    offer, and says that the sender does not know that nonce.
     """
 
     def __init__(self, name: bytes, repeat: int, nonce: bytes, number: int) -> None:
@@ -303,7 +308,10 @@ def parse_report(raw: bytes) -> Report:
 
 
 class Terms:
-    """What an owner fixes as it closes a page. With no `batches` there is no page, and nothing is stored."""
+    """The size and coding of a page, which the leader fixes as it closes the page.
+
+    With no `batches` there is no page, and nothing is stored.
+    """
 
     def __init__(self, forecast: Forecast) -> None:
         self.forecast = forecast  # whose `can_seal` is also this page's
@@ -406,7 +414,7 @@ def parse_offer(raw: bytes) -> Offer:
 
 
 class Seek:
-    """A search for a way from `origin` to `target`. In its answer, the target names itself as both."""
+    """A route request from `origin` for `target`. In the answer, the target names itself as both."""
 
     def __init__(self, origin: int, target: int, hops: int = 0, cost: int = 0) -> None:
         self.origin = origin
@@ -433,7 +441,9 @@ IS_NOT_DUE: Final = 5
 
 
 class Links:
-    """The percentage that each of my best links delivers, by neighbour. If it `asks`, tell me yours."""
+    """The sender's best links, with the percentage that each delivers. If it `asks`, the receiver sends its
+    own.
+    """
 
     def __init__(self, asks: int, percents: dict[int, int]) -> None:
         self.asks = asks

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 
 class Lengthening(NamedTuple):
-    """By `at_s` every mote had been given a window of `window_s`, in place of one of `before_s`."""
+    """One lengthening of the window: by `at_s`, every mote had `window_s` in place of `before_s`."""
 
     window_s: int
     at_s: int
@@ -20,12 +20,12 @@ class Lengthening(NamedTuple):
 
     @property
     def since_s(self) -> int:
-        """What sealed from this time on is kept for the longer window."""
+        """The time from which whatever sealed is kept for the longer window."""
         return self.at_s - self.before_s
 
 
 class Windows(NamedTuple):
-    """`first_s` is the window that motes are provisioned with."""
+    """The history of a survey's window: `first_s`, with which motes are provisioned, and each lengthening."""
 
     first_s: float
     lengthenings: tuple[Lengthening, ...] = ()

@@ -9,7 +9,7 @@ from frostline.formats.named import named
 @named("generation_size symbol_bytes degree")
 @dataclass(frozen=True, slots=True)
 class BatchShape:
-    """The parameters of the RLNC generation that a full batch is."""
+    """The size of a full batch, as a generation of the network code: how many symbols, of how many bytes."""
 
     generation_size: int  # symbols in a batch, and so coefficients in a codeword
     symbol_bytes: int
@@ -34,5 +34,5 @@ class BatchShape:
         return trimmed_capacity(self.generation_size, self.symbol_bytes, record_bytes)
 
     def backbone_frames(self, readings_per_hour: int) -> float:
-        """What it takes to pass on an hour's batches whole, over middling links."""
+        """The frames that a relay needs to pass on an hour's batches whole, over middling links."""
         return 1.5 * self.generation_size * (readings_per_hour / self.readings + 1)

@@ -15,7 +15,7 @@ QUEUED_MAX = 16  # events; if the host leaves them, the oldest go
 
 
 class StartReason(StrEnum):
-    """Why a mote made itself the root of a new round."""
+    """Why a mote made itself the leader of a new round."""
 
     ITS_TURN = "its_turn"  # the last decision named it
     ELECTED = "elected"  # no round came when one was due, and its random back-off ran out first
@@ -51,7 +51,7 @@ class DropReason(StrEnum):
 
 @named("round reason")
 class RoundStarted(NamedTuple):
-    """This mote is the root of a new round."""
+    """This mote has started a new round as its leader."""
 
     round: int
     reason: StartReason
@@ -67,7 +67,10 @@ class RoundJoined(NamedTuple):
 
 @named("round state reason")
 class RoundLeft(NamedTuple):
-    """This mote will hear no decision, so its readings wait for another round. `state` is its last."""
+    """This mote has left a round without hearing its decision, so its readings wait for another.
+
+    `state` is the stage of the round that it had reached.
+    """
 
     round: int
     state: str
@@ -76,7 +79,7 @@ class RoundLeft(NamedTuple):
 
 @named("round outcome obstacle batches sealed members votes votes_needed")
 class RoundDecided(NamedTuple):
-    """At the root: of the `batches` that were closed, so many were `sealed`.
+    """This mote, as leader, has decided a round: of the `batches` that were closed, so many `sealed`.
 
     `members` joined the tree. `votes` is the count of the weakest batch, and a seal took `votes_needed`.
     Both are 0 if the round counted no votes.
@@ -108,7 +111,10 @@ class RoundEnded(NamedTuple):
 
 @named("round is_sure")
 class TwinFound(NamedTuple):
-    """Another device has this mote's id, as this round shows. With round 0 the mote has heard it itself."""
+    """This mote has learned that another device has its id.
+
+    `round` is the round that showed it, or 0 if the mote heard the other device itself.
+    """
 
     round: int
     is_sure: bool
@@ -146,7 +152,7 @@ class ClockGap(NamedTuple):
 
 @named("step_s")
 class ClockSet(NamedTuple):
-    """The drone moved this mote's wall time forward by so much, or back."""
+    """The drone moved this mote's wall time by `step_s`, which is negative for a step back."""
 
     step_s: int
 
@@ -176,7 +182,7 @@ class RosterAdopted(NamedTuple):
 
 @named("epoch is_late")
 class KeyChanged(NamedTuple):
-    """The mote uses another mesh key from now on. It `is_late` if the mesh had changed over without it."""
+    """The mote has changed to a new mesh key. `is_late` means that the mesh had changed over without it."""
 
     epoch: int
     is_late: bool
@@ -193,14 +199,17 @@ class Resized(NamedTuple):
 
 @named("is_retry")
 class RepairStarted(NamedTuple):
-    """The mote has begun to compare its codewords with its neighbours'."""
+    """The mote has begun to compare its pages with its neighbours', to copy shares of any that it lacks."""
 
     is_retry: bool
 
 
 @named("copies will_retry")
 class RepairEnded(NamedTuple):
-    """A repair has copied shares of so many pages. Silent or busy peers call for a retry."""
+    """The mote has finished copying its neighbours' shares, of so many pages (`copies`).
+
+    It `will_retry` if a neighbour was silent or busy.
+    """
 
     copies: int
     will_retry: bool

@@ -25,7 +25,10 @@ from frostline.mote.state import State
 
 
 class MeshKeys:
-    """The key in use, and perhaps the next. `on_change` is told whether the mesh changed over without it."""
+    """The mesh key that this mote uses, and the next one if the drone has handed it over.
+
+    `on_change` is called at a change of key, and is told whether the mesh had changed over without this mote.
+    """
 
     def __init__(
         self,
@@ -55,13 +58,19 @@ class MeshKeys:
         self._layer.mesh_key = lone_key if is_in_doubt else self.key
 
     def review(self) -> None:
-        """After the boot or a failure of the flash. It may raise `OSError`."""
+        """Check whether the flash may hide a newer key, and save the keys again. May raise `OSError`.
+
+        Call this after a boot, or after a failure of the flash.
+        """
         self._store.store.review_keys()
         self._follow_doubt()
         self._store.save_keys(KeyRecord(self._epoch, self._next_epoch, self._packed()))
 
     def end_doubt(self) -> None:
-        """The drone knows its record to be the newest, and has handed over any key that this mote lacked."""
+        """End any doubt that this mote has the newest key, so that it can rejoin the mesh.
+
+        Call this once a drone with an up-to-date archive has handed over any key that the mote lacked.
+        """
         if self._store.store.are_keys_in_doubt:
             self._store.store.end_doubt_of_keys()
             self._follow_doubt()
@@ -73,12 +82,14 @@ class MeshKeys:
             self._on_change(True)
 
     def _packed(self) -> bytes:
-        """The first key is in the mote's settings."""
+        """The keys' bytes as they are saved on flash. They are empty while there is only the
+        provisioned key.
+        """
         return self.key + self.next_key if self._next_epoch else b""
 
     @property
     def next_key(self) -> bytes:
-        """It is empty if there is none."""
+        """The key that the mote will change to, or b"" if it has none."""
         return self._layer.next_key
 
     def take_grant(self, grant: KeyGrant) -> KeyReport:
@@ -113,6 +124,9 @@ class MeshKeys:
         self._on_change(is_late)
 
     def save(self) -> None:
-        """If the flash fails the keys stay in RAM until it works, and a boot is then like a rollback."""
+        """Save the keys on flash. If the flash fails, they stay in RAM until it works.
+
+        A boot in between then loses them, as a rollback of the flash would.
+        """
         with suppress(OSError):
             self._store.save_keys(KeyRecord(self._epoch, self._next_epoch, self._packed()))

@@ -64,7 +64,7 @@ _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last th
 
 
 class Mote:
-    """Implements `ports.SleepingMote`.
+    """The whole mote, as its host sees it. It implements `ports.SleepingMote`.
 
     While its flash is failing it is no member of a round and no root, and sends no readings. It relays only
     as long as its frames can be counted there.
@@ -198,7 +198,7 @@ class Mote:
             self._timers.fire()
 
     def _take_frame(self, sender: int, frame: bytes) -> bool:
-        """Return whether it held a message."""
+        """Hand a received frame to the part that it is for. Return whether it held a whole message."""
         if self.state.is_on_another_board:
             return False
         if sender == self.config.mote:
@@ -262,19 +262,23 @@ class Mote:
         return self.state.is_failing
 
     def attach_to_health(self, attachment: bytes) -> None:
-        """The host's own figures for the drone, such as the battery's. They are passed on, and never read."""
+        """Give the mote the host's own figures, such as the battery's, to pass on to the drone unread."""
         self._view.attachment = attachment
 
     def attach_uptime(self, uptime_s: Callable[[], int]) -> None:
-        """The host's own count of the survey's seconds since the boot. It is only reported to the drone."""
+        """Give the mote the host's count of survey seconds since the boot, which it only reports to the
+        drone.
+        """
         self._view.uptime_s = uptime_s
 
     def attach_board(self, answer: Callable[[bytes], bytes]) -> None:
-        """The host knows its radio, and so makes the reply to a `BoardRequest`."""
+        """Give the mote the function that answers a `BoardRequest`, since only the host knows its radio."""
         self._visit_server.answer_for_board = answer
 
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
-        """Begin a call. Return False if the clock had a gap."""
+        """Advance the mote's time at the start of a call from the host. Return False if the clock
+        has jumped.
+        """
         if self.source.late.has_untold:
             self.source.begin_call()
         self._layer.read_clock(clock_s)
@@ -291,9 +295,10 @@ class Mote:
         return False
 
     def _allow_for_set_back(self, may_be_repeated: bool) -> None:
-        """Monotonic time counts a small step forward and no step back, so it may now be ahead.
+        """If the clock was set back, make sent frames count against the budget for that much longer.
 
-        No step longer than a short outage passes for time, so one long set-back is just a jump.
+        Monotonic time counts a small step forward and no step back, so it may now be ahead. No step longer
+        than a short outage passes for time, so one long set-back is just a jump.
         """
         seconds = self.clock.set_back_s
         if not seconds:
@@ -335,7 +340,9 @@ class Mote:
             self._discovery.say_hello(2)  # which changes its neighbours over
 
     def _take_sizing(self, sizing: Sizing) -> bytes:
-        """Go on with this sizing, unless it would lower a setting. Return the one that the flash has."""
+        """Apply new settings from the drone, unless any is lower than now. Return those that the
+        flash has.
+        """
         store, packed = self.state.store, REQUESTS.pack(sizing)
         saved = store.registers.get(SIZING)
         if packed != saved and sizing_in(packed) and sizing.covers(sizing_in(saved) or Sizing(1, 1, 1, b"")):
@@ -368,7 +375,7 @@ class Mote:
                 self.state.tidy()
 
     def _make_good(self) -> None:
-        """Write what a failure of the flash may have left in RAM alone."""
+        """After a failure of the flash, save again the keys and settings that may be only in RAM."""
         if (failures := self.state.store.chip.failures) > self._failures_made_good:
             self.keys.review()
             self.state.save_setting()

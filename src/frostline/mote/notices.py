@@ -1,8 +1,7 @@
-"""What a source tells its sensor later than it happens: the seals and held readings that a boot finds,
-and fetched readings.
+"""Notices to the sensor that come late: of readings that a boot finds sealed or held, or that were fetched.
 
-A flash can have more of these than RAM could list, so they are told a few at each call. Those of a segment
-that is about to be erased cannot wait for their turn.
+A flash can have more of these than RAM could list, so a few are sent at each call. Those of a segment that is
+about to be erased are sent at once.
 """
 
 from collections.abc import Iterator
@@ -37,12 +36,12 @@ class LateNotices:
         return self._seals_from >= self._boot_end
 
     def note_fetched(self, start: int) -> None:
-        """Readings from that position on may have been fetched."""
+        """Note that readings from position `start` on may have been fetched, so that the sensor is told."""
         self._fetched_from = min(self._fetched_from, start) if self._fetched_from >= 0 else start
         self.has_untold = True
 
     def tell_more(self) -> bool:
-        """Return whether any are left."""
+        """Queue the next few notices for the sensor. Return whether any are left."""
         if not self.has_told_seals:
             untold = list(islice(self._untold_seals(), _TOLD_AT_ONCE + 1))
             self._seals_from = untold.pop().position if len(untold) > _TOLD_AT_ONCE else self._boot_end
@@ -56,9 +55,9 @@ class LateNotices:
         return self.has_untold
 
     def tell_of(self, segment: Segment) -> None:
-        """Tell every fate in this segment that may be untold.
+        """Queue a notice for every reading in `segment` whose fate the sensor may not have heard.
 
-        A segment that `settled` has passed over may have been hidden until now.
+        A segment that `settled` has passed over may have been unreadable until now.
         """
         readings, first = self._readings, self._stream.start_of(segment)
         is_passed_over = readings.unsettled_from(segment) == first < readings.settled

@@ -27,7 +27,10 @@ class Flash(Protocol):
 
 
 class BadBlock(OSError):
-    """One block cannot be read or written, while others can. It is here since mypyc cannot compile it."""
+    """The error for one block of flash that cannot be read or written, while others can.
+
+    It is defined here because mypyc cannot compile it.
+    """
 
 
 class Refused(Exception):
@@ -36,7 +39,9 @@ class Refused(Exception):
 
 @named("reading state")
 class ReadingEvent(NamedTuple):
-    """News of a reading, for its sensor. It may be given again. A held or fetched reading is still pending.
+    """A notice to the sensor that a reading is sealed, held or fetched. The same notice may come again.
+
+    A held or fetched reading is still pending.
 
     A held reading may seal or be fetched after it was erased, when its source knows only its serial.
     `reading` is then a range of serials (`range_name` in formats/numbers.py), for each held reading in it.
@@ -67,8 +72,10 @@ class MoteProtocol(Protocol):
         """As `submit_reading`, for a reading that the sensor has marked as urgent."""
 
     def handle_request(self, request: bytes, clock_s: float) -> Iterable[bytes]:
-        """The frames that answer one from the drone (formats/call.py and visit.py), if it deserves any.
-        Each is made as it is taken, and the host takes them all before it calls anything else."""
+        """Answer a frame from the drone (formats/call.py and visit.py) with the frames of the reply, if any.
+
+        Each frame is made as it is taken, and the host must take them all before it calls anything else.
+        """
 
 
 class SleepingMote(MoteProtocol, Protocol):
@@ -78,7 +85,7 @@ class SleepingMote(MoteProtocol, Protocol):
         """A new order for the radio, if the last call left one (mote/link/orders.py)."""
 
     def handle_radio(self, result: Result, clock_s: float) -> None:
-        """The radio has carried out its order."""
+        """Handle the `result` of the order that the radio has just carried out."""
 
 
 # The randomness must never repeat from one boot to the next, since seals depend on fresh join nonces.

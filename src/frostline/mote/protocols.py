@@ -1,4 +1,4 @@
-"""The protocol that a survey names, and the frozen ones that earlier surveys may."""
+"""The names of the protocols that a survey may use, and of retired ones that earlier surveys may name."""
 
 from dataclasses import astuple, replace
 
@@ -13,12 +13,15 @@ _FROZEN_AT = "7a9c91f2"
 
 
 def protocol_names() -> list[str]:
-    """Those that a survey may name."""
+    """The names of the protocols that a survey may use."""
     return list(ROUNDS)
 
 
 def is_a_round(protocol: str) -> bool:
-    """Whether the vault's mote runs it, if only as a rival. The peers of benchmarks/ have other motes."""
+    """Whether `protocol` is a round that Frostline's own mote runs, if only as a rival.
+
+    The other systems in benchmarks/ have motes of their own.
+    """
     return protocol in ROUNDS or protocol in RIVAL_ROUNDS.rivals
 
 

@@ -18,7 +18,7 @@ _SETTING_MAX = 1 << 20
 
 
 def sizing_in(raw: bytes) -> Sizing | None:
-    """The sizing in a register or a reply, if it has one that makes sense."""
+    """Parse a sizing from a register or a reply. Return None if `raw` has none that makes sense."""
     with suppress(Malformed):
         one = REQUESTS.unpack(raw)
         if isinstance(one, Sizing) and Sizing(_SETTING_MAX, _SETTING_MAX, PAYLOAD_BYTES, b"").covers(one):

@@ -16,5 +16,5 @@ RIVAL_ROUNDS: Designs[type[Round]] = Designs(
 
 
 def round_of(protocol: str) -> type[Round]:
-    """An empty name stands for the default."""
+    """The class of round for this `protocol`. An empty name stands for the default."""
     return ROUNDS.get(protocol or DEFAULT_PROTOCOL) or RIVAL_ROUNDS[protocol]

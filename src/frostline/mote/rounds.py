@@ -31,7 +31,7 @@ from frostline.mote.time.timers import Timers
 
 
 class RoundParts:
-    """What a mote lends to its round."""
+    """The parts of a mote that its round may use, such as its radio, timers, flash and readings."""
 
     def __init__(
         self,
@@ -83,36 +83,38 @@ class Round:
         return False
 
     def start(self, has_resumed: bool) -> None:
-        """The mote has booted. `has_resumed` is what `resume` returned."""
+        """Start taking part in rounds, once the mote has booted. `has_resumed` is what `resume` returned."""
 
     def take_frame(self, sender: int, frame: bytes) -> bool | None:
-        """Return None if the frame is not the round's, or else whether it held a whole message."""
+        """Handle a frame. Return None if it is not for the round, or else whether it held a whole message."""
         return None
 
     def note_reading(self, is_urgent: bool) -> None:
-        """The mote has accepted a reading from its sensor."""
+        """Note that the mote has accepted a reading from its sensor."""
 
     def note_hello(self, sender: int) -> None:
-        """That neighbour has said hello."""
+        """Note that the neighbour `sender` has said hello."""
 
     def tend(self) -> None:
-        """Called at each heartbeat, while the flash works."""
+        """Do the round's periodic upkeep. The mote calls this at each heartbeat, while its flash works."""
 
     def on_clock_gap(self) -> None:
-        """The mote's clock has jumped, or the mote was paused."""
+        """React to a jump of the mote's clock, or to a pause of the mote."""
 
     def on_key_change(self) -> None:
-        """The mesh key has changed, so whatever was heard under the old one may be forged."""
+        """React to a change of the mesh key. Whatever was heard under the old key may be forged."""
 
     def resize(self, config: MoteConfig) -> None:
-        """The drone has raised the rate, the records' length or the window. Other motes may lack that."""
+        """Adopt the rate, record length or window that the drone has raised. Other motes may not have them
+        yet.
+        """
 
     def is_in_round(self) -> bool:
         """Whether a round is under way here, for the daemon's status."""
         return False
 
     def last_vote(self) -> int:
-        """The number of the last page that it has voted for, for the laboratory's monitor."""
+        """The number of the last page that the mote has voted for. Only the laboratory's monitor reads it."""
         return 0
 
     def held_bytes(self) -> int:

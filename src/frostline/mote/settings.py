@@ -1,4 +1,4 @@
-"""Whether motes can keep the promises under a survey's k, `quorum`, `holders` and `window_hours`.
+"""Checks that motes can keep the promises under a survey's k, `quorum`, `holders` and `window_hours`.
 
 A seal is safe under any settings, since each root works out the bound for its own round. What a poor setting
 costs is that nothing seals, or seals late, or that the flash fills. So it is refused beforehand, with one
@@ -53,9 +53,9 @@ _CARRIED_BY_THE_LARGEST, _LARGEST_MOTES = 3_200, 12_000
 
 
 def check_settings(survey: Survey, where: str = "") -> None:
-    """Raise `UserError` if it must be refused. `where` begins the message.
+    """Raise `UserError` if the survey's settings cannot work. `where` begins the message.
 
-    The default quorum and holders are not checked, though a basin may be too small to seal with them.
+    The default quorum and holders are not checked, though a site may be too small to seal with them.
     """
     survey = replace(survey, shape=None)  # as other settings would have another
     checks = [_quorum_too_high, _stripes_too_small, _quorum_too_low, _too_many_holders] * _is_chosen(survey)
@@ -91,7 +91,10 @@ def most_readings_per_hour(survey: Survey) -> int:
 
 
 def most_in_service(deployed: int) -> int:
-    """How far a basin may grow. Its batches keep one shape for all its life."""
+    """The most motes that may ever be in service in a survey that began with `deployed`: half as many again.
+
+    The limit exists because its batches keep one shape for all its life.
+    """
     return deployed + -(-deployed // 2)
 
 
@@ -123,7 +126,7 @@ def most_suited(survey: Survey) -> int:
 
 
 def is_enough(survey: Survey, roster: int, joined: int) -> bool:
-    """Whether so many members in one piece can seal, while the rest of the roster is silent."""
+    """Whether `joined` connected members can seal, while the rest of a `roster` of that size is silent."""
     if roster < survey.quorum:  # no roll call makes such a roster
         return False
     config = survey.config_of(0)
@@ -150,7 +153,7 @@ def _is_chosen(survey: Survey) -> bool:
 def _plan(
     heard: int, silent: int, shape: BatchShape, quorum: int, has_spares: bool = True
 ) -> thin_bound.Plan | None:
-    """What a root would choose that has flash to spare."""
+    """The code that a leader with flash to spare would choose, with so many motes `heard` and `silent`."""
     return thin_bound.choose_with_slack(
         max(heard, 1), silent, shape, quorum, thin_bound.PART_BYTES_MAX, has_spares
     )
@@ -252,7 +255,10 @@ def _too_many_holders(survey: Survey) -> str | None:
     in_service = config.spread_against(survey.deployed)
 
     def can_be_found(holders: int) -> bool:
-        """Too few motes for promise 1 excuse a wait, but too few for the spare holders do not."""
+        """Whether enough motes answer to seal with so many `holders`.
+
+        Having too few motes for promise 1 excuses a wait, but having too few for the spare holders does not.
+        """
         shape = shape_of(shaped(replace(survey, holders=holders)).config_of(0))
         plan = _plan(motes - silent, silent, shape, config.quorum)
         spare = thin_bound.spare_holders(holders, plan.coding) if plan else 0
@@ -360,5 +366,5 @@ def _window_too_long(survey: Survey) -> str | None:
 
 
 def last_that(first: int, last: int, holds: Callable[[int], bool]) -> int:
-    """By bisection, a value from `first` to `last` that holds while the next does not, or `first` - 1."""
+    """Find by bisection the last value from `first` to `last` for which `holds` is true, or `first` - 1."""
     return first - 1 + bisect_left(range(first, last + 1), True, key=lambda value: not holds(value))

@@ -22,12 +22,12 @@ def shape_of(config: MoteConfig) -> BatchShape:
 
 
 def usual_bytes(config: MoteConfig, absent: int = 0) -> int:
-    """What a full batch costs a mote's flash, in fair weather or with so many absent."""
+    """The bytes of flash that a mote's share of a full batch takes, with so many motes `absent`."""
     return thin_bound.batch_bytes(config.stripe_motes, absent, shape_of(config), config.quorum)
 
 
 def room_of(config: MoteConfig, protocol: str = "") -> Room:
-    """How the flash is shared out under that protocol, or the default."""
+    """How a mote's flash is divided between readings and shares, under `protocol` or the default."""
     k, shape = config.stripe_readings_per_hour, shape_of(config)
     pages = -(-10 * HOUR_S // (round_of(protocol).period_s(config, shape) * config.stripes))
     full_bytes = filled_bytes = usual_bytes(config)

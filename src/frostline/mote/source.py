@@ -167,7 +167,7 @@ class Source:
         return reading_id(raw)
 
     def crowds_pages(self) -> bool:
-        """Whether a long overload has used up the room that pages and pending readings share.
+        """Whether a long overload has used up the flash that pages and pending readings share.
 
         The source then accepts a reading only for each that seals, and as a leader closes only a usual page.
         So the usual load still fits, until the pages of the overload have left the window.
@@ -205,15 +205,16 @@ class Source:
         return any(one.is_flagged and one.is_sure and id_in(one.record) == reading for one in entries)
 
     def begin_call(self) -> None:
-        """Queue more late notices once the host has taken the last, to keep ahead of their
-        readings' erasure.
+        """Queue more late notices for the sensor, if the host has taken the last ones.
+
+        This keeps the notices ahead of the erasure of their readings.
         """
         if not self.notices:
             with suppress(OSError):
                 self.late.tell_more()
 
     def tidy(self) -> None:
-        """Finish the writes and notices that are owed, and save which readings have settled.
+        """Finish any writes and notices that were put off, and save which readings are no longer pending.
 
         Call this now and then, while the flash works. May raise `OSError`.
         """
@@ -383,8 +384,8 @@ class Source:
             self._save_sent()
 
     def note_load(self, is_overloaded: bool, is_heavy: bool) -> None:
-        """Count the rounds that were overloaded and heavy, which means offered twice the usual
-        new readings.
+        """Count how many rounds were overloaded, and how many were heavy: offered twice the usual new
+        readings.
         """
         now_s = self._clock.monotonic_s
         if now_s > self._heavy_s + self._config.window_s:

@@ -1,4 +1,4 @@
-"""A mote's clock, budget, keys, hint and roster, kept in the store's registers and its roster stream."""
+"""The small values that a mote keeps on flash: its clock, transmit budget, keys, radio timing and roster."""
 
 from contextlib import suppress
 from typing import TypeVar
@@ -41,7 +41,9 @@ _Record = TypeVar("_Record", HintRecord, KeyRecord, OwnerRecord)
 
 
 class OwnReading:
-    """When one of the mote's pending readings was accepted, in monotonic time, and its position on flash."""
+    """One of the mote's pending readings: when it was accepted, in monotonic time, and its
+    position on flash.
+    """
 
     def __init__(self, created: int, address: int, is_urgent: bool = False) -> None:
         self.is_urgent = is_urgent
@@ -51,7 +53,10 @@ class OwnReading:
 
 
 class State:
-    """A mote's small values. `save_state` makes `frames` and `roster_version` durable, with the clock."""
+    """The mote's small values, and its access to the store.
+
+    `save_state` makes the count of `frames`, the `roster_version` and the clock durable.
+    """
 
     def __init__(self, config: MoteConfig, flash: Flash, room: Room, hardware_s: float, telemetry: Telemetry):
         self.store = store = Store(flash, room, lambda operation: telemetry.report(FlashFailed(operation)))
@@ -156,7 +161,11 @@ class State:
         return clock
 
     def _begin(self) -> None:
-        """A device's first image is a file, of which a copy can be put back. A testbed's is used once."""
+        """Write the first state to a new flash, and the record that the mote has just been deployed.
+
+        That record is left out on a real device, whose first image is a file that might be put back later. A
+        testbed's image is used only once.
+        """
         with suppress(OSError, NoRoom):
             self.save_state()  # first, or a rollback to now would pass for the deployment
             self.save_keys(self.keys)  # so that a boot which finds none knows that it has missed them
@@ -193,7 +202,7 @@ class State:
         self.store.tidy(self.now_s)
 
     def save_setting(self) -> None:
-        """Save the state, and put what only a wipe may undo in two blocks, so that it outlasts either."""
+        """Save the state, with a second copy in another block of the values that only a wipe may undo."""
         self.save_state()
         self._copy_lasting()
 
@@ -299,9 +308,11 @@ class State:
         return self.is_on_another_board or self._is_disowned
 
     def disown(self, for_good: bool = True) -> None:
-        """Seals may have counted another device under this id, so this flash vouches for nothing so far.
+        """Give up this mote's id, so that nothing stored so far counts as its vote.
 
-        If that is sure, it never will, until it is erased. Its life ends, by which the drone names the mote.
+        Seals may have counted another device under the same id. With `for_good` that is certain, and the
+        flash vouches for nothing until it is erased. The flash's `life`, the random number by which the drone
+        recognises it, is cleared.
         """
         self._is_disowned |= for_good
         self.save_state()

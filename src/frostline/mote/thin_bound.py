@@ -23,9 +23,10 @@ _THICKNESSES = SLICES_MAX * SUMS_MAX
 
 
 class Plan:
-    """How a page of a batch's `shape` is laid over so many motes, all of which follows from one number.
+    """The code of one page: how its batches, of this `shape`, are spread over so many `motes`.
 
-    A larger number sends less rank. Its high part is `motes_per_row`, as `row_layout` takes it.
+    It all follows from one number. With a larger number, more motes share each row, and fewer independent
+    rows need be sent. The number's high part is `motes_per_row`, as `row_layout` takes it.
     """
 
     def __init__(self, motes: int, shape: BatchShape, number: int) -> None:
@@ -54,14 +55,14 @@ class Plan:
 
 
 def keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int) -> bool:
-    """Whether no more than so many can be blind, where each `group` of motes is due the same rows."""
+    """Whether at most `blind_allowed` motes can be blind, where each `group` of motes gets the same rows."""
     return all(
         _keeps_within(motes, group, coding, blind_allowed, held) for held in _cases(motes, group, coding)
     )
 
 
 def blind_max(motes: int, group: int, coding: Coding) -> int:
-    """A bound on the largest blind set. Each case's search ends only at a number that it has proved."""
+    """A proved upper bound on the number of motes that can be blind under this coding."""
     most = 0
     for held in _cases(motes, group, coding):
         low, step = most, 1 if most else motes  # a later case is seldom much worse
@@ -74,7 +75,10 @@ def blind_max(motes: int, group: int, coding: Coding) -> int:
 
 
 def _cases(motes: int, group: int, coding: Coding) -> list[int]:
-    """How many rows a hyperplane may hold. The two ends come first, as the likeliest to be the worst."""
+    """The cases that the bound must check: each number of rows that a hyperplane may hold.
+
+    The two ends come first, as the likeliest to be the worst.
+    """
     most = min(coding.generation_size - 1, coding.rows or -(-motes // group))
     return [most] + list(range(most))
 
@@ -94,7 +98,7 @@ def _keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int, he
 
 
 def spare_holders(holders: int, coding: Coding) -> int:
-    """The holders that a seal needs in addition, in case some shares have no weight on a reading.
+    """The extra holders that a seal needs, in case some shares happen to have no weight on a reading.
 
     With one row of GF(256) each, every sum has weight on every slice. Otherwise two terms may cancel.
     """
@@ -110,7 +114,9 @@ def choose(
     has_spares: bool = True,
     is_lean: bool = False,
 ) -> Plan | None:
-    """The plan that keeps blind sets so small with the least flash, and then with the least rank to send.
+    """Choose the cheapest plan whose blind sets have at most `blind_allowed` motes, or None if there is none.
+
+    Cheapest means the least flash, and then the fewest independent rows to send.
 
     A full batch may cost a mote `most_bytes` at most. Unless that forbids it, shares are also thick enough
     for two fifths of a quorum to decode, if they are picked at random. If the plan `is_lean`, 55% must.
@@ -161,7 +167,7 @@ def batch_bytes(motes: int, absent: int, shape: BatchShape, quorum: int) -> int:
 
 
 def choose_unsealed(motes: int, roster: int, shape: BatchShape, quorum: int, most_bytes: int) -> Plan:
-    """The plan of a page that cannot seal.
+    """Choose the plan for a page that can be stored but cannot seal.
 
     Any quorum of its holders decodes the page, and if possible any half of them. It is as thin as a sealed
     page in fair weather. But a small part of the roster has as small a part of the readings, so it may spend
@@ -177,7 +183,7 @@ def choose_unsealed(motes: int, roster: int, shape: BatchShape, quorum: int, mos
 
 
 def thinnest(motes: int, shape: BatchShape) -> Plan:
-    """The least flash and the least rank, for when no plan will do."""
+    """The plan with the least flash and the fewest rows, as a fallback when no plan meets the bound."""
     _, slices, sums = _thicknesses(shape)[0]
     return Plan(motes, shape, _number(motes, slices, sums, shape.degree))
 
@@ -187,7 +193,10 @@ def _number(motes_per_row: int, slices: int, sums: int, degree: int) -> int:
 
 
 def _thicknesses(shape: BatchShape, is_lean: bool = False) -> list[tuple[int, int, int]]:
-    """The bytes of a full batch, the slices and the sums, in order. More slices of one width are no use."""
+    """The possible sizes of a share, the smallest first, as (bytes for a full batch, slices, sums).
+
+    A number of slices is left out if a smaller number gives the same width.
+    """
     found = []
     last_width = 0
     most = _LEAN_SLICES_MAX if is_lean else _SLICES_CHOSEN_MAX
@@ -202,7 +211,10 @@ def _thicknesses(shape: BatchShape, is_lean: bool = False) -> list[tuple[int, in
 def _widest(
     motes: int, blind_allowed: int, shape: BatchShape, slices: int, sums: int, has_spares: bool
 ) -> Plan | None:
-    """The most motes to a row. Full rank is the strongest, unless a row each leaves nothing to chance."""
+    """The plan with these `slices` and `sums` in which most motes share a row, yet few enough can be blind.
+
+    Return None if there is none. Full rank is the strongest, unless a row each leaves nothing to chance.
+    """
 
     def sound(motes_per_row: int) -> Plan | None:
         plan = Plan(motes, shape, _number(motes_per_row, slices, sums, shape.degree))

@@ -61,7 +61,9 @@ class Twins:
             self._disown()
 
     def _disown(self) -> None:
-        """Until the flash has taken it all."""
+        """Record on flash that the mote has given up its id, retrying at each heartbeat until
+        that succeeds.
+        """
         self._timers.after(HEARTBEAT_S, self._disown)
         with suppress(OSError):
             self._state.disown()

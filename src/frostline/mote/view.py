@@ -155,7 +155,11 @@ class MoteView:
         return self._source.refusals
 
     def freshness(self) -> FreshnessReport:
-        """The drone finds its losses in its stream, and judges its rosters by its own record."""
+        """Build the mote's `FreshnessReport`.
+
+        It says nothing of losses, which the drone finds in the mote's log, nor whether its roster is the
+        newest.
+        """
         state, source = self._state, self._source
         run_salt, run_readings, run_stamp_s = source.stamps.run_at(self._opened)
         return FreshnessReport(
@@ -212,7 +216,11 @@ class MoteView:
         return chip.failures != self._failures_before or bool(chip.unread)
 
     def take_archived(self, notice: visit.ArchivedNotice) -> None:
-        """The next visit lists all readings again if this one may have missed any, or has no date."""
+        """Handle the drone's notice that the archive has this mote's readings, and mark them as fetched.
+
+        The next visit lists all readings again if this visit may have missed any, or did not give the mote
+        the time.
+        """
         readings = self._state.store.readings
         start = readings.fetched.until if notice.is_recent else 0
         self._doubts_notice = True
@@ -240,9 +248,11 @@ class MoteView:
         return cut_entries(self._own_entries(start), lambda raw: raw[MINUTE_BYTES:])
 
     def _own_entries(self, start: int) -> Iterator[Entry]:
-        """The chip's own note of damage lasts for the boot, and is of any stream.
+        """Yield the entries of the mote's own readings from `start` on, and note any damage among them.
 
-        It reads from the block's start, since only an entry or a header lets it check the next block's link.
+        The chip's own note of damage will not do, since it lasts for the boot and covers every stream.
+        Reading begins at the block's start, since only an entry or a header allows a check of the next
+        block's link.
         """
         store = self._state.store
         chip, entries = store.chip, store.readings.stream.entries(start - start % BLOCK_BYTES, -1, True)
@@ -272,7 +282,7 @@ class MoteView:
 
 
 def first_copy_since(entries: Iterable[Entry], tick: int) -> int:
-    """The position of the first whose page is named for that tick or a later one, or else of the end."""
+    """The position of the first of `entries` whose page began at `tick` or later, or else of their end."""
     for one in entries:
         if not one.record or page_log.tick_in(page_log.name_in(one.record)) >= tick:
             return one.position

@@ -56,7 +56,7 @@ _PARTS: dict[tuple[int, int], Callable[[bytes], bytes]] = {
 
 
 class Visit:
-    """What the mote remembers of one."""
+    """What the mote remembers of one visit of the drone."""
 
     def __init__(self, nonce: bytes, rank: int, challenge: bytes) -> None:
         self.nonce = nonce
@@ -72,34 +72,39 @@ class StoreView(Protocol):
     """What a mote has to give the drone, and what it takes from it."""
 
     def note_opening(self, one: Visit) -> None:
-        """Fill in the instant and the roster. It may be a recording, so nothing else changes."""
+        """Record the time and the roster at the opening of the visit `one`.
+
+        The opening may be a recording, so nothing else changes.
+        """
 
     def begin_visit(self, one: Visit) -> None:
-        """All further requests are of this one."""
+        """Make `one` the current visit, to which all further requests belong."""
 
     def open_for_s(self, one: Visit) -> float:
-        """How long ago it was opened."""
+        """The seconds since the visit `one` was opened."""
 
     def take_unproven(self, is_new: bool, is_probe: bool, is_latest: bool, is_due: bool) -> bool:
         """Whether the reply to an opening or a probe may go. If so, it is counted."""
 
     def refund_unproven(self, frames: int) -> None:
-        """So many of those went to the real drone after all."""
+        """Give back to the budget so many `frames`, which have proved to be replies to the real drone."""
 
     def report(self) -> OpenReply:
-        """The server fills in the challenge."""
+        """The mote's reply to an opening, except for its challenge, which the server fills in."""
 
     def entries(self, stream: int, start: int) -> Iterator[Entry]:
-        """From that position on, and then the end."""
+        """Yield the entries of this `stream` from position `start` on, and then an entry that
+        marks the end.
+        """
 
     def start_since(self, stream: int, tick: int) -> int:
-        """As a `LogRequest` says."""
+        """The position in `stream` at which to start for a `LogRequest` whose `since_tick` is `tick`."""
 
     def may_have_withheld(self) -> bool:
-        """Whether its flash may have kept something from this visit."""
+        """Whether a failure of the flash, or damage to it, may have hidden data from this visit."""
 
     def has_failed(self) -> bool:
-        """Likewise, by an error and not by damage."""
+        """Whether the flash has raised an error in this visit. Damaged data alone does not count."""
 
     def erased(self, start: int) -> bytes:
         """The listing that an `ErasedRequest` asks for."""
@@ -109,7 +114,9 @@ class StoreView(Protocol):
     def freshness(self) -> FreshnessReport: ...
 
     def health(self) -> bytes:
-        """As `pack_health` makes it. The drone asks for this and the links only if `has_health`."""
+        """The mote's health, as `pack_health` packs it. The drone asks for it only if the mote
+        `has_health`.
+        """
 
     def links(self) -> list[Link]: ...
     def refusals(self) -> list[tuple[int, int, int]]: ...
@@ -135,7 +142,9 @@ class VisitServer:
         self.take_sizing: Callable[[visit.Sizing], bytes] = lambda _: b""
 
     def serve(self, frame: bytes) -> Iterator[bytes]:
-        """The frames that answer this one. Raises `Malformed` if it deserves none."""
+        """Yield the reply to one frame from the drone. Raises `Malformed` if that is forged, replayed or
+        late.
+        """
         one, exchange, had, stamp = self._parse(frame)
         if isinstance(exchange.request, visit.OpenRequest):
             self._open(exchange.request)
@@ -263,7 +272,7 @@ class VisitServer:
 
 
 def _packed(entries: Iterator[Entry]) -> Iterator[bytes]:
-    """A page of items, and then the position of the last."""
+    """Pack `entries` into one page of a reply: their items, and then the position of the last."""
     size = position = 0
     for one in entries:
         item = page_log.pack_item(one.record, one.marks)
@@ -275,7 +284,10 @@ def _packed(entries: Iterator[Entry]) -> Iterator[bytes]:
 
 
 def _abridged(readings: Iterator[Entry], first: int, numbers: int) -> Iterator[Entry]:
-    """Their heads, with a run in place of the sealed ones that have those numbers."""
+    """Yield the heads of `readings`, but only a summary of sealed ones whose numbers the drone already has.
+
+    The drone has so many `numbers`, from the `first` on.
+    """
     run = None
     for one in cut_entries(readings, bytes):
         offset, head = own_index.number_of(one.record) - first, page_log.short_id_in(one.record)
@@ -300,7 +312,10 @@ def _picked(entries: Iterator[Entry], bitmap: bytes) -> Iterator[Entry]:
 
 
 def cut_entries(entries: Iterator[Entry], part_of: Callable[[bytes], bytes]) -> Iterator[Entry]:
-    """Copies, since a stream reads each entry again to check the next block's link."""
+    """Yield a copy of each entry, with its record cut down by `part_of`.
+
+    The entries themselves must not change, since a stream reads each again to check the next block's link.
+    """
     for one in entries:
         cut = Entry(one.position, part_of(one.record), one.is_flagged, one.before)
         cut.is_sure = one.is_sure

@@ -45,7 +45,10 @@ _LAST_AT_ONCE = 4  # of the frames beyond the mesh's budget, for a drone that he
 
 
 class TxBudget:
-    """Counts frames by the minute. `backbone_frames` is what it takes to pass on an hour's batches whole."""
+    """Counts the frames that the mote has sent, by the minute, and says whether another may go.
+
+    `backbone_frames` is what a relay needs to pass on an hour's batches whole.
+    """
 
     def __init__(self, store: "State", backbone_frames: float, telemetry: Telemetry) -> None:
         self.backbone_frames = backbone_frames
@@ -75,7 +78,10 @@ class TxBudget:
         self._bulk_budget = BULK_BUDGET - _CALLS_RESERVE
 
     def recall(self) -> None:
-        """Read the flash at a boot. Each saved count is taken to have gone as late as it can have."""
+        """Restore the count of sent frames from flash, at a boot.
+
+        Each saved frame is taken to have gone as late as it can have.
+        """
         store = self._store
         if len(store.frames) > 2:
             ahead, newest, *counts = store.frames
@@ -93,7 +99,10 @@ class TxBudget:
             self._save()
 
     def note_set_back(self, seconds: float) -> None:
-        """Frames count for so much longer, or a clock that went to and fro would renew the budget."""
+        """Make sent frames count for so many `seconds` longer, because the clock was set back.
+
+        Otherwise a clock that went to and fro would renew the budget.
+        """
         slots = ceil((seconds - self._overpaid_s) / _SLOT_S)
         self._overpaid_s += slots * _SLOT_S - seconds
         if slots and self.spent():
@@ -114,7 +123,7 @@ class TxBudget:
         return max(self._spent, _BUDGET + min(max(self._sent - self._unsaved_from, 0), self._spent))
 
     def freed_within(self, seconds: int) -> int:
-        """The frames that cease to count within so many seconds."""
+        """How many sent frames will stop counting against the budget within so many `seconds`."""
         until = self._slot - _SLOTS + seconds // _SLOT_S
         return sum([frames for slot, frames in self._slots if slot <= until]) if self.spent() else 0
 
@@ -130,7 +139,9 @@ class TxBudget:
 
     @property
     def is_nearly_spent(self) -> bool:
-        """Whether the mote needs what is left for its own place in the tree."""
+        """Whether under a quarter of the budget for bulk frames is left, which the mote keeps for its own
+        needs.
+        """
         return self.bulk_left() < BULK_BUDGET / 4
 
     def allows(self, is_bulk: bool) -> bool:
@@ -144,7 +155,7 @@ class TxBudget:
         return False
 
     def take_answer(self) -> bool:
-        """Whether the answer to a call may go. If so, it is charged."""
+        """Whether the budget allows an answer to the drone's call. If so, the frame is charged."""
         self._resume_for_the_drone()
         now_s = self._clock.monotonic_s
         is_early = self._unproven.tokens(int(now_s)) > _UNPROVEN_AT_ONCE - _ANSWERS_AT_ONCE
@@ -155,16 +166,21 @@ class TxBudget:
         return True
 
     def _can_spare_another(self, last_s: float) -> bool:
-        """The frames beyond the mesh's budget go ever more slowly, so that they outlast an approach."""
+        """Whether one more frame beyond the mesh's budget may go to the drone, the last having gone at
+        `last_s`.
+
+        Such frames go ever more slowly, so that they outlast the drone's approach.
+        """
         apart_s = min((self.spent() - _BUDGET - _LAST_AT_ONCE) * _ANSWER_EVERY_S, _UNPROVEN_EVERY_S)
         return self._clock.monotonic_s >= last_s + apart_s
 
     def take_unproven(
         self, is_new: bool, is_probe: bool = False, is_latest: bool = True, is_due: bool = False
     ) -> bool:
-        """Whether the reply to a probe, or to the opening of a visit, may go. If so, it is charged.
+        """Whether the budget allows a reply to a probe, or to a visit's opening. If so, the frame is charged.
 
-        mote/openings.py says what `is_new` and `is_latest`. It `is_due` by the drone's own pace.
+        mote/openings.py defines `is_new` and `is_latest`. `is_due` means that the request came at the drone's
+        own pace.
         """
         if not is_new:
             return self._take_earned(_LEFT_BY_OLD_PROBE if is_probe else _LEFT_BY_OLD_OPENING)
@@ -210,7 +226,9 @@ class TxBudget:
         self.reserve()
 
     def refund_unproven(self, frames: int) -> None:
-        """The real drone is here, and so many of the frames lately charged were for it."""
+        """Give back so many recently charged `frames`, now that they are proved to have gone to the real
+        drone.
+        """
         self.proofs += 1
         if frames:
             self._kept_for_new.fill()
@@ -227,19 +245,23 @@ class TxBudget:
         self._sent += frames
 
     def reserve(self) -> bool:
-        """Have the flash account for every frame charged. If this returns False, the last must not go."""
+        """Reserve on flash every frame that has been charged. If this returns False, the last must not be
+        sent.
+        """
         if self._sent + self.planned <= self._reserved:
             return True
         is_due = self._sent + min(self.planned, _RESERVED_MAX, self.frames_left()) > self._reserved
         return not is_due or self._unsaved_from is not None or self._save()
 
     def resume(self) -> None:
-        """The flash works."""
+        """Save the count of frames again, now that a flash which had failed works."""
         if self._unsaved_from is not None:
             self._save()
 
     def _resume_for_the_drone(self) -> None:
-        """It may be gone before the next heartbeat puts the flash to the test."""
+        """Try a failed flash again at once, since the drone may be gone before the next heartbeat
+        tries it.
+        """
         if self._unsaved_from is not None and self._clock.monotonic_s >= self._resumes_s:
             self._resumes_s = self._clock.monotonic_s + _UNPROVEN_EVERY_S
             self._save()

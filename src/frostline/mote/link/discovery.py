@@ -27,7 +27,7 @@ class Discovery:
         self._flags = 0
 
     def start(self) -> None:
-        """The neighbours may not know this mote."""
+        """Send the first series of hellos, since the neighbours may not know this mote."""
         if self._radio.says_hellos:  # any other link layer finds the neighbours itself
             self._new_hellos_left = _NEW_HELLOS
             self.say_hello(_FIRST_HELLOS)
@@ -37,7 +37,7 @@ class Discovery:
             self.say_hello()
 
     def tell_version(self, neighbour: int) -> None:
-        """That neighbour's roster is older."""
+        """Tell `neighbour` this mote's roster version, because its own roster is older."""
         if not self._radio.says_hellos:
             self._radio.send(Hello(0, self._roster.version, ()), (neighbour,))
         else:
@@ -52,7 +52,11 @@ class Discovery:
         self._timers.within(self._rng.uniform(0.1, 1) * _HELLO_GAP_S, self._send_hello)
 
     def _call_a_few(self, hello: Hello) -> None:
-        """The rest will learn of a roster from the next beacon, and of a repair when they retry their own."""
+        """Send `hello` to a few well-linked neighbours, where radios sleep and a broadcast would not be
+        heard.
+
+        The rest will learn of a roster from the next beacon, and of a repair when they retry their own.
+        """
         radio = self._radio
         sound = filter(radio.neighbours.is_sound_asleep, radio.neighbours.worth_calling())
         awake = [mote for mote in sound if not radio.layer.failures(mote)]

@@ -31,7 +31,11 @@ _UNREPORTED = 0.7  # of the link from it, until it says
 
 
 class LinkEstimator:
-    """`missed` is how many of the neighbour's frames went unheard before the first, numbered `sequence`."""
+    """The estimate of one link's PRR in each direction.
+
+    `sequence` is the number of the first frame heard from the neighbour, and `missed` how many went unheard
+    before it.
+    """
 
     def __init__(self, sequence: int, missed: float = 0) -> None:
         self.frames = 1  # heard lately
@@ -51,7 +55,10 @@ class LinkEstimator:
         self._estimate()
 
     def _estimate(self) -> None:
-        """These are read far more often than they change. They are low while there is little to go by."""
+        """Recompute the link's PRRs from the counts of frames. They are low while there is little to go by.
+
+        They are stored because they are read far more often than they change.
+        """
         self.prr_in = prr_in = max(self._heard - _DOUBTED_FRAMES, _DOUBTED_FRAMES) / (self.sent + 1)
         self.prr_out = prr_out = self.reported or _UNREPORTED * prr_in
         self.prr_round_trip = prr_in * prr_out  # the inverse of the link's ETX
@@ -110,13 +117,19 @@ class LinkEstimator:
         self._estimate()
 
     def note_burst(self, heard: float, sent: float) -> None:
-        """A link layer that announces its frames knows how many it missed, and needs no numbers."""
+        """Count a burst from the neighbour, of which `heard` frames of `sent` arrived.
+
+        A link layer that announces its bursts knows how many frames it missed, and needs no sequence numbers.
+        """
         self.note_beacons(heard, sent)
         if self.prr_min > self.best:
             self.best = max(self.best, self.prr_min - self.standard_error)
 
     def note_beacons(self, heard: float, sent: float) -> None:
-        """As `note_burst`, of frames that do not show that the neighbour hears this mote."""
+        """Count the neighbour's beacons, of which `heard` of `sent` arrived.
+
+        Unlike a burst, beacons do not show that the neighbour hears this mote.
+        """
         self.frames += 1
         self.silent_hours = 0
         if sent:
@@ -127,18 +140,18 @@ class LinkEstimator:
 
     @property
     def has_fallen(self) -> bool:
-        """Whether it has surely been better than it now seems."""
+        """Whether the link is now clearly worse than it has been at its best."""
         return self.prr_min < self.best - _FALL
 
     def odds_of_recovery(self, heard: int, sent: int) -> float:
-        """The log of how much likelier that burst is if the link is back at its best than if it is not."""
+        """The log-likelihood ratio that the link is back at its best, if `heard` of `sent` frames arrived."""
         if self.prr_in >= self.best - _FALL:
             return 0.0
         missed = sent - heard
         return heard * log(self.best / self.prr_in) + missed * log((1 - self.best) / (1 - self.prr_in))
 
     def restore(self) -> None:
-        """Take it to be as good both ways as it has been."""
+        """Reset the estimate to the best that the link has been, in both directions."""
         self.recall(max(self.best, self.prr_in), _RESTORED_FRAMES, max(self.best, self.prr_out))
 
     # To the neighbour
@@ -161,7 +174,9 @@ class LinkEstimator:
         return sqrt(prr * (1 - prr) / self.sent)
 
     def age(self) -> None:
-        """Call this hourly. A link that has delivered only a frame or two and then nothing is a poor one."""
+        """Age the estimate by an hour. A link that has delivered only a frame or two, and then nothing, is
+        rated down.
+        """
         if not self.frames and self._heard < _FEW_FRAMES:
             self.sent = min(self.sent + _SILENT_HOUR_FRAMES, _MEMORY_FRAMES)
         self.best = max(self.best - _BEST_LOST_AN_HOUR, 0.0)

@@ -67,49 +67,53 @@ class LinkLayer:
         """Drop a parcel that need no longer go. Nobody is told of its end."""
 
     def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
-        """Listen about so often, from then and for so long."""
+        """Ask the radio to sample the channel about every `period_s`, starting in `in_s` and for `for_s`."""
 
     def meet(self, awaited: dict[int, float], partners: dict[int, float], for_s: float) -> None:
-        """For so long, listen for each of the `awaited` neighbours, with so many seconds between samples.
+        """Ask the radio to listen for certain neighbours only, for `for_s`. This replaces the last such
+        request.
 
-        Each of the `partners` is taken to listen so for this mote. This replaces the last such request.
+        `awaited` gives the seconds between this mote's samples for each neighbour. `partners` gives the same
+        for the neighbours that listen for this mote.
         """
 
     def note_connected(self, lacks_motes: bool) -> None:
-        """The mote has just reached most of the mesh."""
+        """Note that the mote has just reached most of the mesh in a round."""
 
     def note_too_few(self) -> None:
         """Note that the mote has just reached too few others for a seal."""
 
     def can_share(self) -> bool:
-        """Whether it would take a train for several neighbours just now."""
+        """Whether the layer can now send one burst of frames to several neighbours at once."""
         return False
 
     def share(self, cars: Sequence[bytes], motes: list[int]) -> None:
-        """Send them once for all those neighbours. They arrive with the next parcel for each."""
+        """Send the fragments `cars` once for all of `motes`. Each mote gets them with its next parcel."""
 
     def note_bytes(self, count: int) -> None:
-        """The mote has sent or heard so many bytes."""
+        """Add `count` bytes that the mote has sent or heard to the tally by which its wear is judged."""
         self.air_bytes += count
 
     def read_clock(self, clock_s: float) -> None:
-        """A call into the mote begins."""
+        """Give the layer the hardware clock's time, at the start of each call from the host into the mote."""
 
     def resume(self, result: Result) -> None:
-        """The radio has carried out the last order."""
+        """Handle the `result` of the radio's last order."""
 
     def poll(self) -> None:
-        """A call into the mote is ending, and may have given the link layer something new to do."""
+        """Let the layer start any new work, at the end of each call from the host into the mote."""
 
     def hold_back(self) -> None:
-        """What this call has left for the radio must not go, and the budget counts as spent."""
+        """Drop the frames that this call has queued for the radio, because the budget counts as spent."""
         self.outbox.clear()
 
     def allow_for_line(self, s_per_byte: float) -> None:
         """Allow for a serial line to the radio, which orders and their outcomes take time to cross."""
 
     def expects_jumps(self) -> bool:
-        """Whether it has been reading the clock so often that a late result is mostly a jump."""
+        """Whether the layer reads the clock so often that a late result more likely shows a jump than a
+        pause.
+        """
         return False
 
     def latency_s(self, neighbour: int) -> float:
@@ -117,13 +121,15 @@ class LinkLayer:
         return 0.0
 
     def cancel(self, kind: type, neighbour: int) -> None:
-        """Frames of that kind need no longer reach that neighbour."""
+        """Drop any waiting frames of this `kind` for `neighbour`, which need no longer arrive."""
 
     def try_briefly(self, neighbour: int) -> None:
-        """What was last sent to that neighbour is worth only a try or two."""
+        """Give the frame last queued for `neighbour` only a try or two."""
 
     def failures(self, neighbour: int) -> int:
-        """How many times in a row it has given up on that neighbour, if it `is_addressed`."""
+        """How many times in a row the layer has given up on `neighbour`. It is 0 unless the layer
+        `is_addressed`.
+        """
         return 0
 
     def is_under(self, key: bytes, sender: int, frame: bytes) -> bool:
@@ -131,17 +137,21 @@ class LinkLayer:
         return open_frame(key, sender, frame) is not None
 
     def rejoin(self) -> None:
-        """The mote has been out of touch with the mesh for long, and can now be understood again."""
+        """Look for neighbours afresh, since the mote was long shut out of the mesh and can now be
+        understood.
+        """
 
     # Across a reboot
 
     def time_hint(self) -> tuple[int, ...] | None:
-        """What it would need of its time after a reboot. With None, the mote keeps no hint at all."""
+        """The timing that the layer wants saved, to find its neighbours quickly after a reboot, or None."""
         return None
 
     def renew_hint(self, peers: Sequence[int]) -> None:
-        """Put these peers in the next hint, which is to be written anyway."""
+        """Put these `peers` in the next saved timing (`time_hint`), which is to be written anyway."""
 
     def resume_time(self, hint: tuple[int, ...]) -> bool:
-        """Return whether the hint is recent enough to be tried."""
+        """Restore the timing that was saved before a reboot. Return whether it is recent enough
+        to be tried.
+        """
         return False

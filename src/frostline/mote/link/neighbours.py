@@ -1,4 +1,8 @@
-"""Who is in range, and what to make of each link."""
+"""A mote's table of the neighbours in range, and how good the link to each is.
+
+A link's quality is its packet reception ratio (PRR). It is rated against the mote's better links: *good*,
+*sound* (enough for promise 7), *usable*, or *grey* (a last resort).
+"""
 
 from collections.abc import Sequence
 from math import sqrt
@@ -38,12 +42,15 @@ def percent(prr: float) -> int:
 
 
 def _listed(links: Sequence[int]) -> dict[int, int]:
-    """The percentage by mote, of what `links_to_tell` gave a neighbour."""
+    """Turn a Hello's flat list of (mote, percent) pairs into a dict."""
     return {links[at]: links[at + 1] for at in range(0, len(links) - 1, 2)}
 
 
 class NeighbourTable:
-    """A table of links. They are judged against this mote's better ones: where all are poor, none is grey."""
+    """The estimate of each neighbour's link.
+
+    Links are judged against this mote's better ones, so where all are poor, none is rated grey.
+    """
 
     def __init__(self, mote: int) -> None:
         self.capacity = NEIGHBOURS_MAX
@@ -57,7 +64,10 @@ class NeighbourTable:
         return self.table.get(mote, _UNKNOWN)
 
     def note_frame(self, mote: int, sequence: int) -> None:
-        """`sequence` is negative for a frame that has none."""
+        """Count a frame heard from `mote`, adding it to the table if it is new and there is room.
+
+        `sequence` is negative for a frame that has no sequence number.
+        """
         link = self.table.get(mote)
         if link is not None:
             link.frames += 1
@@ -70,15 +80,19 @@ class NeighbourTable:
             self.table[mote] = LinkEstimator(sequence, min(float(max(sequence - 1, 0)), listened))
 
     def meet(self, mote: int, lost: Sequence[int] = ()) -> LinkEstimator | None:
-        """The link with a mote that has just been heard, unless there is no room for it."""
+        """Return the link to a mote that has just been heard, adding it if new, or None if the
+        table is full.
+        """
         if mote not in self.table and self._make_room(lost):
             self.table[mote] = LinkEstimator(0)
         return self.table.get(mote)
 
     def watch_for_recovery(self, link: LinkEstimator, heard: int, sent: int) -> None:
-        """Page's CUSUM test, over all the links that have fallen, since weather moves them together.
+        """Restore the ratings of all fallen links at once, when recent bursts show that the weather has
+        cleared.
 
-        Where only use measures a link, each would otherwise take hours to be trusted again.
+        This is Page's CUSUM test, over all those links together, since weather moves them together. Where
+        only use measures a link, each would otherwise take hours to be trusted again.
         """
         self._recovery = max(self._recovery + link.odds_of_recovery(heard, sent), 0.0)
         if self._recovery > _LOG_ODDS_OF_RECOVERY:
@@ -92,7 +106,10 @@ class NeighbourTable:
         return [mote for mote, link in self.table.items() if link.silent_hours >= _LOST_HOURS]
 
     def _make_room(self, lost: Sequence[int]) -> bool:
-        """A dead neighbour keeps its last estimate, so the `lost` may have only half of a full table."""
+        """Make room in the table for one more neighbour, by dropping the worst. Return whether there is room.
+
+        A dead neighbour keeps its last estimate, so the `lost` may have only half of a full table.
+        """
         if len(self.table) >= self.capacity:
             are_many_lost = 2 * len(lost) > self.capacity
             worst = min(lost if are_many_lost else self.table, key=lambda mote: self.table[mote].prr_in)
@@ -111,7 +128,10 @@ class NeighbourTable:
                 link.take_report(heard / 100 if heard else DEAF)
 
     def take_early_report(self, sender: int, links: Sequence[int], lists_all: bool) -> None:
-        """It rests on a few bursts, so a mote that it leaves out may only have been unlucky."""
+        """Take from a beacon how well `sender` hears this mote, and how many neighbours the two share.
+
+        The report rests on a few bursts, so a mote that it leaves out may only have been unlucky.
+        """
         link = self.table.get(sender)
         if link:
             listed = _listed(links)
@@ -123,7 +143,7 @@ class NeighbourTable:
                 link.take_report(heard / 100 if heard else _UNLUCKY)
 
     def links_to_tell(self) -> tuple[tuple[int, ...], bool]:
-        """The links whose news is greatest, for a Hello, and whether that is all that are worth telling."""
+        """Pick the links for a Hello, those that have changed most first. Also return whether all fitted."""
         by_news = stably_sorted(self.table.items(), lambda item: -abs(item[1].prr_in - item[1].told))
         worthy = [(mote, link) for mote, link in by_news if max(link.prr_in, link.told) >= _WORTH_TELLING]
         links: list[int] = []
@@ -133,7 +153,10 @@ class NeighbourTable:
         return tuple(links), len(worthy) <= _LINKS_PER_HELLO
 
     def heard_lately(self) -> dict[int, LinkEstimator]:
-        """For people. An estimate moves only when a frame is heard, so a dead link keeps its last."""
+        """The links that have been heard lately, for display to people.
+
+        An estimate moves only when a frame is heard, so a dead link would otherwise show its last rating.
+        """
         return {mote: link for mote, link in self.table.items() if link.silent_hours < GONE_HOURS}
 
     def has_news(self) -> bool:
@@ -160,15 +183,19 @@ class NeighbourTable:
         return self[mote].prr_min >= _USABLE * self.typical_prr
 
     def is_good(self, mote: int) -> bool:
-        """On the drone's channel too, so that silence says something of the weather."""
+        """Whether the link is good, on the drone's channel too, so that its silence says something of the
+        weather.
+        """
         return self[mote].prr_min * self[mote].asleep_share >= _GOOD * self.typical_prr
 
     def is_sound(self, mote: int) -> bool:
-        """Good, or at least such that promise 7 counts on it."""
+        """Whether the link to `mote` is good, or at least good enough for promise 7 to count on it."""
         return self[mote].prr_min >= min(_GOOD * self.typical_prr, _PROMISED)
 
     def is_sound_asleep(self, mote: int) -> bool:
-        """Sound on the drone's channel, which is all that a neighbour on standby samples."""
+        """Whether the link is sound on the drone's channel, the only one that a neighbour on
+        standby samples.
+        """
         return self[mote].prr_min * self[mote].asleep_share >= min(_GOOD * self.typical_prr, _PROMISED)
 
     def is_only_awake(self, mote: int) -> bool:
@@ -179,14 +206,17 @@ class NeighbourTable:
         return list(filter(self.is_usable, self.table))
 
     def worth_calling(self) -> list[int]:
-        """Where only use measures a link, one that was once sound must be tried after its bad spell."""
+        """The neighbours whose links are usable or have once been sound, or else the best few.
+
+        Where only use measures a link, one that was once sound must be tried again after a bad spell.
+        """
         usable = _USABLE * self.typical_prr
         links = self.table.items()
         worth = [mote for mote, link in links if link.best >= _TYPICAL_MIN or link.prr_min >= usable]
         return worth if len(worth) >= _CALLED_MIN else self.best(_CALLED_MIN)
 
     def best(self, count: int) -> list[int]:
-        """Of those that have been heard lately, if there are enough."""
+        """The `count` neighbours with the cheapest links. Those that have been heard lately come first."""
         return stably_sorted(self.table, lambda mote: (not self[mote].frames, self.link_cost(mote)))[:count]
 
     def link_cost(self, mote: int) -> float:
@@ -205,6 +235,6 @@ class NeighbourTable:
         return max(frames - 1, 0) + max(_GOOD - wary_grade, 0) ** 2 * _GREY_HOPS
 
     def age(self) -> None:
-        """Call this hourly."""
+        """Age every link's estimate by an hour. Call this hourly."""
         for link in self.table.values():
             link.age()

@@ -84,7 +84,8 @@ class Order:
 
 
 class Sleep(Order):
-    """Be off but for these samples, until the tick `until` or until a sample senses something.
+    """An order to keep the radio off but for these samples, until the tick `until` or a sample senses
+    something.
 
     Where two samples would overlap, waking included, only that of the sampling listed first is taken.
     A link layer may replace this order at any time. It may also replace a `Listen`, but never a `Send`.

@@ -27,7 +27,7 @@ HOP_TICKS: Final = 128  # from an action to its repeat on the next channel
 
 
 class Action:
-    """The radio wakes in time to be ready at the tick `at`. If it cannot, the action is missed.
+    """Something that the radio does at the tick `at`. If it cannot wake in time, the action is missed.
 
     It is then repeated `hops` times, each HOP_TICKS later and on the next channel, with the radio off in
     between. The outcome has all that was heard. The first repeat that cannot begin in time ends the order.
@@ -73,7 +73,7 @@ class Transmit(Action):
 
 
 class Receive(Action):
-    """Listen from `at` for frames of `sender` to this mote or to anyone. Wake-up frames are ignored.
+    """An action: listen from `at` for frames of `sender` to this mote or to anyone, ignoring wake-up frames.
 
     It ends with the `count`-th frame, or at the tick `until`, or at `give_up` if it has sensed nothing by
     then. A frame for this mote that asks for it is answered with `ack`, unless that is None, and that ends it
@@ -128,7 +128,10 @@ class TimedOrder(Order):
 
 
 class Heard:
-    """A frame whose first byte came at `tick`. In a wake-up frame, `rendezvous` is the tick that it names."""
+    """A frame that the radio received, whose first byte came at `tick`.
+
+    If it is a wake-up frame, `rendezvous` is the tick at which it says the real frame will come.
+    """
 
     def __init__(self, sender: int, to: int, frame: bytes, tick: int, rendezvous: int | None = None) -> None:
         self.sender = sender

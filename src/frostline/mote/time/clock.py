@@ -73,7 +73,7 @@ class Clock:
         return pack_setting(self.correction_s, self.is_in_doubt)
 
     def advance(self, hardware_s: float) -> bool:
-        """Read the hardware clock. Return False if it has a gap."""
+        """Advance monotonic time to the hardware clock's reading. Return False if that clock has jumped."""
         step_s = hardware_s - self.gap_s - self.monotonic_s
         if -1 < step_s < GAP_S:
             if step_s > 0:
@@ -85,11 +85,11 @@ class Clock:
         return False
 
     def timestamp(self, ago_s: float = 0.0) -> Timestamp:
-        """It is rounded up, so that ages are rounded down."""
+        """The whole second of monotonic time `ago_s` ago. It is rounded up, so that ages are rounded down."""
         return max(int(self.monotonic_s - ago_s), NEVER) + 1
 
     def age_s(self, timestamp: Timestamp) -> float:
-        """At least this long has passed since, unless the hardware clock runs fast."""
+        """A lower bound on the seconds since `timestamp`, unless the hardware clock runs fast."""
         return LAST_S if timestamp == NEVER else self.monotonic_s - timestamp
 
     # The drone's visits
@@ -98,9 +98,10 @@ class Clock:
         return ClockSample(self.monotonic_s, self.hardware_s)
 
     def synchronise(self, sample: ClockSample, earliest_s: int, latest_s: int) -> None:
-        """The drone says that true time at `sample` lay between these two. It is harmless to repeat.
+        """Correct wall time, given the drone's word that true time at `sample` lay between these two times.
 
-        They are far apart if the drone was paused. The clock then moves no further than is sure to be a gain.
+        A repeat does no harm. The two are far apart if the drone was paused, and the clock then moves no
+        further than is sure to be a gain.
         """
         wall_s = sample.hardware_s + self.correction_s
         if not earliest_s - _RIGHT_WITHIN_S <= wall_s <= latest_s + _RIGHT_WITHIN_S:

@@ -20,7 +20,10 @@ class _Run:
 
 
 class Stamper:
-    """It remembers one run: the newest, or for a window one that was in doubt until a visit ended it."""
+    """Gives each reading its time and salt, and remembers one run of them for the drone to correct.
+
+    That is the newest run or, for one window, a run whose times were in doubt until a visit ended it.
+    """
 
     def __init__(self, clock: Clock, window_s: int) -> None:
         self._clock = clock
@@ -28,7 +31,9 @@ class Stamper:
         self._run: _Run | None = None
 
     def stamp(self, salt: int, ago_s: float, is_in_doubt: bool) -> tuple[int, float]:
-        """The whole salt and the time for a reading that was offered so long ago. Then `count` it."""
+        """Return the full salt and the time for a reading that was offered `ago_s` ago. Call `count`
+        afterwards.
+        """
         clock, run = self._clock, self._run
         wall_s = clock.wall_s - ago_s
         salt |= IN_DOUBT * is_in_doubt
@@ -44,18 +49,23 @@ class Stamper:
         return salt | run.first_salt & IN_DOUBT, wall_s + run.shift_s
 
     def count(self, salt: int) -> None:
-        """That salt will not be used again."""
+        """Add the reading with this `salt` to the current run, now that the salt is used."""
         if (run := self._run) and run.setting == self._clock.setting:
             run.count = (salt - run.first_salt) % SALTS + 1
 
     def end_run(self) -> None:
-        """The host has seen the clock stop or step, so a visit would not measure the readings' error."""
+        """End the current run, because the host has seen the clock stop or step.
+
+        A visit could no longer measure the error of that run's times.
+        """
         self._run = None
 
     def run_at(self, sample: ClockSample) -> tuple[int, int, int]:
-        """The run's first salt, its length, and what it would have stamped then. Zeros if that is unknown.
+        """What the drone needs to correct the run's times: its first salt, its length, and its time at
+        `sample`.
 
-        It is told at each visit for a window, in case the drone failed to keep it.
+        All three are 0 if that is unknown. They are reported at each visit for a window, in case the drone
+        failed to keep them.
         """
         if run := self._run:
             has_gap = abs(sample.hardware_s - sample.monotonic_s - run.gap_s) > 1
@@ -65,7 +75,9 @@ class Stamper:
         return 0, 0, 0
 
     def _is_told(self, run: _Run) -> bool:
-        """For a window from the first visit that found it ended."""
+        """Whether `run` is still reported to the drone: until one window after the first visit that found it
+        ended.
+        """
         if run.setting == self._clock.setting:
             return True
         run.found_ended = run.found_ended or self._clock.timestamp()

@@ -21,7 +21,9 @@ PREAMBLE_GUARD: Final = WAKE_UP_TICKS // 2 - 1
 
 
 class Aim:
-    """The radio first sends at `start`. That is the call, or the first of so many wake-up frames."""
+    """The timing of one call: when the radio first sends (`start`), after how many wake-up
+    frames, and where.
+    """
 
     def __init__(self, start: float, wake_ups: int, channel: int = DRONE_CHANNEL) -> None:
         self.start = start
@@ -33,7 +35,10 @@ class Aim:
 
 
 def wake_ups_for(window: float) -> int:
-    """A sample that senses one of them must be followed by another, whole. A wide window has one to spare."""
+    """How many wake-up frames it takes to span a `window` of ticks.
+
+    A sample that senses one of them must be followed by another, whole. A wide window has one to spare.
+    """
     return ceil(window / WAKE_UP_TICKS) + (2 if window > WAKE_UP_TICKS else 1)
 
 
@@ -45,7 +50,11 @@ def aim_at(
     shift: float = 0.0,
     channel: int = DRONE_CHANNEL,
 ) -> Aim:
-    """At the first sample that can be reached, give or take `guard`, and `shift` later than foreseen."""
+    """Time a call to meet the neighbour's first sample after `earliest`.
+
+    `guard` is the uncertainty of that sample's time either way, and `shift` how much later than predicted to
+    aim.
+    """
     guard = min(guard, period / 2)
     shift += phase_of(channel)
     ahead = clock.offset_at(earliest) - shift

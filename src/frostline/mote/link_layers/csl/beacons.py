@@ -56,7 +56,9 @@ def _number_after(number: int, is_sounded: bool) -> int:
 
 
 class SendBeacon(Step):
-    """It puts the next of its series on the agenda. `time_in_series` counts from `began`."""
+    """The step that sends one beacon, and schedules the next of its series. The series `began` at
+    that time.
+    """
 
     def __init__(
         self, station: Station, session: int, is_search: bool, began: float, number: int, window: int = 0
@@ -104,7 +106,10 @@ class SendBeacon(Step):
             self._go_on()
 
     def miss(self) -> None:
-        """A sweep is too dear to leave out, so it goes a period later."""
+        """Handle a beacon that could not go on time: skip it, or if it begins a sweep, try a period later.
+
+        A sweep costs too much to leave out.
+        """
         station = self._station
         if self._window and station.budget.bulk_left() and station.rng.randrange(_SWEEP_TRIES):
             periods = 1 + max(station.clock.now - self.start, 0) // STANDBY_PERIOD
@@ -126,7 +131,12 @@ class SendBeacon(Step):
 
 
 def take_beacon(station: Station, heard: Heard) -> tuple[Peer, Beacon] | None:
-    """A mote that searches may have no other way into the mesh, so even a table of good links takes it."""
+    """Check a received beacon, and note its sender's clock and links. Return the sender and the beacon, or
+    None.
+
+    A sender that is searching gets a place even in a table of good links, since it may have no other way into
+    the mesh.
+    """
     beacon = open_beacon(station.key, heard.sender, heard.frame)
     if beacon is None:
         return None
@@ -143,7 +153,9 @@ def take_beacon(station: Station, heard: Heard) -> tuple[Peer, Beacon] | None:
 
 
 class MeasureLink(Step):
-    """Listen for one beacon of a series, reckoning from the last that was heard."""
+    """The step that listens for the next beacon of a neighbour's series, timed from the last that
+    was heard.
+    """
 
     def __init__(
         self,

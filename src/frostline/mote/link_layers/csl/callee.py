@@ -1,4 +1,8 @@
-"""Being called. The radio acknowledges a call by itself. This hears its train, and delivers both."""
+"""Receives calls from neighbours.
+
+The radio acknowledges a call by itself. This module listens for the burst of frames (the *train*) that may
+follow, and delivers the call and the burst to the mote.
+"""
 
 from collections.abc import Callable
 from math import inf
@@ -34,7 +38,7 @@ _ACK_WEIGHT: Final = 1 / 12  # of each, in the share that is lost
 
 
 class Callee:
-    """`deliver` is given the sender, the train and the messages of each exchange."""
+    """The receiving side of the link layer. `deliver` is given each exchange's sender, burst and messages."""
 
     def __init__(
         self,
@@ -51,16 +55,21 @@ class Callee:
         self._deliver = deliver
 
     def await_call(self, sender: int, at: float, channel: int) -> None:
-        """A wake-up frame has named that time."""
+        """Schedule listening for a call from `sender`, at the time `at` that its wake-up frame has named."""
         self.station.agenda.add(HearCall(self, sender, at, self.station.clock.now, None, channel))
 
     def await_reply(self, sender: int, times: list[float], agreed_at: float, channel: int) -> None:
-        """The later times are kept only if nothing has come by then."""
+        """Schedule listening for a reply from `sender` at the first of `times`, and at the others if none
+        comes.
+        """
         if times:
             self.station.agenda.add(HearCall(self, sender, times[0], agreed_at, times[1:], channel))
 
     def take_call(self, heard: Heard, channel: int, asked_at: float = -inf) -> bool:
-        """Return whether it is one. A reply shows that the call of `asked_at` has arrived."""
+        """Handle a received frame if it is an authentic call, and return whether it is.
+
+        A call that is a reply shows that this mote's own call, made at `asked_at`, has arrived.
+        """
         station = self.station
         call = open_call(station.key, heard.sender, station.mote, heard.frame)
         if call is None:
@@ -90,7 +99,10 @@ class Callee:
         return True
 
     def deliver(self, peer: Peer, call: Call, train: list[bytes], ended: float) -> None:
-        """If nothing came of its train, the call may come again, and is then no repeat."""
+        """Pass a finished exchange up to the mote, leaving out the messages of a call that is a repeat.
+
+        If none of a call's burst arrived, the call may come again, and then does not count as a repeat.
+        """
         is_repeat = call.sequence == peer.sequence_in and ended - peer.sequence_in_at < _REPEATS_WITHIN
         if call.train is None:
             self.station.acks_lost += _ACK_WEIGHT * (is_repeat - self.station.acks_lost)
@@ -101,7 +113,9 @@ class Callee:
 
 
 class HearCall(Step):
-    """Listen for a call at a rendezvous, or at a reply time after which come the `later` ones."""
+    """The step that listens for a call at an agreed time, and schedules the `later` reply times if none
+    comes.
+    """
 
     def __init__(
         self,
@@ -144,7 +158,10 @@ class HearCall(Step):
 
 
 class HearTrain(Step):
-    """A call's messages ask about its train, so they are delivered after it."""
+    """The step that receives the burst which a call announced.
+
+    The call's messages ask about that burst, so they are delivered after it.
+    """
 
     def __init__(self, callee: Callee, peer: Peer, call: Call, train: Train, called_at: float) -> None:
         guard = guard_after(train.delay)
@@ -161,7 +178,10 @@ class HearTrain(Step):
         self._ends = called_at + train.delay + train.ticks + train.reply_wait
 
     def action(self) -> Action:
-        """With room for no frame it takes one all the same, so that the messages are answered."""
+        """The radio's action that receives as many frames of the burst as there is RAM for.
+
+        With room for none it takes one all the same, so that the call's messages are answered.
+        """
         self._frames = max(self._callee.layer.train_room(self._frames), 1)
         clock = self._callee.station.clock
         start, until = clock.tick(self.start), clock.tick(self.end)

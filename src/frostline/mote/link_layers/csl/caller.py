@@ -103,7 +103,9 @@ class Caller:
     # Planning
 
     def next_call(self, before: float) -> Step | None:
-        """The first, if it begins before then. Only that one is fitted to the agenda."""
+        """The earliest call that is due, fitted round the other planned steps, or None if none begins
+        `before`.
+        """
         station = self.station
         earliest = station.clock.now + NOTICE
         if self.shared and not self.shared.motes:
@@ -149,7 +151,11 @@ class Caller:
                 peer.reply_times.pop(0)
 
     def _aim(self, peer: Peer, queue: Queue, earliest: float) -> Aim:
-        """Each try makes it likelier that the neighbour samples more slowly, or that its clock strays."""
+        """Choose the time, channel and number of wake-up frames for the next try at calling `peer`.
+
+        Each failed try makes it likelier that the neighbour samples more slowly, or that its clock has
+        strayed, so the aim widens.
+        """
         station = self.station
         tries, is_last = 0, False
         if queue.tries or peer.failures:
@@ -231,7 +237,9 @@ class Caller:
         return next_sample(peer.channels.delays, level, sampled, its_time, latest)
 
     def _is_futile(self, peer: Peer, channel: int) -> bool:
-        """Whether the link is so much worse there that a call at a guess is not worth repeating."""
+        """Whether the link to `peer` is so much worse on `channel` that a guessed call is not worth
+        repeating.
+        """
         return peer.channels.share_on(channel) < _FUTILE_SHARE
 
     def _may_be_unsteady(self, peer: Peer, queue: Queue, tries: int, is_last: bool) -> bool:
@@ -243,12 +251,18 @@ class Caller:
         return peer.failures > 0 or tries >= (_FRESH_TIMED_TRIES if jumps.is_fresh(peer.heard_at) else 1)
 
     def _tries_for(self, peer: Peer) -> int:
-        """They suffice on the drone's channel, in case what it knows of the others is stale."""
+        """How many tries a call to `peer` gets.
+
+        They are enough on the drone's channel, in case what is known of the other channels is stale.
+        """
         is_spent = not self.station.budget.bulk_left()  # its last frames are for answers
         return BRIEF_TRIES if peer.failures or is_spent else _TRIES * self._repeats(peer, DRONE_CHANNEL)
 
     def _repeats(self, peer: Peer, channel: int) -> int:
-        """On a poor link silence is mostly loss, so a try is repeated before it says anything of the aim."""
+        """How many times to repeat a try with the same timing, before concluding that the timing is wrong.
+
+        On a poor link, silence is mostly loss.
+        """
         if peer.failures:
             return 1
         share = peer.channels.share_on(channel)
@@ -287,7 +301,10 @@ class Caller:
 
 
 class SendCall(Step):
-    """One try. It changes nothing until the radio has made it, so it may be planned afresh at any time."""
+    """The step that makes one try at a call.
+
+    It changes nothing until the radio has carried it out, so it may be planned afresh at any time.
+    """
 
     def __init__(self, caller: Caller, peer: Peer, queue: Queue, aim: Aim) -> None:
         super().__init__(aim.start, aim.call_at + CALL_TICKS)

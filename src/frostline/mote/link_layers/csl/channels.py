@@ -145,6 +145,6 @@ class LinkChannels:
 
 
 def best_for_all(links: list[LinkChannels]) -> int:
-    """The channel for a train that these neighbours share."""
+    """The channel that best suits all these `links`, for one burst to all their neighbours."""
     sums = [sum([link.qualities[channel] for link in links]) for channel in range(CHANNELS_USED)]
     return sums.index(max(sums))

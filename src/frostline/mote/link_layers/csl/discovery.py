@@ -63,7 +63,10 @@ class Discovery:
         self._covered = station.rng.randrange(STANDBY_PERIOD)  # the phase of the next partial sweep
 
     def boot(self, is_with_all: bool) -> None:
-        """With no record of its neighbours. If all boot together, all sample densely, and none need sweep."""
+        """Start discovery for a mote that has booted with no record of its neighbours.
+
+        `is_with_all` means that all motes boot together. All then listen often, and none needs a long sweep.
+        """
         if is_with_all:
             self.search.boot_with_all(self._station.clock.now)
         else:
@@ -76,7 +79,9 @@ class Discovery:
         self._station.sampler.expect("discovery", DENSE, now, now + CALLING_TICKS)
 
     def poll(self) -> None:
-        """Call this within two minutes of `due_at`."""
+        """Start a sweep for lost neighbours, or a sounding, if one is due. Call this within two minutes of
+        `due_at`.
+        """
         station = self._station
         now = station.clock.now
         self.due_at = now + _POLL_EVERY
@@ -109,7 +114,7 @@ class Discovery:
         station.agenda.add(SendBeacon(station, self._session, False, began, last, window))
 
     def _send_series(self, is_search: bool, window: int = 0) -> float:
-        """Return the time from which `time_in_series` counts."""
+        """Schedule a series of beacons, and return the time at which it begins."""
         station = self._station
         now = station.clock.now
         began = now + window + 8 * GAP
@@ -119,7 +124,9 @@ class Discovery:
         return began
 
     def await_beacon(self, sender: int, at: float) -> None:
-        """A wake-up frame for anyone has named that time."""
+        """Schedule listening for a beacon from `sender`, at the time `at` that its wake-up frame
+        has named.
+        """
         station = self._station
         may_be_sweep = at > station.clock.now + 2 * period_of(DENSE)
         peer = station.peers.table.get(sender)
@@ -162,7 +169,9 @@ class Discovery:
 
 
 class HearBeacon(Step):
-    """Listen at the time that a wake-up frame has named, and if a sweep's beacon is lost, for its next."""
+    """The step that listens for a beacon at an announced time, and for the next if a sweep's
+    beacon is lost.
+    """
 
     def __init__(self, discovery: Discovery, station: Station, sender: int, at: float, number: int) -> None:
         guard = guard_after(at - station.clock.now)

@@ -1,4 +1,8 @@
-"""The drone's call lasts 8 s, so no standby sample may be lost. One that may have been is made up for."""
+"""Makes sure that a busy mote does not miss the drone's call.
+
+That call lasts 8 s, just over one standby period, so a standby sample that other work has displaced must be
+made up for.
+"""
 
 from typing import Final
 
@@ -18,7 +22,7 @@ _OVERDUE: Final = ticks(
 
 
 def cover_for_drone(station: Station, busy_since: float) -> None:
-    """The radio has had other work since then, and is about to be given a new order."""
+    """Schedule an extra sample if the radio's work since `busy_since` may have displaced a standby sample."""
     until = station.clock.now + _SLACK
     sample = until - until % STANDBY_PERIOD
     if sample < busy_since - _BEFORE or station.listened_at >= sample - _SLACK:
@@ -28,7 +32,9 @@ def cover_for_drone(station: Station, busy_since: float) -> None:
 
 
 class ExtraSample(Step):
-    """It listens for nobody, since the drone's call needs only to be sensed."""
+    """The step that takes one extra sample. It receives nothing, since the drone's call need only
+    be sensed.
+    """
 
     def __init__(self, station: Station, due_at: float) -> None:
         at = station.clock.now + 2 * GAP

@@ -30,7 +30,7 @@ _RATE: Final = 0.25 / 3_600  # of the time, which is 13 mJ an hour
 
 
 class KeepAlive:
-    """It puts calls into the outbox."""
+    """Queues empty calls to neighbours that are idle or lost, to keep or regain their timing."""
 
     def __init__(self, station: Station, outbox: Outbox) -> None:
         self.due_at = -inf
@@ -41,7 +41,10 @@ class KeepAlive:
         self._bucket.spend(0, _BUCKET)
 
     def widest_guard(self, peer: Peer) -> float:
-        """A window takes at most half of a lost link's share of the bucket."""
+        """The widest timing error, in ticks either way, that a call to `peer` can afford to cover.
+
+        One call takes at most half of a lost link's share of the token bucket.
+        """
         tokens = self._bucket.tokens(int(self._station.clock.now))
         free = _GUARD_FREE_WHEN_LOST if peer.failures > 1 else GUARD_FREE
         return max(tokens / (4 * max(len(self._station.peers.lost()), 1)), free)
@@ -50,7 +53,7 @@ class KeepAlive:
         self._bucket.fill()
 
     def call_lost(self, since: float = -inf) -> None:
-        """Those that were lost since then are likely to be in reach again."""
+        """Soon call each neighbour that was lost after `since`, because it is likely to be in reach again."""
         for peer in self._station.peers.lost():
             if peer.lost_at >= since:
                 self.renew()
@@ -62,7 +65,10 @@ class KeepAlive:
             self._bucket.spend(int(self._station.clock.now), window)
 
     def note_failure(self, peer: Peer) -> None:
-        """The longer it has been lost, the more seldom it is called, whoever wants to."""
+        """Record that `peer` has not answered, and schedule the next try.
+
+        The longer a neighbour has been lost, the more seldom it is called, for any reason.
+        """
         now = self._station.clock.now
         if not peer.failures:
             peer.lost_at = now
@@ -73,21 +79,28 @@ class KeepAlive:
         self.call_within(peer, max(wait, _RETRY_MIN))
 
     def call_within(self, peer: Peer, wait: float) -> None:
-        """Unless the neighbour is heard first."""
+        """Schedule an empty call to `peer` within `wait`, unless it is heard first."""
         station = self._station
         peer.asked_at = station.clock.now
         peer.keep_alive_at = station.clock.now + wait * (1 - _JITTER * station.rng.random())
         self.due_at = min(self.due_at, peer.keep_alive_at)
 
     def call_back(self, peer: Peer, wait: float, tries: int = 0) -> None:
-        """However poor the link seems, since it may only be unmeasured. `tries` are as a `Parcel`'s."""
+        """Schedule a call to `peer` within `wait`, however poor the link seems, since it may only be
+        unmeasured.
+
+        `tries` are as a `Parcel`'s.
+        """
         queue = self._outbox.queue_for(peer.mote)
         if not (queue.parcels or (tries and queue.is_keep_alive)):
             queue.is_keep_alive, queue.tries_max = True, tries
             queue.not_before = self._station.clock.now + wait
 
     def _is_worth_a_call(self, peer: Peer) -> bool:
-        """The bucket is saved up, since a narrow window costs more in its frames than in its width."""
+        """Whether `peer` is lost, and the token bucket can pay for a call that is wide enough to find it.
+
+        The bucket is saved up, since a narrow call costs more in its frames than in its width.
+        """
         needed = min(peer.clock.error_at(self._station.clock.now), GUARD_FREE)
         return self._station.peers.is_lost(peer) and self.widest_guard(peer) >= needed
 

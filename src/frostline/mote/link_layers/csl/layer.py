@@ -63,7 +63,10 @@ _LATENCY_MIN_S: Final = 1.5  # a relay that samples often is busy for about so l
 
 
 class Csl(LinkLayer):
-    """The mote calls `read_clock` first, and `poll` last."""
+    """The default link layer, which keeps the radio asleep between samples.
+
+    In each call from the host, the mote calls `read_clock` first and `poll` last.
+    """
 
     station_type: ClassVar[type[Station]] = Station
     is_addressed = True
@@ -107,7 +110,10 @@ class Csl(LinkLayer):
     # A boot
 
     def time_hint(self) -> tuple[int, ...]:
-        """It changes with the clock's rate, so that a reboot leaves the samples where they were."""
+        """The timing to save for a reboot (snapshot.py).
+
+        It is taken afresh when the clock's rate changes, so that a reboot leaves the samples where they were.
+        """
         clock = self.station.clock
         if clock.now >= self._hint_until or clock.celsius != self._hint_celsius:
             self._hint = snapshot.take(self.station)
@@ -196,7 +202,11 @@ class Csl(LinkLayer):
         return max(1.5 * period / TICKS_PER_S, _LATENCY_MIN_S)
 
     def note_connected(self, lacks_motes: bool) -> None:
-        """If it was cut off until now, the neighbours that it lost meanwhile are on the side it has met."""
+        """Note that the mote has just reached most of the mesh.
+
+        If it was cut off until now, it calls the neighbours that it lost meanwhile, which are on the side
+        that it has met.
+        """
         search, now = self.discovery.search, self.station.clock.now
         if search.is_cut_off(now):
             self._keep_alive.call_lost(search.connected_at)
@@ -209,12 +219,15 @@ class Csl(LinkLayer):
         self._doubt_clock(-inf)
 
     def _note_absence(self, since: float) -> None:
-        """It has been down or paused since then, and may need wide windows to find its neighbours again."""
+        """Begin to find the neighbours again, since the mote has been down or paused from `since`."""
         self._keep_alive.renew()
         self._doubt_clock(since)
 
     def _doubt_clock(self, since: float) -> None:
-        """It may have jumped since then, or all may be well. The neighbours' answers will tell."""
+        """Call every neighbour soon, because this mote's clock may have jumped after `since`.
+
+        Their answers will show whether it has.
+        """
         station = self.station
         station.peers.doubted_at = station.clock.now
         self.discovery.search.doubt_clock(station.clock.now, since)
@@ -283,7 +296,10 @@ class Csl(LinkLayer):
             self.discovery.poll()
 
     def _take_interruption(self) -> None:
-        """The mote was paused or its clock has jumped, so nobody can say what the radio did."""
+        """Drop all planned steps and start afresh, after a pause or a jump of the clock.
+
+        Nobody can say what the radio did meanwhile, so it is charged for the worst.
+        """
         self._on_time.charge_unknown(self._frames_ordered)
         self.station.agenda.steps.clear()
         self.station.agenda.add(ExtraSample(self.station, inf))
@@ -327,7 +343,9 @@ class Csl(LinkLayer):
             self._callee.await_call(heard.sender, at, channel)
 
     def poll(self) -> None:
-        """Give an order if the radio has none, or if anything has changed and there is time to tell it."""
+        """Give the radio a new order if it has none, or if anything has changed and there is time
+        to tell it.
+        """
         station = self.station
         if not self._has_news and station.ack_note == self.ack_note:
             return
@@ -361,7 +379,10 @@ class Csl(LinkLayer):
         self._has_news, self._busy_since = False, inf
 
     def _add_action(self, order: TimedOrder, until: float) -> Step | None:
-        """Of the first step that is possible, unless that comes well after the order's end."""
+        """Put the action of the next possible step into `order`, and return that step.
+
+        Return None if there is none until well after the order's end, `until`.
+        """
         agenda, now, latest = self.station.agenda, self.station.clock.now, until + 2 * GAP
         while True:
             step = agenda.first(now)

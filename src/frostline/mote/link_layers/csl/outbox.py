@@ -1,4 +1,7 @@
-"""The frames that wait for each neighbour, and how they are cut into exchanges."""
+"""The frames that wait to be sent to each neighbour, and how they are grouped into calls.
+
+A *parcel* is one message. Its *cars* are fragments that follow the call in a burst.
+"""
 
 from math import inf
 from typing import Final
@@ -19,7 +22,10 @@ _MESSAGES_EACH_MAX: Final = 6
 
 
 class Queue:
-    """For one neighbour. A parcel is retransmitted until it is acknowledged, and its cars then go once."""
+    """The parcels that wait for one neighbour.
+
+    A parcel is retransmitted until it is acknowledged, and its cars are then sent once.
+    """
 
     def __init__(self) -> None:
         self.parcels: list[Parcel] = []
@@ -42,7 +48,9 @@ class Queue:
             self.call = None
 
     def next_parcels(self) -> list[Parcel]:
-        """For one call. A parcel with cars goes alone, since it is lost if they all are."""
+        """The parcels to put in the next call. A parcel with cars goes alone, since it is lost if they all
+        are.
+        """
         parcels = self.parcels
         if self.sent or len(parcels) < 2:
             return parcels[: self.sent or 1]
@@ -55,7 +63,10 @@ class Queue:
         return parcels[: count or 1]
 
     def note_sent(self, parcels: list[Parcel]) -> None:
-        """They may have arrived, so every retransmission carries just those that are still wanted."""
+        """Record that these `parcels` went in a call.
+
+        They may have arrived, so each retransmission carries just those of them that are still wanted.
+        """
         self.sent = 0
         for parcel in parcels:
             self.sent += parcel in self.parcels
@@ -78,13 +89,18 @@ class Outbox:
         self.queues: dict[int, Queue] = dict_in_order()
 
     def queue_for(self, mote: int) -> Queue:
-        """Which is about to change."""
+        """Return the queue for `mote`, new if need be. Its planned call is dropped, since it is about to
+        change.
+        """
         queue = self.queues[mote] = self.queues.get(mote) or Queue()
         queue.call = None
         return queue
 
     def add(self, mote: int, parcel: Parcel) -> None:
-        """A frame that no call is to carry becomes the car of an empty one."""
+        """Queue `parcel` for `mote`, or drop it if the queue is full.
+
+        A frame that is bulk or too long for a call is sent as a car, after an empty call.
+        """
         queue = self.queue_for(mote)
         waiting = queue.parcels
         if parcel.is_bulk or len(parcel.frame) >= MESSAGES_BYTES:

@@ -19,7 +19,9 @@ _NO_NEWS: Final = ticks(1)  # and one that soon says nothing of a rate
 
 
 class Peer:
-    """Times are of this mote's link clock."""
+    """What this mote knows of one neighbour's clock and listening. All times are on this mote's
+    link clock.
+    """
 
     def __init__(self, mote: int, clock: ClockModel) -> None:
         self.mote = mote
@@ -49,13 +51,15 @@ class Peer:
         self.is_uninvited = False  # to this mote's coming sounding
 
     def hope(self, now: float) -> float:
-        """The share of the usual effort that it is still worth, since the long lost are mostly dead."""
+        """The fraction of the usual effort that a lost neighbour is still worth. The long lost are mostly
+        dead.
+        """
         lost_for = now - self.lost_at if self.failures else 0.0
         return max(_PRESUMED_ALIVE / max(lost_for, _PRESUMED_ALIVE), _HOPE_MIN)
 
 
 class Peers:
-    """A peer for each link of the neighbour table."""
+    """The timing records of all neighbours: one `Peer` for each link of the neighbour table."""
 
     def __init__(self, links: NeighbourTable, is_member: Callable[[int], bool]) -> None:
         self._is_member = is_member
@@ -70,7 +74,10 @@ class Peers:
         self.on_doubt: Callable[[float], None] = _ignore
 
     def meet(self, mote: int, time: float, stamp: float, expects_jump: bool = False) -> Peer | None:
-        """Note a stamped frame that began at that time. None if the table has no room for its sender."""
+        """Update the record of `mote` from a frame that began at `time` and carried its clock's `stamp`.
+
+        Return the record, or None if the table has no room for it.
+        """
         offset = signed(stamp - time)
         peer = self.table.get(mote)
         if peer is None:
@@ -86,7 +93,10 @@ class Peers:
         return peer
 
     def make_room_for(self, sender: int) -> None:
-        """It searches, or the radio has acknowledged its call. The longest silent off the tree gives way."""
+        """Free a place in a full table for `sender`, which is searching or has had its call acknowledged.
+
+        The neighbour outside the round's tree that has been silent longest is dropped.
+        """
         links = self.links.table
         if sender not in links and len(links) >= PEERS_MAX:
             spared = self._across_a_neck()
@@ -101,13 +111,19 @@ class Peers:
             peer.was_in_tree = mote in motes or (peer.was_in_tree and self.is_lost(peer))
 
     def _across_a_neck(self) -> list[int]:
-        """They share under half the usual neighbours. If both ends forget such a link, nothing finds it."""
+        """The neighbours that seem to lie across a bottleneck: they share under half the usual neighbours.
+
+        They must stay in the table. If both ends forget such a link, nothing finds it again.
+        """
         shared = {mote: link.shared for mote, link in self.links.table.items() if link.shared >= 0}
         usual = sorted(shared.values())[len(shared) // 2] if shared else 0
         return [mote for mote in shared if 2 * shared[mote] < usual and self.is_kept(mote)]
 
     def _take_stamp(self, peer: Peer, time: float, offset: float, expects_jump: bool) -> bool:
-        """A stamp that does not fit may be a replay, so a link that works waits for a second one."""
+        """Update the model of a neighbour's clock from one stamp, and return whether the stamp was believed.
+
+        A stamp that does not fit may be a replay, so a link that works waits for a second one.
+        """
         if 0 <= time - peer.clock.at < _NO_NEWS and abs(signed(offset - peer.clock.offset)) < ROUNDING:
             pass
         elif peer.clock.could_be(time, offset):
@@ -123,13 +139,18 @@ class Peers:
         return True
 
     def believe_stray(self, peer: Peer) -> None:
-        """It has not answered where it should be, so a stamp that did not fit was no replay."""
+        """Accept the stamp from `peer` that did not fit its clock, since it has not answered at the old
+        timing.
+        """
         if peer.stray:
             self._restart(peer, peer.stray[0], peer.stray[1], False)
             peer.stray = None
 
     def _restart(self, peer: Peer, time: float, offset: float, is_expected: bool) -> None:
-        """One of the two clocks has jumped, and only the other neighbours can tell which."""
+        """Start the model of a neighbour's clock afresh, after a stamp has shown a jump.
+
+        Only the other neighbours can tell which of the two clocks has jumped.
+        """
         self._jump, self._jumped_between = signed(offset - peer.clock.offset_at(time)), (peer.heard_at, time)
         if time < self.own_jump_until:
             self._follow_own_jump(peer, self._jump)
@@ -139,7 +160,9 @@ class Peers:
         peer.placed_at = max(time, self.doubted_at)
 
     def _follow_own_jump(self, found: Peer, jump: float) -> None:
-        """If it was this mote's clock that jumped, all that it has lost are off by as much."""
+        """Shift the clocks of all lost neighbours by `jump`, since it seems to be this mote's clock that
+        jumped.
+        """
         self.own_jump_until = -inf
         # Only a stamp bears this mote's clock out, from one that has not been placed anew since the doubt.
         known = [peer for peer in self.table.values() if peer.placed_at < self.doubted_at]

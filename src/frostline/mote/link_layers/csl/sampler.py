@@ -1,4 +1,7 @@
-"""How often a mote samples the channel, and how often it takes a neighbour to."""
+"""How often a mote samples the channel, and how often it assumes that a neighbour does.
+
+A *level* stands for a period between samples (timing.py).
+"""
 
 from math import inf
 from typing import Final
@@ -31,7 +34,10 @@ _SLOW_PERIOD: Final = period_of(SLOW - 1)  # whose callers, once they have colli
 
 
 class Sampler:
-    """It samples at the fastest level that any expectation asks for, whose reason labels the energy."""
+    """Plans the mote's samples, at the fastest level that any part of the mote has asked for.
+
+    That request's reason labels the energy in the meter.
+    """
 
     def __init__(self, clock: LinkClock) -> None:
         self.level = STANDBY
@@ -52,7 +58,7 @@ class Sampler:
         self.sampling = Sampling((DRONE_CHANNEL,), 0.0, 1.0, "")  # for the radio, from the first `update` on
 
     def expect(self, reason: str, level: int, start: float, end: float) -> bool:
-        """Return whether that may change the samples that are being taken."""
+        """Ask for samples at `level` from `start` to `end`. Return whether the present samples may change."""
         old_level, old_start, old_end = self._expectations.get(reason, (level, inf, -inf))
         self._expectations[reason] = level, start, end
         now = self._clock.now
@@ -69,7 +75,9 @@ class Sampler:
             self.changes_at = -inf
 
     def meet_on(self, meetings: bytes, until: float) -> bool:
-        """Replace the meetings. Return whether that may change the samples that are being taken."""
+        """Set which channels to sample for particular neighbours. Return whether the present samples may
+        change.
+        """
         has_changed = meetings != self._meetings or (meetings != NO_MEETINGS and until < self.changes_at)
         self._meetings, self._meets_until = meetings, until
         if has_changed:
@@ -77,7 +85,9 @@ class Sampler:
         return has_changed
 
     def follow_up(self) -> None:
-        """A slow sample has sensed something, so others may be calling too."""
+        """Sample faster for a moment after a slow sample has sensed something, since others may be calling
+        too.
+        """
         if self.period >= _SLOW_PERIOD:  # not while it does, or any long signal would keep it at that
             self._follows_up_until = self._clock.now + (FOLLOW_UP_SAMPLES + 0.5) * period_of(FOLLOW_UP)
             self.changes_at = -inf
@@ -128,7 +138,10 @@ class Sampler:
         return Sampling(channels, first, every / len(channels) / (1 + clock.rate), reason, slots=slots)
 
     def knows_level(self, peer: Peer) -> bool:
-        """Neighbours expect calls at about the same times, so what one says holds until this one sleeps."""
+        """Whether what `peer` last said of how often it samples can still be trusted.
+
+        Neighbours expect calls at about the same times, so it holds until this mote goes to sleep.
+        """
         return peer.heard_at >= min(self._awake_since, self._clock.now - _JUST_HEARD)
 
     def level_of(self, peer: Peer) -> int:

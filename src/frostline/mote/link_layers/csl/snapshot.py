@@ -52,7 +52,7 @@ def _pack(station: Station, peer: Peer) -> int:
 
 
 def resume(station: Station, fields: tuple[int, ...]) -> bool:
-    """Return whether they are recent enough to be tried."""
+    """Restore the clocks from the saved `fields`. Return whether they are recent enough to be tried."""
     clock = station.clock
     hardware, lead, rate_ppb = fields[:3]
     if not 0 <= clock.hardware - hardware < _AGE_MAX or not 0 <= rate_ppb < 4e9 * DRIFT_MAX:
@@ -66,7 +66,10 @@ def resume(station: Station, fields: tuple[int, ...]) -> bool:
 
 
 def keep_as_lost(station: Station, fields: tuple[int, ...]) -> None:
-    """If the clock was set back, the first to answer the sweep will show where those are that miss it."""
+    """If the clock was set back, restore the saved neighbours, but marked as lost.
+
+    The first neighbour to answer the sweep then shows the jump, and so where to find those that miss it.
+    """
     now = station.clock.now
     if station.clock.hardware < fields[0]:
         for place, packed in enumerate(fields[3:]):

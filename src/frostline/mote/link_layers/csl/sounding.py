@@ -103,7 +103,7 @@ class Soundings:
     # This mote's soundings
 
     def poll(self) -> None:
-        """Begin one if it is due. Call this every few minutes."""
+        """Begin a sounding if one is due. Call this every few minutes."""
         station = self.station
         now = station.clock.now
         if now < min(self._due_at, self._retry_at) or now < station.sounds_at + _LASTS:
@@ -134,7 +134,9 @@ class Soundings:
         return not peer.failures and (is_faint or links.is_usable(peer.mote))
 
     def _ask_for_tables(self, peers: list[Peer]) -> bool:
-        """Call those whose tables are missing, since any call asks for them. Return whether there are any."""
+        """Call the `peers` whose tables are missing, since any call asks for them. Return whether there are
+        any.
+        """
         station, may_ask = (
             self.station,
             self._asks_left > 0 and not (self.are_alike and self.station.sounds_at > -inf),
@@ -148,7 +150,10 @@ class Soundings:
         return bool(unknown)
 
     def _lacks_most_tables(self, peers: list[Peer]) -> bool:
-        """Of the ways out. Those of faint links do not count, since they often fail to arrive."""
+        """Whether most of `peers` have yet to say how well they hear this mote on each channel.
+
+        Faint links do not count, since their tables often fail to arrive.
+        """
         tables = [peer.channels.told for peer in peers if self.station.links.is_usable(peer.mote)]
         return 2 * tables.count(b"") > len(tables)
 
@@ -164,7 +169,7 @@ class Soundings:
     # Calls
 
     def add_to(self, call: Call, peer: Peer, room: int) -> None:
-        """Add what the neighbour has yet to be told, if the call has room for it."""
+        """Add to `call` any table or invitation that `peer` has yet to get, if there is `room`."""
         channels = peer.channels
         if room >= NOTICES_BYTES:
             call.lacks_tables = not (channels.told or (channels.heard and self.are_alike))
@@ -174,7 +179,10 @@ class Soundings:
                 call.tables = pack_tables(channels.heard, channels.told)
 
     def take_call(self, call: Call, peer: Peer, time: float) -> None:
-        """The call began at that time. A stamp that does not fit may be a replay's."""
+        """Take any tables or invitation from a neighbour's `call`, which began at `time`.
+
+        A call whose stamp does not fit the neighbour's clock may be a replay.
+        """
         channels = peer.channels
         if peer.stray:
             return
@@ -186,7 +194,10 @@ class Soundings:
             self.follow(peer, time + wait + peer.clock.offset_at(time))
 
     def read_tables(self) -> None:
-        """Take in the new ones. That is too much work to do while a neighbour may be waiting for a reply."""
+        """Process the tables that have arrived.
+
+        This is put off until now, since it is too much work while a neighbour may be waiting for a reply.
+        """
         self.read_at = inf
         for peer in self.station.peers.table.values():
             channels = peer.channels
@@ -201,7 +212,10 @@ class Soundings:
             channels.counted = channels.unread = b""
 
     def _tell(self, peer: Peer, wait: float) -> None:
-        """Where the channels are alike or all are poor, the tables are not worth a call of their own."""
+        """Arrange to send `peer` its table within `wait`.
+
+        Where the channels are alike or all are poor, a table is not worth a call of its own.
+        """
         channels = peer.channels
         channels.owes_tables = True
         if not self.are_alike and 3 * max(channels.heard or channels.told) > SWEEPS:
@@ -210,7 +224,9 @@ class Soundings:
     # The soundings of neighbours
 
     def follow(self, peer: Peer, begins_at: float) -> None:
-        """Its sounding begins at that time of its own clock."""
+        """Schedule listening to the sounding of `peer`, which begins at `begins_at` on that neighbour's
+        clock.
+        """
         agenda, known = self.station.agenda, self.station.peers.table
         for step in list(agenda.steps):
             if isinstance(step, HearSweep) and (step.peer is peer or step.peer.mote not in known):
@@ -218,7 +234,7 @@ class Soundings:
         agenda.add(HearSweep(self, peer, begins_at, 0, 0, [0] * CHANNELS_USED))
 
     def note_counted(self, peer: Peer, table: bytes) -> None:
-        """The neighbour's sounding is over."""
+        """Record the `table` of probes that this mote heard, now that the neighbour's sounding is over."""
         now = self.station.clock.now
         peer.channels.counted, self.read_at = table, min(self.read_at, now + _READ_AFTER)
         peer.awake_until = now + _TELL_AFTER + _AWAKE_FOR - _SWEEP_EVERY
@@ -242,7 +258,10 @@ class Soundings:
         self._tell(peer, _TELL_AFTER + _TELL_WITHIN * station.rng.random())
 
     def _judge(self, peer: Peer, table: bytes) -> None:
-        """That table of the link is new. The tables of all links show whether the channels differ."""
+        """Rate the channels of the link to `peer` afresh, given its new `table`.
+
+        The tables of all links together show whether the channels differ at all.
+        """
         mean = sum(table) / CHANNELS_USED
         variance = (sum(map(pow, table, _SQUARED)) - CHANNELS_USED * mean * mean) / (CHANNELS_USED - 1)
         self._varied = _KEPT * self._varied + variance
@@ -255,7 +274,7 @@ class Soundings:
                 self._rate(each)
 
     def _rate(self, peer: Peer) -> None:
-        """From now on the link's estimate is of its best channel."""
+        """Set the estimate of the link to `peer` to that of its best channel."""
         channels, link = peer.channels, self.station.links.table.get(peer.mote)
         if link:
             link.asleep_share = share = channels.share_on(DRONE_CHANNEL)
@@ -267,7 +286,7 @@ class Soundings:
                 link.best = best
 
     def _delivery(self, table: bytes, peer: Peer) -> float:
-        """By that table, or 0 if there is none."""
+        """The delivery rate of the link to `peer` according to `table`, or 0 if there is no table."""
         if not table:
             return 0.0
         if self.are_alike:
@@ -277,7 +296,7 @@ class Soundings:
 
 
 class SendSweep(Step):
-    """One sweep of this mote's sounding. It puts the next on the agenda."""
+    """The step that sends one sweep of this mote's sounding, and schedules the next."""
 
     def __init__(self, soundings: Soundings, began: float, number: int) -> None:
         at = began + time_of_sweep(soundings.station.mote, number)
@@ -304,7 +323,11 @@ class SendSweep(Step):
 
 
 class HearSweep(Step):
-    """Listen for one sweep. `began` is of the sender's clock, and `counts` are of the `listened` before."""
+    """The step that listens for one sweep of a neighbour's sounding.
+
+    `began` is on the sender's clock. `counts` are the probes that were heard in the sweeps `listened` to so
+    far.
+    """
 
     def __init__(
         self, soundings: Soundings, peer: Peer, began: float, number: int, listened: int, counts: list[int]
@@ -323,7 +346,10 @@ class HearSweep(Step):
         self._window = max(round(2 * guard), SAMPLE_TICKS)
 
     def action(self) -> Action | None:
-        """It takes so long that it gives way to any appointment, such as this mote's own sweep."""
+        """The radio's action that hears the sweep, or None if another step is due meanwhile.
+
+        A sweep takes so long that it gives way to any other, such as this mote's own sweep.
+        """
         if self._soundings.station.agenda.clash(self.start, self.end) is not None:
             return None
         start = self._soundings.station.clock.tick(self.start)

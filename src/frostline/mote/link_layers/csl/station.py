@@ -1,4 +1,6 @@
-"""What the parts of the link layer share."""
+"""The state that all parts of one mote's link layer share: its clock, its neighbours and its
+planned steps.
+"""
 
 from collections.abc import Sequence
 from math import inf
@@ -26,7 +28,7 @@ _LINE_BYTES_PER_FRAME = 20  # besides its own: addresses, a tick, and framing
 
 
 class Station:
-    """One mote's tables."""
+    """One mote's link clock, tables of neighbours, sampler and agenda."""
 
     clock_type: ClassVar[type[LinkClock]] = LinkClock  # a rival keeps time in another way
     peers_type: ClassVar[type[Peers]] = Peers
@@ -57,13 +59,15 @@ class Station:
         self._ack_of = b"", 0, False, 0  # with this key, level, unsteadiness and note
 
     def line_ticks(self, frames: Sequence[bytes]) -> int:
-        """For these to reach the radio in an order, or the processor in an outcome."""
+        """The ticks that `frames` take to cross the serial line between the processor and the radio."""
         if not self.line_s_per_byte:
             return 0
         return ticks(self.line_s_per_byte * (sum(map(len, frames)) + _LINE_BYTES_PER_FRAME * len(frames)))
 
     def meet(self, mote: int, time: float, stamp: int, is_unsteady: bool) -> Peer | None:
-        """A stamped frame of that mote began at that time."""
+        """Note a frame from `mote` that began at `time` with its clock's `stamp`. Return its record, if it
+        has one.
+        """
         peer = self.peers.meet(mote, time, stamp, is_unsteady or self.jumps.is_unsteady)
         if peer:
             peer.is_unsteady = is_unsteady
@@ -72,7 +76,9 @@ class Station:
         return peer
 
     def agree_on(self, peer: Peer, channel: int, called_at: float) -> None:
-        """A call between the two has named that meeting channel."""
+        """Record the `channel` on which this mote and `peer` will listen for each other, as a call has named
+        it.
+        """
         before = peer.meeting
         if channel:
             peer.meeting, peer.meets_until = channel, called_at + _MEETS_FOR
@@ -83,7 +89,9 @@ class Station:
             self.listen_for(self.awaited)
 
     def listen_for(self, awaited: dict[int, float]) -> bool:
-        """Return whether that may change the samples that are being taken."""
+        """Listen for the `awaited` neighbours, each at its period. Return whether the present samples may
+        change.
+        """
         self.awaited = awaited
         meetings, known = bytearray(NO_MEETINGS), self.peers.table
         for mote, period_s in awaited.items():
@@ -97,7 +105,7 @@ class Station:
         return level_for(period_s) if period_s and self.clock.now < self.meets_until else 0
 
     def report_on(self, mote: int) -> int:
-        """The percentage of its frames that this mote hears, or 0 if unknown."""
+        """The percentage of the frames of `mote` that this mote hears, or 0 if that is unknown."""
         link = self.links[mote]
         return percent(link.prr_in) if link.sent > _MEASURED_FRAMES else 0
 
@@ -116,7 +124,7 @@ class Station:
         link.note_burst(0, 0)  # a call that is lost leaves no trace, so one that comes shows nothing
 
     def ack(self) -> bytes:
-        """For the radio to answer any one call with."""
+        """The acknowledgement frame with which the radio is to answer the next call, whoever makes it."""
         key, level, is_unsteady, note = of = (
             self.key,
             self.sampler.level,

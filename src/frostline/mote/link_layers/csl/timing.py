@@ -41,7 +41,7 @@ def period_of(level: int) -> int:
 
 
 def level_for(period_s: float) -> int:
-    """The slowest level whose period is no longer than that."""
+    """The slowest sampling level whose period is no longer than `period_s`."""
     level, period, longest = STANDBY, STANDBY_PERIOD, ticks(period_s)
     while period > longest and level > DENSE:
         level, period = level - 1, period >> 1
@@ -54,7 +54,10 @@ def signed(ticks_ahead: float) -> float:
 
 
 def place_in_series(sender: int, number: int, every: int) -> int:
-    """Each frame has a place of its own in its interval, so that two series never keep colliding."""
+    """The offset of frame `number` of a series within its interval.
+
+    It differs by sender and by frame, so that two series never keep colliding.
+    """
     return number * every + (crc32(bytes((number,)), sender) * 0x9E37_79B1 >> 16) % (every * 7 // 8)
 
 
@@ -63,5 +66,5 @@ def train_ticks(frames: Sequence[bytes]) -> int:
 
 
 def guard_after(wait: float) -> int:
-    """By how much two motes may differ on an instant that they agreed so long before."""
+    """The ticks by which two motes' clocks may differ on an instant that they agreed `wait` ticks before."""
     return ROUNDING + int(DRIFT_MAX * wait)

@@ -1,4 +1,4 @@
-"""Sending a train, to one neighbour or to several. It is not acknowledged."""
+"""Sends a *train*: a burst of unacknowledged frames (*cars*), to one neighbour or to several."""
 
 from collections.abc import Sequence
 from typing import Final
@@ -19,14 +19,20 @@ _COPIES_MAX: Final = 4
 
 
 def with_repeats(station: Station, to: int, cars: Sequence[bytes]) -> Sequence[bytes]:
-    """Where frames are lost one by one, asking again takes a dozen. So a short train is repeated."""
+    """The frames of a burst, repeated a few times if it is short and the link loses scattered frames.
+
+    Asking again for a lost frame would take a dozen frames.
+    """
     if station.acks_lost < _SCATTERED_LOSS or station.links[to].prr_out > 1 - _SCATTERED_LOSS:
         return cars
     return list(cars) * min(max(_REPEATED_FRAMES // len(cars), 1), _COPIES_MAX)
 
 
 class SendTrain(Step):
-    """It is ordered by `start`. On a line it goes later, by twice the time that its bytes take there."""
+    """The step that sends a burst, whose order must reach the radio by `start`.
+
+    Over a serial line the burst goes later, by twice the time that its bytes take there.
+    """
 
     def __init__(
         self, station: Station, motes: list[int], cars: Sequence[bytes], start: float, channel: int
