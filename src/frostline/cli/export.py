@@ -166,7 +166,9 @@ def _seconds(text: str | None, option: str, metadata: SurveyMetadata, default_s:
 
 
 def _mote_named(text: str, archive: Archive, metadata: SurveyMetadata) -> int:
-    """A team's name outranks an id, since that is what the team calls a borehole."""
+    """The id of the mote that `text` names. A mote's name wins over an id, since teams call boreholes by
+    name.
+    """
     for names in metadata.names, [str(row.mote) for row in archive.motes()]:
         if text and text in names:
             return names.index(text)

@@ -43,9 +43,10 @@ _CALL_THE_ROLL = (
 def show_progress(
     flight: Flight, quorum: int, visits: Iterable[object], briefings: Iterable[int], may_advise: bool
 ) -> None:
-    """Exhaust the visits, and then the briefings. On a terminal each hour's bar fills with its rank.
+    """Run the flight's `visits` and then its `briefings` (handing out the roster), and show their progress.
 
-    If it `may_advise` and nothing is sealing, the pilot is told at once, in time to call the roll.
+    On a terminal each hour has a bar, which fills as its equations come in. If it `may_advise` and nothing is
+    sealing, the pilot is told at once, in time to make a roll call.
     """
     console = Console(stderr=True)
     with Live(console=console, transient=True) as live:
@@ -150,7 +151,9 @@ def _health_of(archive: Archive, flight: int) -> dict[str, Any]:
 def lines_of(
     facts: Mapping[str, Any], of_the_link: Iterable[str], geography: Geography = UNKNOWN
 ) -> Iterator[str]:
-    """What came home, and what did not. flight_warnings.py has what the operator must do."""
+    """The lines of a flight's summary: what came home, and what did not. flight_warnings.py has
+    the warnings.
+    """
     motes = facts["motes"]
     verdicts = Counter(hour["verdict"] for hour in facts["hours"])
     tally = ", ".join(f"{count} {verdict}" for verdict, count in sorted(verdicts.items()))

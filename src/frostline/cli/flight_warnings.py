@@ -1,6 +1,6 @@
-"""What a flight asks of its operator. A warning is filed by what must be done, and always says what that is.
+"""The warnings that a flight prints for its operator, each with what must be done about it.
 
-Losses of readings have words of their own, which `export` and `health` print too (drone/archive/sources.py).
+Lost readings are worded in drone/archive/sources.py, since `export` and `health` print those too.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -35,7 +35,10 @@ class FlightWarning(NamedTuple):
 
 
 def warnings_of(facts: _Facts, geography: Geography = UNKNOWN) -> list[FlightWarning]:
-    """A flight that met nobody, or that goes on, has only some of the facts."""
+    """All the warnings that a flight's `facts` call for, sorted by kind.
+
+    A flight that met nobody, or that has more sorties to come, has only some of the facts.
+    """
     name = partial(some_motes, geography=geography)
     found = [*_of_the_radio(facts, name), *_of_the_clock(facts, name), *_of_the_archive(facts, name)]
     found += *_of_the_devices(facts, name), *_of_the_retired(facts, name), *_of_the_roll_call(facts, name)

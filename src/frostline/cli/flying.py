@@ -70,7 +70,10 @@ def fly_and_file(
     layout: Path,
     trust_layout: bool,
 ) -> dict[str, Any]:
-    """Fly, leave the drone's files in `out`, and return the facts of the flight. `home` gets a note of it."""
+    """Fly, leave the drone's files in `out`, and return the facts of the flight.
+
+    The run's folder, `home`, gets a note of where those files are.
+    """
     if roll_call and (
         left_out := len(setup.rosters.members.in_service(setup.survey).difference(route.motes, retire))
     ):

@@ -143,7 +143,10 @@ def _paused_facts(
 
 
 def _state_facts(flight: Flight, survey: Survey, epoch_before: int, to_name: set[int]) -> dict[str, Any]:
-    """The keys and the rosters after a landing. It lists those of `to_name` that are retired with the key."""
+    """The facts about keys and rosters for a flight's report, after it has landed.
+
+    They list those motes of `to_name` that are retired and still hold the mesh key.
+    """
     keys, members = flight.rosters.keys, flight.rosters.members
     return {
         "key": {
@@ -189,7 +192,10 @@ def _clock_facts(flight: Flight, orders: Orders) -> dict[str, Any]:
 
 
 def _unvisited(sortie: RealSortie, silent: Iterable[int]) -> dict[str, list[int]]:
-    """The motes that answered a call, and had no visit. Only the first list may rest on false answers."""
+    """The motes that answered the drone's call but were not visited, in three lists by the reason.
+
+    Only the first list may rest on forged answers.
+    """
     answered, verified = sortie.encounters.answered, sortie.encounters.verified
     return {
         "heard_but_not_visited": sorted(answered.intersection(silent)),
@@ -199,13 +205,18 @@ def _unvisited(sortie: RealSortie, silent: Iterable[int]) -> dict[str, list[int]
 
 
 def _unfiled(sortie: RealSortie, filed: int) -> list[int]:
-    """The motes of any sortie that the survey's file lacks, unless the operator has named them."""
+    """The motes that the flight heard and the survey's file does not know, unless the operator has named
+    them.
+    """
     heard = (sortie.flight.answered | sortie.encounters.verified).difference(sortie.orders.named or ())
     return sorted(mote for mote in heard if mote >= filed)
 
 
 def _with_layout(known: Places, survey_path: Path, motes: int, orders: Orders) -> Places:
-    """The one beside the survey's file. It may lack the motes that were added last, or that have died."""
+    """Add to the `known` positions those in the layout file beside the survey's file, if there is one.
+
+    That file may lack the motes that were added last, or that have died.
+    """
     if not (path := survey_path.with_name(MOTES_FILE)).exists():
         return known
     layout = load_places(path, known, motes)

@@ -1,4 +1,4 @@
-"""The commands of a live mesh. Each is a thin face of `LiveMesh`."""
+"""The commands of a live mesh, such as `up`, `submit` and `fault`. Each is a thin wrapper of `LiveMesh`."""
 
 import os
 import sys
@@ -295,7 +295,9 @@ def reading(mesh: LiveMesh, reading_id: str, wait: bool, timeout: float | None, 
 
 
 def _options_of_kinds(command: Callable[..., None]) -> Callable[..., None]:
-    """An option for each key in the table of faults, with the help of every kind that has that key."""
+    """Decorate `command` with an option for each setting of a fault, whose help names the kinds
+    that use it.
+    """
     for key, annotation in reversed(faults.KEYS.items()):
         kinds = [(name, kind.keys()[key]) for name, kind in faults.KINDS.items() if key in kind.columns()]
         helps = [f"{name}: {get_args(described)[-1].title}." for name, described in kinds]

@@ -34,7 +34,10 @@ _KEEP_FLYING = "keep flying meanwhile: a row is kept for the survey's window aft
 
 
 class Source(NamedTuple):
-    """The mote that takes the rows. Each call's number is a timeout."""
+    """The mote to which a file's rows go: its id, and functions to submit a reading and to wait for its seal.
+
+    The number that each function takes is a timeout in seconds.
+    """
 
     mote: int
     submit: Callable[[bytes, float], str]
@@ -49,7 +52,9 @@ def tell(words: str) -> None:
 
 
 class Offers:
-    """Offers rows to a mote, notes those that it takes, and tells of a wait."""
+    """Offers rows to a mote, records those that it accepts, and tells the user when it has to
+    wait for room.
+    """
 
     def __init__(self, source: Source, taken: Taken) -> None:
         self._source, self._taken = source, taken
@@ -79,10 +84,11 @@ class Offers:
 
 
 class LoggerFile:
-    """The whole file is checked before any row is offered. `depths_m` are the survey's, if it has any.
-    A site file has its own way to `read` it. `note` is for a file that is followed.
+    """A logger's file, whose new rows are given to a mote as readings.
 
-    Rows are offered from the earliest on, whatever their order, so that one time tells which are left.
+    The whole file is checked before any row is offered. Rows are offered from the earliest on, whatever their
+    order, so that one time tells which are left. `depths_m` are the survey's, if it has any. A site file
+    supplies its own way to `read` the rows. `note` is for a file that is followed as it grows.
     """
 
     def __init__(
@@ -130,11 +136,14 @@ class LoggerFile:
 
     @property
     def ids(self) -> list[str]:
-        """Of the rows that have been taken, in the file's order."""
+        """The ids of the readings that the mote has accepted, in the file's order."""
         return [reading for reading, _ in self._known()]
 
     def submit(self, submit_one: Callable[[bytes], str]) -> list[str]:
-        """Returns each reading's id. If a row is not accepted, `describe_taken` says how far it got."""
+        """Submit each new row with `submit_one`, and return the readings' ids.
+
+        If a row is not accepted, `describe_taken` says how far it got.
+        """
         self._give(lambda payload: self.taken.add(payload, submit_one(payload)))
         return self.ids
 
@@ -146,7 +155,10 @@ class LoggerFile:
                 self._new += 1
 
     def upload(self, source: Source, timeout_s: float | None) -> list[str]:
-        """Waits for room, and with a `timeout_s` for the seals too. Returns each reading's state."""
+        """Submit the new rows to `source`, waiting whenever it has no room. Return each reading's state.
+
+        With a `timeout_s` it waits for the seals too.
+        """
         give_up_s = time.monotonic() + limit_s(timeout_s)
         check_until_s = max(give_up_s, time.monotonic() + _CHECK_S_MIN)
 

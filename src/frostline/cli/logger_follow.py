@@ -1,7 +1,7 @@
-"""`--follow`: each row of a growing file gets to its mote, or is named.
+"""`--follow`: watches a logger's growing file, and gives each new row to the mote or says why it cannot.
 
-The file is looked at whatever the mote does. A row is kept here from when it is read until it has sealed, so
-it can be offered again though its file is gone.
+The file is read whatever the mote does. A row is kept here from when it is read until it has sealed, so it
+can be offered again though its file is gone.
 """
 
 import time
@@ -26,7 +26,7 @@ _BUSY_S_MAX = 1.0  # between two looks, unless one reply takes longer
 
 
 class Follower:
-    """Each payload that has not sealed is due, pending or expired."""
+    """The loop that follows one file. Each unsealed row is either due to be offered, pending or expired."""
 
     def __init__(self, file: LoggerFile, source: Source, as_json: bool) -> None:
         self._file, self._source, self._as_json = file, source, as_json
@@ -72,7 +72,7 @@ class Follower:
                 self._counts[part] += 1
 
     def _settle(self) -> bool:
-        """Whether any reading has ceased to be pending."""
+        """Ask the mote about its pending readings, and return whether any has ceased to be pending."""
         fates: Counter[str] = Counter()
         until_s = time.monotonic() + _BUSY_S_MAX
         with suppress(UserError, *self._source.failures):

@@ -1,4 +1,4 @@
-"""The options of `--csv`. Its work is apart, so that a single reading does not wait for that to load."""
+"""The options of `--csv`. Its work is in other modules, so that submitting one reading need not load them."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -100,7 +100,10 @@ def check_csv_options(is_csv: bool, in_hex: bool, of_csv: dict[str, Any]) -> Non
 def logger_file(
     path: str, depths_m: Sequence[float], mote: Sequence[Any], of_csv: dict[str, Any]
 ) -> "LoggerFile":
-    """`mote` is whatever tells it from all others, and ends in its id. `depths_m` are its survey's."""
+    """Build the `LoggerFile` for `path` from the options of `--csv`.
+
+    `mote` identifies the mote among all surveys, and ends in its id. `depths_m` are its survey's.
+    """
     from frostline.cli.logger_file import LoggerFile
     from frostline.inputs.loggers.profiles import Told
     from frostline.inputs.loggers.taken import Taken, record_for

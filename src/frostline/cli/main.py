@@ -1,4 +1,4 @@
-"""The `frostline` command. Every failure that a person can mend leaves here as one line."""
+"""The `frostline` command. Every failure that the user can fix is printed here as a one-line message."""
 
 import io
 import sys
@@ -37,7 +37,7 @@ _WHOLE_SENTENCE = 200
 
 
 class _LazyGroup(click.Group):
-    """Imports only the command that is run, so that none starts slower for the sake of the others."""
+    """The group of commands. It imports only the one that is run, so that each starts quickly."""
 
     def list_commands(self, ctx: click.Context) -> list[str]:
         return sorted(_COMMANDS)
@@ -85,7 +85,10 @@ def frostline() -> None:
 
 
 def _only_simulates(words: list[str]) -> bool:
-    """Motes on real processes run the source, and coverage.py sees nothing else."""
+    """Whether this command line only runs the simulator, and so may use the compiled build.
+
+    Motes on real processes run the source, and coverage.py can measure nothing else.
+    """
     return words[:1] in (["sim"], ["check"], ["torture"], ["plan"]) and not {
         "--processes",
         "--branches",

@@ -44,7 +44,10 @@ def _digest_of(path: Path) -> bytes:
 def write_next_route(
     folder: Path, setup: FlightSetup, flight: Flight, outcome: FlightResult, passed: Collection[int]
 ) -> dict[str, Any]:
-    """Returns its facts. It leads to members that are not among `passed`, and whose places are known."""
+    """Write the route that would fill the archive's gaps, and return its facts for the flight's report.
+
+    It leads to members that are not among `passed`, and whose positions are known.
+    """
     placed = setup.placed
     heard = [mote for mote, visit in flight.visits.items() if visit.state != "silent" and mote in placed]
     untried = [mote for mote in placed if mote in flight.rosters.members.standing and mote not in passed]
@@ -66,7 +69,10 @@ def write_next_route(
 
 
 def _write_route(folder: Path, waypoints: Sequence[Point], setup: FlightSetup) -> dict[str, Any] | None:
-    """Returns the mission's figures. No file has its name until its digest is on disk."""
+    """Write `waypoints` as a CSV file and as mission files, and return the mission's length and time.
+
+    No file gets its final name until its digest is on disk.
+    """
     hold_s = max(round(_VISITS_HELD * longest_visit_s(setup.survey)), _HOLD_MIN_S)
     mission, origin = Mission(waypoints, hold_s=hold_s), setup.geography.origin
     with writing(folder), atomic_writes() as draft:

@@ -10,7 +10,10 @@ _LOGGED_EVERY_S = 20
 
 @contextmanager
 def progress_bar(name: str, hours: float, is_logged: bool = False) -> Iterator[Callable[[float], None]]:
-    """Yields a function that takes the survey hour reached. Off a terminal, it prints if it `is_logged`."""
+    """Show a progress bar, and yield the function to call with each survey hour reached.
+
+    Off a terminal it prints lines instead if it `is_logged`, and otherwise nothing.
+    """
     if is_logged and not sys.stderr.isatty():
         with status_line(is_logged) as say:
             yield lambda hour: say(f"{name}, hour {hour:.1f} of {hours:g}")
@@ -21,7 +24,9 @@ def progress_bar(name: str, hours: float, is_logged: bool = False) -> Iterator[C
 
 @contextmanager
 def counting_bar(name: str, things: str) -> Iterator[Callable[[float, float], None]]:
-    """Yields a function that takes how many are done, and of how many."""
+    """Show a progress bar that counts `things`, and yield the function to call with the number done and
+    total.
+    """
     with _bar(name, f"{{task.completed:,}} of {{task.total:,}} {things}", 0) as show:
         yield show
 
@@ -41,7 +46,10 @@ def _bar(name: str, text: str, total: float) -> Iterator[Callable[[float, float]
 
 @contextmanager
 def status_line(is_logged: bool = False) -> Iterator[Callable[[str], None]]:
-    """Yields a function that takes what is being done now. Work that may take hours `is_logged` too."""
+    """Show one line of status, and yield the function to call with what is being done now.
+
+    Off a terminal it prints a line now and then if it `is_logged`, which is for work that may take hours.
+    """
     if is_logged and not sys.stderr.isatty():
         due_s = time.monotonic() + _LOGGED_EVERY_S
 

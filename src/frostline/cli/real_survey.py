@@ -14,7 +14,10 @@ IN_TROUBLE = 1
 
 
 def is_real(source: Path) -> bool:
-    """Whether that is such a survey's folder or file, or a drone's folder or archive, and so no run."""
+    """Whether `source` belongs to a survey of real devices, and is not a simulated run.
+
+    It may be the survey's folder or file, or a drone's folder or archive.
+    """
     from frostline.drone.archive import ARCHIVE
     from frostline.drone.whereabouts import survey_file_at
     from frostline.formats.survey_file import read_survey

@@ -38,7 +38,7 @@ def parse_hours(_context: click.Context, option: click.Parameter, text: str | No
 
 
 def sampling_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Gives a command the fields of `Words`."""
+    """Decorate `command` with the options that say what a site logs. They are the fields of `Words`."""
     count = click.IntRange(1, MOTES_MAX)
     for option in (
         click.option(
@@ -105,7 +105,10 @@ class Words(NamedTuple):
         return window_for(self.visited) if self.visited else given
 
     def require_a_length(self, mean_bytes: int) -> None:
-        """A survey keeps its readings' mean length, and not how many of them make a profile."""
+        """Raise `UserError` if the options must also give a record's length, and do not.
+
+        A survey keeps its readings' mean length, but not how many readings make one long profile.
+        """
         profiles = (profile_lengths(depths, is_plain=True) for depths in range(1, CHANNELS_MAX + 1))
         may_be_split = any(len(one) > 1 and _mean_of(one) == mean_bytes for one in profiles)
         if may_be_split and self.every and not (self.thermistors or self.record_bytes or self.site_file):

@@ -118,7 +118,10 @@ def _submit_profiles(
             )
 
     def wait(reading: str, left_s: float) -> str:
-        """A mote that works, and yet cannot tell, may never be able to. So that row counts as lost."""
+        """Wait for the reading's seal, and return its state, or "unknown" if the mote cannot tell.
+
+        A mote that works and yet cannot tell may never be able to, so that row counts as lost.
+        """
         for _ in range(2):
             try:
                 return client.wait(reading, left_s)
@@ -148,7 +151,10 @@ def _submit_profiles(
 
 @contextmanager
 def _asking(more: Callable[[], str] = str) -> Iterator[None]:
-    """The exit status tells a sensor's script whether the mote may have acted on the request."""
+    """Turn a failed request to the mote into a message and an exit status.
+
+    The status tells a sensor's script whether the mote may have acted on the request.
+    """
     try:
         yield
     except (NotAccepted, NoReply) as error:

@@ -1,4 +1,4 @@
-"""A short calm run in the simulator, and what it says of a whole scenario's budgets."""
+"""A short simulated run with no faults, and what it shows of the budgets for frames, energy and flash."""
 
 import math
 from collections.abc import Callable
@@ -32,7 +32,10 @@ _NEAR_THE_TIME_BUDGET = 0.75  # and further short of this one, since it can only
 
 
 class Budget(NamedTuple):
-    """`holds` is None if the run could not tell. `mend` is what to try if it does not hold."""
+    """One budget of a plan, and whether it holds.
+
+    `holds` is None if the run could not tell. `mend` is what to try if it does not hold.
+    """
 
     name: str
     holds: bool | None
@@ -52,7 +55,7 @@ def play(
 
 
 class CalmRun:
-    """Reads what `play` left."""
+    """The results of a calm run, read from the folder that `play` wrote, and its verdict on each budget."""
 
     def __init__(self, site: Site, run: Path, sleep_ua: float = SLEEP_UA) -> None:
         self.site = site
@@ -77,7 +80,9 @@ class CalmRun:
         return Budget("Links", not strays, detail, "add motes to bridge the gaps, or use a longer range")
 
     def _frames(self) -> Budget:
-        """A mote never passes the budget, so it fails to hold when a mote is held back by it."""
+        """Check the budget of frames. A mote never exceeds it, so it fails if any mote comes close to the
+        limit.
+        """
         peak = self.figures.peak_frames
         detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} radio messages in 60 min"
         return Budget(
@@ -91,10 +96,10 @@ class CalmRun:
         return Budget("Radio time", holds, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
-        """A window's shares, as the motes reckon them. Their own readings make way, and so do not count.
+        """Check that a window's shares fit the flash. A mote's own readings make way, and so do not count.
 
-        Flash is metered in whole blocks, so a few hours of it cannot be scaled up. A run that lasts a window
-        shows what that took.
+        The need is calculated as the motes do it, since flash is metered in whole blocks and a few hours
+        cannot be scaled up. If the run lasted a whole window, the measured use counts too.
         """
         survey = self.record.survey
         room, hours = room_of(survey.config_of(0)), survey.window_hours
@@ -104,7 +109,10 @@ class CalmRun:
         return Budget("Flash", needed_kb <= most_kb, detail, "raise --flash-bytes, or shorten the window")
 
     def _metered_window_bytes(self, room: Room) -> float:
-        """The least that the usual mote's pages took in the first window, since later the store erases."""
+        """A lower bound on the flash that the median mote's shares took in the run's first window.
+
+        Later hours show nothing, since the store then erases.
+        """
         survey, hours = self.record.survey, self.record.survey.window_hours
         used_bytes = [row.flash_bytes for row in self.record.radio if row.hour == hours - 1]
         segments = median(used_bytes or [0]) / survey.flash_bytes * SEGMENTS - (SEGMENTS - DATA_SEGMENTS)

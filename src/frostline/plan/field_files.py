@@ -18,7 +18,9 @@ _GEOPACKAGE, _GPX = "plan.gpkg", "motes.gpx"
 
 
 def write_field_files(plan: SurveyPlan, flights: Flights) -> list[Path]:
-    """Returns those that it wrote. `why_some_are_missing` says why they may not be all."""
+    """Write the files for the field, and return their paths. `why_some_are_missing` explains any that are
+    not.
+    """
     origin = plan.proposal.site.basin.geography.origin
     if not origin:
         return []

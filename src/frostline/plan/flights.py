@@ -155,7 +155,7 @@ class Flights:
         ]
 
     def notes(self) -> list[str]:
-        """What was assumed, and what the pilot must do."""
+        """Sentences for the plan about the flights: what was assumed, and what the pilot must do."""
         places = "; ".join(self._geography.place_text(*place_m) for place_m in self.take_offs_m)
         notes = [f"Sorties take off and land at {places}."]
         if not self._drone.take_offs_m:
@@ -255,9 +255,10 @@ class Flights:
         )
 
     def _passing(self, motes: Sequence[int], lane_m: float, survey: Survey) -> list[Mission]:
-        """Slow enough that motes come into reach no faster than they can be visited. Empty if none can be.
+        """Plan sorties that visit `motes` without stopping, or return [] if that cannot be done.
 
-        Radios that sleep must be called first, and a mote may come into reach just after a call has begun.
+        They fly slowly enough that motes come into reach no faster than they can be visited. Radios that
+        sleep must be called first, and a mote may come into reach just after a call has begun.
         """
         path_m = self._sweep(motes, lane_m)
         visit_s = longest_visit_s(survey)
@@ -291,7 +292,11 @@ class Flights:
         return sorties
 
     def _sweep(self, motes: Sequence[int], lane_m: float) -> list[Point]:
-        """Lanes may stray beyond the site, as over the sea under a cliff, where the model has no height."""
+        """A path of parallel lanes, `lane_m` apart, that passes over `motes`.
+
+        It keeps to ground whose height is known. Lanes could otherwise stray beyond the site, as over the sea
+        under a cliff.
+        """
         return sweep(
             [self._positions_m[mote] for mote in motes],
             lane_m,
@@ -384,7 +389,7 @@ class Flights:
         return len(set().union(*(self._met_s(one, one.visiting_m) for one in sorties)))
 
     def _met_s(self, sortie: Mission, path_m: Sequence[Point]) -> dict[int, float]:
-        """When each mote first comes within the radio's range, less what the terrain takes of it.
+        """The time in `sortie` at which each mote first comes within radio range, allowing for the terrain.
 
         Without terrain only `path_m` counts. With it, a mote may be hidden until the way home.
         """
@@ -397,7 +402,9 @@ class Flights:
         )
 
     def _passes_m(self, sortie: Mission) -> NDArray[np.float64]:
-        """For each mote, how far the sortie's speed goes in its longest spell within range."""
+        """For each mote, the distance that `sortie` flies in its longest unbroken time within that mote's
+        range.
+        """
         if not self._terrain:
             return longest_passes_m(sortie.visiting_m, self._positions_m, self._reach_m)
         passes_m = np.zeros(len(self._positions_m))
@@ -407,7 +414,9 @@ class Flights:
         return passes_m
 
     def _spells(self, sortie: Mission, terrain: Terrain) -> list[tuple[int, float, float]]:
-        """Each time that a mote can be heard without a break, at the visits' speed: the mote, from, until."""
+        """Each interval in which the drone, flying at its visiting speed, can hear a mote: (mote, from,
+        until).
+        """
         antenna_m, points = self._proposal.antenna_m, self._proposal.site.points
         range_m = self._proposal.range_m
         is_slow = sortie.speeds_m_s == sortie.speed_m_s

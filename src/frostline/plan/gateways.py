@@ -48,7 +48,7 @@ def with_gateways(proposal: Proposal, count: int) -> Proposal:
 
 
 class GatewayCost(NamedTuple):
-    """One gateway in a calm run."""
+    """What one gateway costs in a calm run: its busiest neighbour's energy, and its uplink's bytes."""
 
     mote: int
     place_m: Point

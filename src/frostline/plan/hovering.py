@@ -10,7 +10,7 @@ _HOVER_MIN_S = 60  # a sortie that has less left does not go on to a stop that n
 
 
 class TooFar(Exception):
-    """Even the shortest useful `sortie` to this place outlasts the battery."""
+    """The error for a place so far off that even the shortest useful `sortie` to it outlasts the battery."""
 
     def __init__(self, place_m: Point, sortie: Mission) -> None:
         self.place_m, self.sortie = place_m, sortie
@@ -19,7 +19,11 @@ class TooFar(Exception):
 def places_over(
     motes: Iterable[int], positions_m: Sequence[Point], start_m: Point, heard_at: Callable[[Point], set[int]]
 ) -> list[Point]:
-    """Each is a mote's or the start. It hears the nearest mote that is left, and as many more as it can."""
+    """Choose points to hover over, so that every one of `motes` is heard from some point.
+
+    Each point is a mote's position or the start. It reaches the nearest mote that is left, and as many more
+    as it can.
+    """
     left, places_m = set(motes), [start_m]
     while left:
         nearest = min(sorted(left), key=lambda mote: math.dist(positions_m[mote], places_m[-1]))
@@ -33,7 +37,11 @@ def places_over(
 def in_sorties(
     stops: Iterable[Stop], endurance_s: float, mission_of: Callable[[list[Stop]], Mission]
 ) -> list[Mission]:
-    """A stop that outlasts the battery is taken up again, since the archive keeps what has been fetched."""
+    """Divide the hovering `stops` into sorties that each fit the battery's `endurance_s`.
+
+    A stop that outlasts the battery goes on in the next sortie, since the archive keeps what has been
+    fetched.
+    """
     sorties: list[list[Stop]] = [[]]
     for place_m, left_s in stops:
         while left_s > 0:

@@ -58,7 +58,9 @@ class Landslide(NamedTuple):
         return 100 * self.cut_off > _CUT_OFF_PERCENT_MAX * int((~self.lost).sum())
 
     def is_withstood(self, survey: Survey) -> bool:
-        """By arithmetic: nearly all survivors stay joined, and they are enough for a seal."""
+        """Whether the survey would go on sealing: nearly all survivors stay connected, and they
+        are enough.
+        """
         return not self.severs and can_seal(survey, int(self.joined.sum()))
 
 
@@ -69,7 +71,7 @@ def landslides(
     buried_percent: int = BURIED_PERCENT,
     tries: int = _TRIES,
 ) -> list[Landslide]:
-    """At these places, or else all over the site. The worst is first."""
+    """Work out landslides at `places_m`, or else all over the site, and return them with the worst first."""
     motes = len(site.basin)
     buried = min(round(buried_percent / 100 * motes), motes - survivors_of(motes))
     found = []
@@ -90,7 +92,10 @@ def percent_not_withstood(
 
 
 def can_seal(survey: Survey, joined: int) -> bool:
-    """After the loss and a roll call, with so many of the survivors in one piece. The others are silent."""
+    """Whether the survey could seal after losing 40% and a roll call, with `joined` survivors connected.
+
+    The other survivors count as silent.
+    """
     return is_enough(survey, survivors_of(survey.deployed), joined)
 
 
@@ -110,11 +115,11 @@ def play_landslide(
 
 
 class LandslideRun:
-    """Reads what `play_landslide` left of the worst of `slides`.
+    """The result of simulating the worst of `slides`, read from the folder that `play_landslide` wrote.
 
-    `failing` are not withstood, and `stopping` are those of them that leave too few joined for any seal.
-    `percent` is of the readings of the survivors that stay joined.
-    `failing_percent` is of the larger sample.
+    `failing` are the landslides that are not withstood, and `stopping` are those that leave too few motes
+    connected for any seal. `percent` is of the readings of the survivors that stay connected.
+    `failing_percent` is of the larger sample of landslides.
     """
 
     def __init__(self, slides: Sequence[Landslide], run: Path, failing_percent: float = 0) -> None:
@@ -135,7 +140,9 @@ class LandslideRun:
         self.percent = 100 * in_time / len(due) if due else None
 
     def budget(self) -> Budget:
-        """It holds only if the arithmetic and the simulator both say so."""
+        """The plan's verdict on a loss of 40%. It holds only if the arithmetic and the simulator
+        both say so.
+        """
         name = "40% loss"
         worst = self.worst
         cut_off = f"{worst.cut_off:,} of {survivors_of(self._survey.deployed):,} survivors cut off"

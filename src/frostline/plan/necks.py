@@ -1,4 +1,4 @@
-"""Necks: places whose load the load model cannot share out, with what hangs on each."""
+"""Finds a site's bottlenecks (*necks*): places whose traffic cannot be shared out, and what each cuts off."""
 
 from typing import NamedTuple
 
@@ -18,7 +18,10 @@ _RADII = 2, 4, 6  # in radio ranges: a neck's own motes, and then wider looks fo
 
 
 class BusyNeck(NamedTuple):
-    """The death of `width` motes here would cut `beyond` off. Both are None if no small patch would."""
+    """One bottleneck, where the death of `width` motes would cut off `beyond` others.
+
+    Both are None if no small patch of motes here would.
+    """
 
     place_m: list[float]
     motes: Mask
@@ -33,7 +36,7 @@ class BusyNeck(NamedTuple):
 
 
 def find_necks(site: Site, quorum: int) -> list[BusyNeck]:
-    """The most loaded first."""
+    """The site's bottlenecks, the most loaded first."""
     load = estimate_load(site.graph, quorum)
     joined = site.graph.largest_part()
     unclaimed = joined & (load >= _LOAD_MIN * load[joined].mean())
@@ -49,8 +52,10 @@ def find_necks(site: Site, quorum: int) -> list[BusyNeck]:
 
 
 def _cut(site: Site, inside: Mask, joined: Mask, quorum: int) -> tuple[int, int] | None:
-    """The fewest motes of `inside` that part the two largest sides, and the smaller side, if it is enough
-    motes to slow sealing (promise 7)."""
+    """The size of the smallest cut through the motes `inside`, and the number of motes that it cuts off.
+
+    Return None if those are too few to slow sealing (promise 7).
+    """
     graph = site.graph
     near = graph.largest_part(joined & ~inside)
     far = graph.largest_part(joined & ~inside & ~near)

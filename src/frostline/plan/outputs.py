@@ -25,7 +25,7 @@ _HOURS_PAST_THE_WINDOW = 2
 
 
 def write_outputs(plan: SurveyPlan, flights: Flights, remedies: Remedies) -> list[Path]:
-    """Returns the files that are for the field."""
+    """Write the plan's page, scenario and other files. Return the paths of those that are for the field."""
     scenario = plan.proposal.scenario
     hours = scenario.window_hours + _HOURS_PAST_THE_WINDOW
     table = {

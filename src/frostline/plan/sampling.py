@@ -1,6 +1,6 @@
-"""A survey in its team's words: what it logs, how often, and how often it is visited.
+"""Works out a survey's settings from what it logs, how often, and how often it is visited.
 
-The settings follow from those. journal/small-sites.md has the reasons.
+journal/small-sites.md has the reasons.
 """
 
 from collections.abc import Iterator
@@ -34,7 +34,10 @@ _STAGES = 8  # of that, at which the shares' thickness is worked out
 
 
 class Sampling(NamedTuple):
-    """What the sensors offer. A record that is too long for one reading counts as several."""
+    """How many readings the sensors offer, and how long they are.
+
+    A record that is too long for one reading counts as several.
+    """
 
     readings_per_hour: float
     record_bytes: int  # of the mean payload, without its trailing zeros
@@ -57,7 +60,11 @@ def sized(
     holders: int | None = None,
     flash_bytes: int | None = None,
 ) -> Survey:
-    """It keeps its motes and its window. A setting that is None is worked out."""
+    """The survey with its k, record length, quorum, holders and flash chosen to suit `sampling`.
+
+    Its motes and its window stay as they are. A setting that is given is kept, and one that is None is worked
+    out.
+    """
 
     def offered(k: int, window_hours: int = survey.window_hours) -> Survey:
         other = replace(
@@ -88,7 +95,9 @@ def sized(
 
 
 def _chip_for(survey: Survey, sampling: Sampling) -> int:
-    """The smallest that is ample, or else the largest. Chips come in powers of two."""
+    """The bytes of the smallest flash chip that is ample, or else of the largest. Chips come in powers of
+    two.
+    """
     size = FLASH_BYTES
     survey = shaped_to_grow(survey)
     while size < FLASH_BYTES_MAX and not _is_ample(replace(survey, flash_bytes=size), sampling):
@@ -102,8 +111,11 @@ def _is_ample(survey: Survey, sampling: Sampling) -> bool:
 
 
 def _shortfalls(survey: Survey, sampling: Sampling) -> Iterator[str]:
-    """Beside the window, a flash should hold what a mote logs while cut off, what all loggers give at one
-    moment, and the thicker shares while motes die."""
+    """Yield a phrase for each need that the survey's flash is too small for.
+
+    Besides the window, a flash should hold what a mote logs while cut off, what all loggers give at one
+    moment, and the larger shares that are stored while motes die.
+    """
     config = survey.config_of(0)
     room = room_of(config)
     hours = room.kept_s / HOUR_S
@@ -120,7 +132,10 @@ def _shortfalls(survey: Survey, sampling: Sampling) -> Iterator[str]:
 
 
 def _logged_while_cut_off(config: MoteConfig) -> int:
-    """Readings. With a few neighbours, a mote also stores thick shares of them."""
+    """How many readings a mote can store while it is cut off from the mesh.
+
+    If a few neighbours are cut off with it, it stores large shares of their readings too.
+    """
     room, shape, motes = room_of(config), shape_of(config), config.stripe_motes
     parts = range(2, min(2 * shape.generation_size + 1, motes))
     thickest = max((usual_bytes(config, motes - part) for part in parts), default=0)
@@ -130,7 +145,7 @@ def _logged_while_cut_off(config: MoteConfig) -> int:
 
 
 def describe_shortfalls(survey: Survey, sampling: Sampling) -> list[str]:
-    """For a person: what its flash is too small for, if anything, and what would do."""
+    """Sentences that say what the survey's flash is too small for, if anything, and what would do."""
     survey = survey if survey.shape else shaped_to_grow(survey)
     if not (faults := list(_shortfalls(survey, sampling))):
         return []

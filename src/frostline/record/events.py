@@ -12,7 +12,7 @@ OfferOutcome = Literal["accepted", "refused", "unknown"]
 
 
 class RadioRow(NamedTuple):
-    """One mote's radio in one hour."""
+    """One row of radio.csv: what one mote sent, heard, spent and stored in one hour."""
 
     hour: int
     mote: int
@@ -26,7 +26,9 @@ class RadioRow(NamedTuple):
 
 
 class OnTimeRow(NamedTuple):
-    """The further columns of a `RadioRow` on a radio that sleeps."""
+    """The further columns of a `RadioRow` on a radio that sleeps: how long it was on, and how
+    often it woke.
+    """
 
     tx_s: float
     rx_s: float
@@ -36,7 +38,7 @@ class OnTimeRow(NamedTuple):
 
 
 class BoardRow(NamedTuple):
-    """The last columns of a `RadioRow` on the board. The last three are 0 on a sound radio."""
+    """The last columns of a `RadioRow` on the simulated board. The last three count breaches of its rules."""
 
     wake_ups: int  # wake-up frames sent, which are not among `tx_frames`
     acks: int  # acknowledgements sent, which are
@@ -47,7 +49,7 @@ class BoardRow(NamedTuple):
 
 
 class KindRow(NamedTuple):
-    """One kind of frame in one hour, over the whole basin."""
+    """One row of kinds.csv: the count and energy of one kind of frame in one hour, over all motes."""
 
     hour: int
     kind: str
@@ -73,7 +75,10 @@ class Event(Struct, array_like=True, tag=True):
 
 
 class Started(Event, omit_defaults=True):
-    """A log's first event. `fault_keys` are the columns that faults.csv has for the kinds' own keys."""
+    """The first event of a run's log, which names the run and its settings.
+
+    `fault_keys` are the columns that faults.csv has for the settings of each kind of fault.
+    """
 
     name: str
     seed: int
@@ -126,7 +131,7 @@ class FaultBegan(Event):
 
 
 class BrownedOut(Event):
-    """The fault that began last found that this mote had lost its power already, at this earlier time."""
+    """This mote lost its power at this time, shortly before the crash fault that began last."""
 
     mote: int
 
@@ -154,7 +159,10 @@ class HourClosed(Event, omit_defaults=True):
 
 
 class Flown(Event):
-    """A flight's answers are all in its folder. `retire`, `briefs` and `new_key` are as in a scenario."""
+    """A flight has ended, and the motes' answers are all in its folder.
+
+    `retire`, `briefs` and `new_key` are as in a scenario.
+    """
 
     number: int
     roll_call: bool
@@ -164,7 +172,7 @@ class Flown(Event):
 
 
 class RostersKept(Event):
-    """The drone's record of rosters changed. Only a run that can be resumed needs to say so."""
+    """The drone's survey state has changed. It is logged only in a run that can be resumed."""
 
     rosters: SurveyState
 
@@ -189,7 +197,7 @@ class CameHome(Event):
 
 
 class MotesJudged(Event):
-    """The office now says this of these motes."""
+    """The office has changed its verdict on these motes to `state`: silent, heard or unknown."""
 
     state: Literal["silent", "heard", "unknown"]
     motes: list[int]

@@ -1,6 +1,6 @@
-"""The ledger: every reading offered, as the sensor's client saw it. It is what the vault owes.
+"""The ledger: every reading that was offered, and its fate as the sensor saw it. Runs are checked against it.
 
-A mote may repeat a reading's final state after a reboot, or contradict it after a rollback. The client has
+A mote may repeat a reading's final state after a reboot, or contradict it after a rollback. The sensor has
 acted on the first by then, so the first stands.
 """
 
@@ -37,7 +37,7 @@ class LedgerEntry(NamedTuple):
 
     @property
     def state(self) -> str:
-        """Sealed, expired or pending. If it was not accepted, its outcome."""
+        """The reading's state: sealed, expired or pending, or the offer's outcome if it was not accepted."""
         if self.sealed_at_s is not None:
             return "sealed"
         if self.expired_at_s is not None:

@@ -24,7 +24,9 @@ LOCK = "lock"  # in that part: its daemon holds it
 
 
 class EventLog:
-    """The one writer of a log. If it is `durable`, each event is on the disk when `append` returns."""
+    """Appends events to a log, as its only writer. If `durable`, each is on the disk when
+    `append` returns.
+    """
 
     def __init__(self, path: Path, durable: bool = False, past_holes: bool = False) -> None:
         self.path = path
@@ -49,7 +51,7 @@ class EventLog:
         self._size += len(line)
 
     def sync(self) -> None:
-        """For a writer that makes many events durable at once."""
+        """Force the events appended so far onto the disk, for a writer that makes many durable at once."""
         with writing(self.path):
             sync(self.path)
 
@@ -89,7 +91,7 @@ def read_past_holes(path: Path, kinds: Any) -> list[Any]:
 
 
 def require_no_hole(path: Path, offset: int = 0) -> None:
-    """Refuse a durable log that has zeros from `offset` on, anywhere but in its last line."""
+    """Raise `UserError` if a durable log has zeros after `offset`, anywhere but in its last line."""
     with path.open("rb") as file:
         file.seek(offset)
         before, _, after = file.read().partition(b"\0")
@@ -102,7 +104,10 @@ def require_no_hole(path: Path, offset: int = 0) -> None:
 
 
 def _way_to_cut(log: Path, size: int) -> str:
-    """The command takes the daemon's lock, since one that runs would write on beyond the cut."""
+    """Advice to the user on cutting a damaged log back to `size` bytes, with the command to do it.
+
+    The command takes the daemon's lock, since a running daemon would write on beyond the cut.
+    """
     if not size:
         return "Without its first line no mesh can go on, so else start a new one in another folder"
     cut = ["flock", "--verbose", "-n", str(log.parent / LIVE / LOCK), "truncate", "-s", str(size), str(log)]
@@ -128,7 +133,7 @@ def whole_lines(path: Path, offset: int) -> bytes:
 
 
 def replace_durably(path: Path, content: bytes) -> None:
-    """After a power cut the file holds either all of its old content or all of the new."""
+    """Replace a file's content so that after a power cut it holds either all of the old or all of the new."""
     draft = path.with_suffix(".new")
     with writing(path):
         draft.write_bytes(content)

@@ -31,7 +31,7 @@ _ByHourAndMote = dict[tuple[int, int], float]
 
 
 class ProcessorRow(NamedTuple):
-    """One mote's processor in one hour."""
+    """One row of processor.csv: the bytecodes that one mote ran in one hour."""
 
     hour: int
     mote: int
@@ -56,7 +56,11 @@ class Processors(NamedTuple):
 
 
 def processors_of(run: Path, radio: Sequence[RadioRow]) -> Processors | None:
-    """None on the ideal radio, and for a rival link layer that was not counted, as the fit is not for it."""
+    """The energy of the motes' processors in a run, counted or estimated.
+
+    Return None on the ideal radio, and for a rival link layer that was not counted, since the estimate was
+    not fitted to it.
+    """
     path = run / PROCESSOR_FILE
     rows = read_table(path, partial(parse_as, ProcessorRow)) if path.exists() else []
     survey = run / "survey.toml"
@@ -72,7 +76,11 @@ def processors_of(run: Path, radio: Sequence[RadioRow]) -> Processors | None:
 
 
 def _corrected(estimates: _ByHourAndMote, rows: Sequence[ProcessorRow]) -> _ByHourAndMote:
-    """A counted mote's other hours go by its own, and other motes by those that are about as busy."""
+    """Scale the estimated bytecodes of each mote and hour to agree with the sample that was counted exactly.
+
+    A counted mote's other hours are scaled by its own sample, and other motes by those that are about as
+    busy.
+    """
 
     def level_and_scale(some: Sequence[ProcessorRow]) -> tuple[float, float]:
         level = fmean(estimates[row[:2]] for row in some)
@@ -95,12 +103,14 @@ def _corrected(estimates: _ByHourAndMote, rows: Sequence[ProcessorRow]) -> _ByHo
 
 
 def method_of(counted_motes: int) -> str:
-    """A phrase to go with any figure."""
+    """A phrase that says whether the processors' energy was counted or estimated, to print beside it."""
     return f"counted on {counted_motes:,} motes" if counted_motes else "estimated from the frames"
 
 
 def means_by_mote(radio: Sequence[RadioRow], amounts: Sequence[float]) -> dict[int, float]:
-    """Of one amount for each row, over the hours in which the mote was up."""
+    """Each mote's mean of `amounts`, which has one value for each row of `radio`, over the hours
+    it was up.
+    """
     hourly = defaultdict(list)
     for row, amount in zip(radio, amounts, strict=True):
         hourly[row.mote].append(amount)

@@ -85,7 +85,9 @@ def foreign_files(run: Path) -> list[Path]:
 
 
 class RunFolder:
-    """The one writer of a folder. With `durable`, each event is on the disk when `add` returns."""
+    """Writes a run's folder, as its only writer. With `durable`, each event is on the disk when `add`
+    returns.
+    """
 
     def __init__(self, path: Path, durable: bool = False) -> None:
         """Open a folder that has a log, and write the views anew from it."""
@@ -128,9 +130,10 @@ class RunFolder:
     def add_flight(
         self, flight: Flown, rosters: SurveyState, pulled: Iterable[MoteDump], clocks: Clocks | None = None
     ) -> None:
-        """Exhaust `pulled`. `rosters` are as the drone had them at take-off, and are written first.
+        """Write a flight's folder, with each mote's answer from `pulled`, and log the flight.
 
-        `clocks` has what the visits found of the motes' clocks, unless `rosters` has that by then.
+        `rosters` is the drone's survey state at take-off, and is written first. `clocks` has what the visits
+        found of the motes' clocks, unless `rosters` has that by then.
         """
         folder = self.path / "flights" / str(flight.number)
         shutil.rmtree(folder, ignore_errors=True)  # of a flight that was broken off
@@ -152,7 +155,7 @@ class RunFolder:
         self.add(flight)
 
     def add_coverage(self, flight: Flown, motes: Iterable[int]) -> None:
-        """The motes that a flight went over, whether they answered or not."""
+        """Record which `motes` a flight went over, whether they answered or not."""
         write_rows(self.path / "flights" / str(flight.number) / COVERED, "mote", ([mote] for mote in motes))
 
     def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
@@ -204,7 +207,7 @@ class RunFolder:
 
 
 def refresh_views(run: Path) -> Started:
-    """Write ledger.csv and faults.csv from the log as it is now. Anybody may, while the run goes on too."""
+    """Rewrite ledger.csv and faults.csv from the log. Any process may do so, even while the run goes on."""
     require_whole(run, EVENTS)  # or the views would be the only copy of what it has lost
     with (run / EVENTS).open("rb") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)  # so that an older view never replaces a newer
@@ -217,7 +220,10 @@ def refresh_views(run: Path) -> Started:
 
 
 def flights_by_recovery(run: Path) -> int | None:
-    """As in `RunState`. Only a live mesh can have had one, and no view tells of it."""
+    """The run's `RunState.flights_by_recovery`, or None if its drone never made a recovery.
+
+    Only a live mesh can have had one. It is read from the log, since no CSV file tells of it.
+    """
     if not (run / EVENTS).is_file():
         return None
     with (run / EVENTS).open("rb") as log:
@@ -226,9 +232,10 @@ def flights_by_recovery(run: Path) -> int | None:
 
 
 def require_whole(run: Path, *names: str) -> None:
-    """Refuse a finished run in which one of these files has lost its end. By default, any but the log.
+    """Raise `UserError` if one of the named files of a finished run has been cut short.
 
-    A live mesh's log is refused for a hole, finished or not.
+    By default every file but the log is checked. A live mesh's log is also refused if it has a hole, finished
+    or not.
     """
     if EVENTS in names and (run / LIVE).is_dir() and (run / EVENTS).is_file():
         require_no_hole(run / EVENTS)
@@ -261,7 +268,7 @@ def _counted_files(run: Path) -> list[str]:
 
 
 def _lines_in(path: Path) -> int:
-    """Half a line does not count, nor does what follows zeros."""
+    """The number of whole lines in a file. Half a line does not count, nor does anything after zeros."""
     return whole_lines(path, 0).count(b"\n") if path.is_file() else 0
 
 
@@ -297,7 +304,10 @@ def _read_log(run: Path) -> tuple[Started, list[Event]]:
 
 
 def _fault_rows(state: RunState, keys: list[str]) -> Iterator[Cells]:
-    """Times are the real ones. A fault that is still in force has the end that was meant for it."""
+    """Yield the rows of faults.csv, one for each mote of each fault, with the times at which it really acted.
+
+    A fault that is still in force has the end that was planned for it.
+    """
     for fault in state.faults:
         if isinstance(fault, Drained):
             yield _hours(fault.at_s), "", "drained", fault.mote, "", *[""] * len(keys)
@@ -323,7 +333,7 @@ def _hours(time_s: float | None) -> float | None:
 
 
 def home_of(run: Path) -> Path:
-    """The part of a run's folder that makes it a live mesh."""
+    """The subfolder of a run in which a live mesh keeps its own files."""
     return run / LIVE
 
 

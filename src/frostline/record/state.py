@@ -9,7 +9,10 @@ from frostline.record.ledger import Ledger
 
 
 class RunState:
-    """Give it each event in the order of the log. It ignores those that it does not know."""
+    """A run's ledger, faults and flights so far. Call `apply` with each event in the order of the log.
+
+    Events that it does not know are ignored.
+    """
 
     def __init__(self) -> None:
         self.last_s = 0.0
@@ -28,7 +31,7 @@ class RunState:
 
     @property
     def faults_unended(self) -> list[FaultBegan]:
-        """Those in force, and those of the kinds that have no end."""
+        """The faults that have begun and not ended, including those of kinds that never end."""
         return [fault for fault in self.faults_begun if fault.number not in self.ended_s]
 
     @property

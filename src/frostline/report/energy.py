@@ -48,7 +48,7 @@ _MEANINGS = {
 
 
 class Purpose(NamedTuple):
-    """Some kinds of frame, or one purpose of a link layer's orders, and what they cost a mote-hour."""
+    """One use of the radio, such as some kinds of frame, and the energy that it costs a mote in an hour."""
 
     name: str
     kinds: list[str]
@@ -58,7 +58,7 @@ class Purpose(NamedTuple):
 
 
 class Lives(NamedTuple):
-    """Hours from the start until the first battery is spent, 1% of them, and half."""
+    """Battery lives: the hours from the start until the first is spent, until 1% are, and until half are."""
 
     first_hours: float
     one_percent_hours: float
@@ -66,7 +66,9 @@ class Lives(NamedTuple):
 
 
 class Duty(NamedTuple):
-    """The share of the time for which a radio that sleeps was on, and the most seconds in 60 minutes."""
+    """The duty cycle of radios that sleep: the mean, the busiest mote's, and the most seconds on in 60
+    minutes.
+    """
 
     mean: float
     busiest: float  # the mean of the 1% of motes that were on for longest
@@ -77,7 +79,7 @@ class Energy(Meters):
     """A run's meters as the figures, charts and map layers of a report or a plan."""
 
     def lives(self) -> Lives | None:
-        """Of the motes that were not destroyed."""
+        """The projected battery lives of the motes that were not destroyed, or None if there are none."""
         known = self.life_hours[self._is_projected]
         return Lives(*np.quantile(known, (0, 0.01, 0.5), method="lower").tolist()) if len(known) else None
 
@@ -87,7 +89,7 @@ class Energy(Meters):
         return float(self._batteries_mj.min()) / (LISTEN_MW * HOUR_S)
 
     def describe_deployed(self) -> str:
-        """Goes with every simulated battery life, so that nobody buys batteries by that."""
+        """The caution that goes with every simulated battery life: today's real device lasts only days."""
         return (
             "The only mote that can be deployed today never sleeps. Its radio alone empties a battery of"
             f" {self._batteries_mj.min() / 1_000:,.0f} J in {span(self.deployed_hours)},"
@@ -105,7 +107,7 @@ class Energy(Meters):
         return Duty(float(mean_s) / HOUR_S, float(busiest_s) / HOUR_S, float(peak_s))
 
     def purposes(self) -> list[Purpose]:
-        """The most costly first."""
+        """The radios' energy broken down by purpose, the most costly first."""
         if not (mote_hours := len(self._record.radio)):
             return []
         purpose_of = {kind: purpose for purpose, kinds in _PURPOSES.items() for kind in kinds}
@@ -122,7 +124,10 @@ class Energy(Meters):
         return sorted(purposes, key=lambda purpose: -purpose.sent_mj - purpose.heard_mj)
 
     def meaning_of(self, purpose: Purpose) -> str:
-        """In a few words. A rival link layer uses some of the same labels for other things."""
+        """A few words that explain `purpose` in a report.
+
+        A rival link layer uses some of the same labels for other things, so it gets only their list.
+        """
         is_default = self._record.survey.link_layer == DEFAULT_SLEEPING
         return _MEANINGS.get(purpose.name.lower(), "") if is_default else ", ".join(purpose.kinds)
 
@@ -159,7 +164,9 @@ class Energy(Meters):
         return charts
 
     def survival_chart(self) -> Chart:
-        """Only if there are `lives`."""
+        """A chart of the share of motes that have charge left, over time. Call it only if there
+        are `lives`.
+        """
         idling_hours = self._batteries_mj[self._is_projected] / self.standing.mj_per_hour
         unit, length = unit_for(idling_hours.max())
         alive = np.repeat(np.linspace(100, 0, len(idling_hours) + 1), 2)[:-1]
@@ -173,7 +180,9 @@ class Energy(Meters):
         return Chart("Motes with charge left", Axis.holding(unit, idling_hours.max() / length), SHARE, lines)
 
     def life_layer(self, moments: int) -> Layer:
-        """Only if there are `lives`."""
+        """A layer of the map that colours each mote by its battery's life. Call it only if there
+        are `lives`.
+        """
         low, high = np.nanmin(self.life_hours), np.nanmax(self.life_hours)
         unit, length = unit_for(high)
         return Layer(
@@ -188,5 +197,7 @@ class Energy(Meters):
 
 
 def energy_ramp(amounts_mj: Sequence[Amounts] | Amounts) -> Ramp:
-    """A few outliers must not wash out the rest."""
+    """A colour scale for these energies. It ends at the 99.5th percentile, so outliers do not wash out the
+    rest.
+    """
     return Ramp("mJ", 0, math.ceil(np.nanquantile(amounts_mj, 0.995)))

@@ -30,7 +30,7 @@ def number(value: float, decimals: int = 0) -> str:
 
 
 def template_environment(*packages: str) -> jinja2.Environment:
-    """It finds the report's templates, and those of these packages."""
+    """A Jinja environment that finds the report's templates, and those of the given packages."""
     environment = jinja2.Environment(
         loader=jinja2.ChoiceLoader([jinja2.PackageLoader(name) for name in (*packages, __package__)]),
         autoescape=True,
@@ -43,7 +43,7 @@ def template_environment(*packages: str) -> jinja2.Environment:
 
 
 def write_page(path: Path, template: str, **context: object) -> None:
-    """A failed write leaves any earlier page as it was."""
+    """Render `template` into the file `path`. A failed write leaves any earlier page as it was."""
     text = template_environment().get_template(template).render(context)
     require_replaceable(path, _OPENING)
     with writing(path), atomic_writes() as draft:

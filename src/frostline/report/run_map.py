@@ -1,4 +1,4 @@
-"""A run as a map: its moments, the events among them, and a layer for each question that one may ask."""
+"""The map in a run's report: its timeline, the faults and flights on it, and the layers that colour motes."""
 
 import math
 from collections.abc import Container, Sequence
@@ -60,7 +60,7 @@ class TimelineEvent(NamedTuple):
 
 
 def events_of(record: Record, roll_calls: Container[int] = ()) -> list[TimelineEvent]:
-    """Every flight, and the faults that hit most motes."""
+    """The events to mark on the map's timeline: every flight, and the faults that hit the most motes."""
     faults = sorted(record.faults, key=lambda fault: -len(fault.motes))[:_FAULTS_NAMED_MAX]
     events = [
         TimelineEvent(one.at, f"{len(one.motes):,} {DEEDS.get(one.kind, one.kind)}", False) for one in faults
@@ -140,7 +140,7 @@ def run_map(
 
 
 def _pulls(history: History, hour: float) -> NDArray[np.intp]:
-    """An index of `_PULLS` for each mote."""
+    """What the last flight before `hour` found of each mote, as an index into `_PULLS`."""
     pulls = dead_at(history, hour) * _PULLS.index(DEAD)
     flown = [flight for flight in history.record.flights if flight.at <= hour]
     for mote, is_current in flown[-1].current.items() if flown else ():

@@ -35,9 +35,10 @@ _RANK_CHARTS_MAX = 6
 
 
 class RunReport:
-    """With `quick` the flights' answers are not opened. An unfinished or recovered run is not judged.
+    """The report of one run, which `write` saves as a web page.
 
-    What is missing and what is at risk come from the same `View` as the live page's.
+    With `quick` the flights' answers are not opened. An unfinished or recovered run is not judged. What is
+    missing and what is at risk come from the same `View` as the live page's.
     """
 
     def __init__(
@@ -116,7 +117,7 @@ class RunReport:
         return path
 
     def summary(self) -> dict[str, object]:
-        """For scripts. A figure with nothing behind it is None."""
+        """The report's figures as a dict, for `--json`. A figure that the run cannot give is None."""
         lives, duty = self.energy.lives(), self.energy.duty()
         return {
             "risks": {risk.kind: risk.headline for risk in self.answer.risks},
@@ -138,7 +139,9 @@ class RunReport:
 
 
 def _name_necks(necks: Sequence[Neck]) -> list[str]:
-    """Those that bound for longest first."""
+    """Describe the bottlenecks that limited sealing, with their hours. Those that did so longest
+    come first.
+    """
     hours = defaultdict(list)
     for neck in necks:
         hours[neck.description].append(str(neck.hour))

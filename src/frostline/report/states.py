@@ -27,5 +27,8 @@ VISIT_STYLES = *VISITS.values(), _NEWLY_MET
 
 
 def style_of_visit(state: str | None, is_newly_met: bool) -> Style:
-    """A mote is `behind` for a window after the drone first meets it, and that is no warning."""
+    """The colour and symbol for a mote in this `state` at its last visit.
+
+    A mote is `behind` for a window after the drone first meets it, so that case is not drawn as a warning.
+    """
     return _NEWLY_MET if is_newly_met else VISITS[state or "unvisited"]

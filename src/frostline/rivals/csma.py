@@ -27,7 +27,9 @@ _QUEUE_MAX: Final = 256
 
 
 class Csma(DutyCycled):
-    """It breaks promise 6's limit on the radio's time, and is kept for comparison."""
+    """The always-on link layer. It breaks promise 6's limit on the radio's time, and is kept for
+    comparison.
+    """
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -40,7 +42,9 @@ class Csma(DutyCycled):
             self.has_news = True
 
     def note_bytes(self, count: int) -> None:
-        """Listening costs every mote the same, so only traffic tells one from another."""
+        """Count bytes towards the mote's wear. Listening costs every mote the same, so only
+        traffic differs.
+        """
         self.air_bytes += count
 
     def _account(self, elapsed: int) -> None:

@@ -13,7 +13,7 @@ _OVERRUN: Final = 2 * TICKS_PER_S  # more than any order's frames take
 
 
 def _ticks_max(order: Order) -> int:
-    """If an order that keeps the radio on seems to have taken longer, the clock has jumped."""
+    """The most ticks that `order` can keep the radio on. If it seems to take longer, the clock has jumped."""
     return (
         order.tone if isinstance(order, Send) else order.most if isinstance(order, Listen) else 0
     ) + _OVERRUN
@@ -44,7 +44,7 @@ class DutyCycled(LinkLayer):
         self._give(next(self._steps))
 
     def note_bytes(self, count: int) -> None:
-        """It goes by the time for which the radio is on instead."""
+        """Do nothing, since this layer judges a mote's wear by its radio's time on, and not by bytes."""
 
     def read_clock(self, clock_s: float) -> None:
         self.now = int(clock_s * TICKS_PER_S // 1)

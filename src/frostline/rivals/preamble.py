@@ -25,7 +25,7 @@ _QUEUE_MAX: Final = 256
 
 
 class LongPreamble(DutyCycled):
-    """It is not held to promise 6's limit on the radio's time."""
+    """The link layer with long preambles. It ignores promise 6's limit on the radio's time."""
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)

@@ -50,7 +50,7 @@ class ImpossibleOrder(Exception):
 
 
 class Signal:
-    """A frame or a tone on the air. It has `reached` the motes whose draw succeeded."""
+    """A frame or a tone on the air. `reached` lists the motes to which its links happened to carry it."""
 
     def __init__(
         self, sender: int, channel: int, start_s: float, end_s: float, frame: bytes | None, reached: list[int]
@@ -102,11 +102,17 @@ class Radio:
         return self.crystal.true_s(tick / TICKS_PER_S, near_s)
 
     def tick_s(self, true_s: float) -> float:
-        """How long a tick lasts. An order that was timed exactly would tell a mote its crystal's error."""
+        """The true length of one tick of this mote's crystal, in seconds.
+
+        Orders are timed in these ticks, since one that was timed exactly would tell a mote its crystal's
+        error.
+        """
         return 1 / (TICKS_PER_S * self.crystal.rate(true_s))
 
     def has_listened_since(self, channel: int, start_s: float) -> bool:
-        """On that channel, without a break, and without taking in any frame."""
+        """Whether the radio has listened on `channel` since `start_s`, without a break or receiving any
+        frame.
+        """
         since_s = max(self.ready_s, self.received_s)
         return self.listen is not None and self.channel == channel and since_s <= start_s + ROUNDING_S
 
@@ -132,7 +138,7 @@ def check_sampling(radio: Radio, sampling: Sampling) -> None:
 
 
 def _is_taken(order: Sleep, sampling: Sampling, began: int) -> bool:
-    """A sample is left out if it would overlap one of a sampling that is listed earlier, waking included."""
+    """Whether the sample that `began` then is taken. It is not if it overlaps one of an earlier sampling."""
     for earlier in order.samplings:
         if earlier is sampling:
             break
@@ -180,7 +186,7 @@ class Air:
             self._send(radio, order)
 
     def switch_off(self, mote: int) -> None:
-        """The mote has stopped. What it was sending is cut short, and it must hear the drone anew."""
+        """Switch off the radio of a mote that has stopped. Any transmission is cut short."""
         radio = self.radios[mote]
         if signal := radio.signal:
             signal.end_s = radio.sent_until_s[signal.channel] = self._queue.now_s
@@ -189,7 +195,10 @@ class Air:
         radio.drone_heard_s = -math.inf
 
     def skew(self, mote: int, jump_s: float) -> None:
-        """Firmware reads the clock for each sample, so it notices a jump of more than one period."""
+        """Make a mote's clock jump by `jump_s`.
+
+        Firmware reads the clock for each sample, so a jump of more than one period ends the sleep as late.
+        """
         radio = self.radios[mote]
         sleep = radio.sleep
         if sleep:
@@ -225,7 +234,9 @@ class Air:
         self._tell(radio.mote, result)
 
     def _prepare(self, radio: Radio, channel: int, is_sending: bool, purpose: str) -> None:
-        """Wake the radio or turn it round, if need be."""
+        """Wake the radio, or switch its channel or direction, if need be, and charge the time that this
+        takes.
+        """
         check_channel(radio, channel)
         radio.metered_s = now_s = self._queue.now_s
         if not radio.is_on:
@@ -258,7 +269,9 @@ class Air:
             radio.metered_s = now_s
 
     def _meter_samples(self, radio: Radio, sleep: Sleep) -> None:
-        """A sample is paid in full once the radio has begun to wake for it."""
+        """Charge the mote for the samples taken so far. Each is paid in full once the radio begins to wake
+        for it.
+        """
         now_s = self._queue.now_s
         tick = radio.tick_at(now_s)
         over_s = now_s - radio.metered_s
@@ -274,7 +287,7 @@ class Air:
                 self._note_drone_sample(radio, sleep, sampling, tick)
 
     def _note_drone_sample(self, radio: Radio, sleep: Sleep, sampling: Sampling, tick: int) -> None:
-        """The last one on the drone's channel, if that is recent enough to matter."""
+        """Record when the radio last sampled the drone's channel, if that is recent enough to hear a call."""
         now_s = self._queue.now_s
         channels = sampling.channels
         earliest = max(radio.earliest_tick, tick - ticks(2 * DRONE_CALL_S + sampling.window_s))
@@ -364,7 +377,9 @@ class Air:
             self._queue.add(self._due_s(radio), Priority.MOTE, self._end_listen, radio, radio.serial)
 
     def _due_s(self, radio: Radio) -> float:
-        """Never before one sample's worth of listening, which it takes to sense anything."""
+        """When the present listening is to end. It lasts at least one sample, which it takes to sense
+        anything.
+        """
         due_s = min(radio.quiet_since_s + radio.quiet_s, radio.last_s)
         return max(due_s, radio.ready_s + SAMPLE_S, self._queue.now_s)
 
@@ -459,7 +474,10 @@ class Air:
         self._hand_over(signal, frame, receivers)
 
     def _echo(self, signal: Signal, frame: bytes) -> None:
-        """It reaches only radios that are listening, and nothing that is on the air spoils it."""
+        """Deliver a delayed repeat of `frame`, for the fault `echo`.
+
+        It reaches only radios that are listening, and collides with nothing.
+        """
         now_s = self._queue.now_s
         began_s = now_s - (signal.end_s - signal.start_s)
         reached = self._draw(signal.sender, self._channel.links(signal.sender, now_s), signal.channel)

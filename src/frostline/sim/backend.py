@@ -10,7 +10,7 @@ from frostline.sim.flash import Access, MemoryFlash, Snapshot
 
 
 class Receipt(NamedTuple):
-    """What came of an offer, and when: the reading's id, or why the mote refused it."""
+    """The answer to an offer of a reading, and its time: the reading's id, or why the mote refused it."""
 
     at_s: float
     outcome: OfferOutcome
@@ -64,24 +64,28 @@ class Backend(Protocol):
         """Let the motes run on, or boot them if they lost their RAM."""
 
     def power_off(self, motes: Collection[int], rng: random.Random) -> None:
-        """Stopped motes lose their RAM, and any write that was not synced."""
+        """Cut the power of stopped `motes`, which lose their RAM and any write that was not synced."""
 
     def destroy(self, motes: Collection[int]) -> None:
-        """Stopped motes are gone for good."""
+        """Remove stopped `motes` for good."""
 
     def arm_power_cut(self, mote: int, operations: int, rng: random.Random) -> None:
-        """The mote's power fails during that flash operation from now, 1 being the next."""
+        """Arrange for the mote's power to fail during its n-th flash operation from now, where n is
+        `operations`.
+        """
 
     def save_flash(self, motes: Collection[int], label: str) -> None: ...
 
     def saved_flash(self, mote: int, label: str) -> Snapshot:
-        """Blank if there is no such copy."""
+        """The copy of a mote's flash that was saved under `label`, or a blank flash if there is none."""
 
     def restore_flash(self, motes: Collection[int], label: str | None) -> None:
-        """Put back what was saved under this label. With no such copy, the flash is blank."""
+        """Put back the flash of `motes` as it was saved under `label`. With no such copy, the
+        flash is blank.
+        """
 
     def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
-        """Do that to each mote's flash in turn, whether the mote runs or not."""
+        """Apply `damage` to the flash of each of `motes`, whether the mote is running or not."""
 
     def fail_flash(self, motes: Collection[int], access: Access, chance: float) -> None:
         """From now on, make each such access to these motes' flash fail with this chance."""

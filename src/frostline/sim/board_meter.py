@@ -1,7 +1,7 @@
-"""The meter's further counts on the board, by which `frostline check` holds the radio to the board's rules.
+"""Extra counters for the simulated board, by which `frostline check` verifies the board's timing rules.
 
-It is told what happened and when, and reckons each rule anew. So the code that enforces a rule is not also
-the only witness that it was kept.
+The meter is told what happened and when, and checks each rule by itself. So the code that enforces a rule is
+not also the only witness that it was kept.
 """
 
 import math
@@ -18,7 +18,7 @@ SavedBoard = tuple[list[float], bool, list[int]]  # as `SavedMeter` is
 
 
 class BoardMeter:
-    """Of one mote."""
+    """One mote's counts of wake-up frames, acknowledgements and breaches of the board's rules."""
 
     def __init__(self, board: Board) -> None:
         self._reply_s: float = board.reply_ms / 1_000
@@ -63,7 +63,10 @@ class BoardMeter:
         self.processor_s += seconds
 
     def took_order(self, now_s: float, allows_ack: bool) -> None:
-        """An order allows one acknowledgement at most. Any frame before it has ended, or was cut short."""
+        """Note that the radio took an order at `now_s`, and count it if it came too early.
+
+        An order allows one acknowledgement at most. Any frame before it has ended, or was cut short.
+        """
         self._early_orders += now_s < self._earliest_order_s - _ROUNDING_S
         self._may_ack = allows_ack
         self._sent_until_s = min(self._sent_until_s, now_s)

@@ -59,12 +59,14 @@ class Fault(Struct, frozen=True, kw_only=True):
 
     @classmethod
     def takes(cls) -> list[str]:
-        """All that a scenario may give for this kind, besides `at` and the motes."""
+        """The keys that a scenario may give for this kind of fault, besides `at` and the motes."""
         return ["until", *cls.keys()] if cls.lasts else list(cls.keys())
 
     @classmethod
     def lacks(cls, given: Collection[str]) -> str:
-        """What is missing or at odds among those that were given, and the mend. It is empty if nothing is."""
+        """A message that says which key is missing or at odds among those `given`, and how to fix
+        it, or "".
+        """
         return next((f"needs `{key}`; add it" for key in sorted(cls.takes()) if key not in given), "")
 
     @classmethod
@@ -87,22 +89,24 @@ class Fault(Struct, frozen=True, kw_only=True):
         return None
 
     def prepare(self, backend: Backend, seed: int) -> None:
-        """Do what must come before the fault."""
+        """Do anything that must come before the fault, such as saving the flash for a rollback."""
 
     def apply(self, backend: Backend, rng: random.Random) -> None:
-        """Do all but change the flash. This is done again when a run that was interrupted is resumed."""
+        """Begin the fault, except for any change to flash. This is repeated when an interrupted
+        run resumes.
+        """
         if self.reboots:
             backend.power_off(self.motes, rng)
 
     def damage_flash(self, backend: Backend, rng: random.Random) -> None:
-        """Flash outlasts an interruption, so this is done only once."""
+        """Make the fault's changes to flash. Flash outlasts an interruption, so this is done only once."""
 
     def lift(self, backend: Backend) -> None:
         """Undo `apply`. Motes that were taken down are started by the `FaultInjector`."""
 
 
 class Destroy(Fault, frozen=True):
-    """The motes and their flash are gone."""
+    """A fault that destroys the motes and their flash for good."""
 
     lasts = False
     takes_down = True
@@ -110,9 +114,9 @@ class Destroy(Fault, frozen=True):
 
 
 class Crash(Fault, frozen=True):
-    """The motes lose their power.
+    """A fault in which the motes lose their power.
 
-    That would hardly ever meet a write. Half of the motes therefore brown out: in the last `BROWN_OUT_S`
+    A plain cut would hardly ever meet a write. So half of the motes brown out: in the last `BROWN_OUT_S`
     before the crash, one of their next writes is torn, and they are silent from then on.
     """
 
@@ -201,7 +205,7 @@ class Corrupt(Fault, frozen=True):
 
 
 class FlashFailure(Fault, frozen=True):
-    """Calls to the motes' flash fail. What it holds stays as it is."""
+    """A fault in which calls to the motes' flash fail by chance. What the flash holds stays as it is."""
 
     chance: Annotated[Share, Meta(title="the chance that a call to the flash fails")]
 
@@ -215,13 +219,13 @@ class FlashFailure(Fault, frozen=True):
 
 
 class Unreadable(FlashFailure, frozen=True):
-    """Reads fail."""
+    """A fault in which reads of the flash fail."""
 
     access = "read"
 
 
 class Unwritable(FlashFailure, frozen=True):
-    """Programs, erases and syncs fail."""
+    """A fault in which programs, erases and syncs of the flash fail."""
 
     access = "write"
 
@@ -238,7 +242,7 @@ class Skew(Fault, frozen=True):
 
 
 def vast_skews(faults: Iterable[Fault]) -> dict[int, float]:
-    """By mote, the sum of its skews in hours, if that is beyond `SKEW_HOURS_MAX`."""
+    """The motes whose clock jumps add up to more than `SKEW_HOURS_MAX`, each with that sum in hours."""
     sums: dict[int, float] = {}
     for fault in faults:
         if isinstance(fault, Skew):
@@ -255,7 +259,7 @@ def refuse_vast_skew(fault: Fault, earlier: Iterable[Fault], where: str) -> None
 
 
 class ChannelFault(Fault, frozen=True):
-    """A fault of the air between the motes."""
+    """The base of the faults that affect the radio links, and not the motes themselves."""
 
     def impair(self, channel: Channel) -> None:
         raise NotImplementedError
@@ -322,7 +326,9 @@ class Echo(ChannelFault, frozen=True):
 
 
 class Fade(ChannelFault, frozen=True):
-    """Every link of these motes is dead in spells. A `seed` is drawn from the scenario's."""
+    """A fault in which every link of these motes is dead for random spells. Its `seed` follows the
+    scenario's.
+    """
 
     chance: Annotated[Share, Meta(title="the share of the time that a link is dead")]
     minutes: Annotated[Minutes, Meta(title="how long a dead spell lasts, on average")]

@@ -25,7 +25,7 @@ BLANK: Snapshot = (b"",) * BLOCKS
 
 
 class PowerCut(BaseException):
-    """The power went during this call. No `except Exception` in a mote can outlive it."""
+    """Raised when the power fails during a flash call. No `except Exception` in a mote can catch it."""
 
 
 def failure_to(access: Access) -> OSError:
@@ -33,13 +33,15 @@ def failure_to(access: Access) -> OSError:
 
 
 def blank(flash_bytes: int) -> Snapshot:
-    """A chip is as large as the snapshot that it is made from."""
+    """The snapshot of an erased chip of `flash_bytes`. A chip is as large as the snapshot it is made from."""
     return (b"",) * (flash_bytes // BLOCK_BYTES)
 
 
 @cache
 def deployed(protocol: str = DEFAULT_PROTOCOL, flash_bytes: int = FLASH_BYTES) -> Snapshot:
-    """The flash of a new mote. A design that is not the vault's, such as a peer, starts on a blank one."""
+    """The snapshot of a newly deployed mote's flash. A baseline that is not Frostline's mote gets a blank
+    one.
+    """
     flash = MemoryFlash(blank(flash_bytes))
     if is_a_round(protocol):
         deploy(flash, flash_bytes)
@@ -54,9 +56,9 @@ def snapshot_of(image: bytes, flash_bytes: int = FLASH_BYTES) -> Snapshot:
 
 
 class MemoryFlash:
-    """Implements `mote.ports.Flash`. `operations` counts programs, erases and syncs.
+    """A simulated flash chip, which implements `mote.ports.Flash`.
 
-    A call that fails raises `OSError`, and does nothing.
+    `operations` counts programs, erases and syncs. A call that fails raises `OSError`, and does nothing.
     """
 
     __slots__ = ("_blocks", "_cut", "_safe", "_unsynced", "erases", "failures", "operations", "writes")
@@ -105,24 +107,29 @@ class MemoryFlash:
         self.write_out()
 
     def write_out(self) -> None:
-        """The unsynced writes land, as behind a write cache. It is no operation of the mote's."""
+        """Make the unsynced writes durable, as a write cache may do by itself. It counts as no operation."""
         self._safe.clear()
         self._unsynced.clear()
 
     def fail(self, access: Access, chance: float, rng: random.Random) -> None:
-        """From now on, each call of that sort runs this chance of failing."""
+        """From now on, make each read or write (as `access` says) fail with this `chance`."""
         if chance:
             self.failures[access] = chance, rng
         else:
             self.failures.pop(access, None)
 
     def arm(self, operations: int, rng: random.Random) -> None:
-        """Cut the power during that operation from now, 1 being the next, and raise `PowerCut` from it."""
+        """Cut the power during the n-th operation from now, where n is `operations`, and raise `PowerCut`
+        from it.
+        """
         self._cut = self.operations + operations, rng
 
     def cut_power(self, rng: random.Random) -> None:
-        """Of the unsynced writes one may be torn. Either the earlier ones land and the later ones do not,
-        or, as behind a write cache, each lands or not by itself. Nothing lands on top of a failed erase."""
+        """Simulate a power cut, which loses some of the unsynced writes and may tear one.
+
+        Either the earlier writes land and the later ones do not, or, as behind a write cache, each lands or
+        not by itself. Nothing lands on top of a failed erase.
+        """
         unsynced = self._unsynced
         self._cut = None
         self.restore(self.snapshot())
@@ -146,7 +153,7 @@ class MemoryFlash:
                 unerased.add(block)
 
     def snapshot(self) -> Snapshot:
-        """What is safely on the chip."""
+        """A snapshot of the chip's durable contents, without the unsynced writes."""
         return tuple(self._safe.get(block, held) for block, held in enumerate(self._blocks))
 
     def restore(self, snapshot: Snapshot) -> None:
@@ -155,7 +162,7 @@ class MemoryFlash:
         self._unsynced: list[tuple[int, int, bytes | None]] = []  # block, start, data or None for an erase
 
     def used_bytes(self) -> int:
-        """The written part: each block up to its last byte that is not erased."""
+        """The bytes in use, counting each block up to its last byte that is not erased."""
         return sum(map(len, self._blocks))
 
     def flip_bits(self, bits: int, rng: random.Random) -> None:
@@ -168,8 +175,11 @@ class MemoryFlash:
                 self._safe[block] = _flipped(self._safe[block], bit - starts[block])
 
     def lose_blocks(self, blocks: int, place: float | None, rng: random.Random) -> None:
-        """That many written blocks read as erased, or all if there are fewer. They are drawn at random, or
-        follow each other at a `place` among the pages, from 0 for the oldest to 1 for the newest."""
+        """Erase so many written `blocks`, or all if there are fewer, to simulate their loss.
+
+        They are drawn at random, or follow each other at a `place` among the pages, from 0 for the oldest to
+        1 for the newest.
+        """
         written = [block for block, held in enumerate(self._blocks) if len(held) > 1]  # more than a probe
         blocks = min(blocks, len(written))
         if place is None:
@@ -186,7 +196,9 @@ class MemoryFlash:
         return sorted((header.block, block) for header, block in headers if header.stream == PAGES_STREAM)
 
     def revert_blocks(self, blocks: int, earlier: Snapshot, rng: random.Random) -> None:
-        """That many of the blocks that have changed go back to what they held, or all if there are fewer."""
+        """Put so many changed `blocks` back to their contents in the snapshot `earlier`, or all if there are
+        fewer.
+        """
         changed = [block for block, held in enumerate(self._blocks) if held[1:] != earlier[block][1:]]
         self._put_back(rng.sample(changed, min(blocks, len(changed))), earlier)
 
@@ -228,7 +240,7 @@ def _programmed(held: bytes, start: int, data: bytes) -> bytes:
 
 
 def _torn(before: bytes, after: bytes, rng: random.Random) -> bytes:
-    """A block caught between two states: only the first bits have changed, or the last, or any."""
+    """The contents of a block whose write was torn: only the first bits have changed, or the last, or any."""
     old, new = (int.from_bytes(state.ljust(BLOCK_BYTES, ERASED)) for state in (before, after))
     changing = old ^ new
     tail = (1 << rng.randint((changing & -changing).bit_length(), changing.bit_length())) - 1

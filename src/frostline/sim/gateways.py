@@ -38,7 +38,7 @@ class Destination(Protocol):
         """The gateway's line to the office, or None while it has no way there at all."""
 
     def tend(self, now_s: float) -> None:
-        """Called at each step of the uplinks, before any upload."""
+        """Do the office's periodic work. It is called at each step of the uplinks, before any upload."""
 
 
 def with_gateways(factory: MoteFactory, disks: Mapping[int, Disk], now_s: Callable[[], float]) -> MoteFactory:
@@ -131,7 +131,7 @@ class _FaultyLine:
 
 
 class RecordedOffice:
-    """A `Destination`: the office's own rules, with the run's record as its archive."""
+    """A simulated office, which applies the real office's rules and uses the run's record as its archive."""
 
     def __init__(self, survey: Survey, record: Recorder) -> None:
         self._office = Office(survey)
@@ -166,7 +166,7 @@ class RecordedOffice:
 
 
 class DirectLine:
-    """A `Line` that is a function call."""
+    """An uplink that reaches the simulated office by a plain function call."""
 
     def __init__(self, take: Callable[[bytes], None]) -> None:
         self._take = take

@@ -20,7 +20,7 @@ _log = logging.getLogger(__name__)
 
 
 class FaultInjector:
-    """A mote runs when nothing holds it down. Each step is in the record before it is taken.
+    """Begins and ends faults, and logs each step before taking it. A mote runs when no fault holds it down.
 
     Whoever resumes a run sets `flash_as_of_s`: the flash already shows what faults did to it by then.
     """
@@ -55,7 +55,7 @@ class FaultInjector:
         self.replay(fault)
 
     def replay(self, fault: Fault) -> None:
-        """Put a fault in force that the record already has."""
+        """Put in force a fault that is already in the record, and schedule its end."""
         rng = stream(self._seed, "damage", fault.number)
         if fault.is_fatal:
             self.destroy(fault.motes)
@@ -88,7 +88,7 @@ class FaultInjector:
         self._backend.stop(motes)
 
     def release(self, motes: Collection[int]) -> None:
-        """Undo one `hold`, and start those that have no other."""
+        """Undo one `hold` on each of `motes`, and start those that no other fault holds down."""
         self._holds.subtract(motes)
         freed = [mote for mote in motes if not self._holds[mote]]
         for mote in freed:

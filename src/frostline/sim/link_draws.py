@@ -16,7 +16,9 @@ _DB_PER_LOG_ODDS: Final = 1.3  # the slope of delivery against signal strength
 
 
 class _Link:
-    """What both directions share."""
+    """The random state that both directions of a link share: its current draw, and its gain on
+    each channel.
+    """
 
     def __init__(self) -> None:
         self.draw = 0.0
@@ -26,7 +28,7 @@ class _Link:
 
 
 class LinkDraws:
-    """`links` are the scenario's, which hold on the drone's channel."""
+    """Decides which frames get through each link. `links` gives the delivery rates on the drone's channel."""
 
     def __init__(self, links: list[OutLinks], board: Board, seed: int) -> None:
         self._deliveries = [dict(out) for out in links]
@@ -39,7 +41,10 @@ class LinkDraws:
         self._links: dict[int, _Link] = {}
 
     def passes(self, sender: int, receiver: int, delivery: float, channel: int, at_s: float) -> bool:
-        """`delivery` is the link's on the drone's channel, as the faults in force leave it."""
+        """Whether a frame sent at `at_s` on `channel` gets from `sender` to `receiver`.
+
+        `delivery` is the link's rate on the drone's channel, as the faults in force leave it.
+        """
         if channel != DRONE_CHANNEL and self._channel_db and delivery:
             delivery *= self.delivery(sender, receiver, channel, at_s) / self._deliveries[sender][receiver]
         if not self._burst_s:
@@ -51,7 +56,7 @@ class LinkDraws:
         return link.draw < delivery
 
     def delivery(self, sender: int, receiver: int, channel: int, at_s: float = 0.0) -> float:
-        """With no fault in force."""
+        """The link's delivery rate on `channel` at `at_s`, with no fault in force."""
         link = self._link(sender, receiver)
         redraws = int(at_s / self._redraw_s)
         if not link.odds_factors or redraws != link.redraws:

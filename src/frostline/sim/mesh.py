@@ -34,7 +34,10 @@ Core: TypeAlias = Mote | MoteProtocol  # compiled code reaches the first without
 
 
 class Mesh:
-    """Implements `Backend`. Its alarms and frames wait in the runner's own queue, which is also its clock."""
+    """All the simulated motes, as a `Backend`.
+
+    Their alarms and frames wait in the runner's own queue, which is also the clock.
+    """
 
     def __init__(
         self,
@@ -227,7 +230,10 @@ class Mesh:
         self._channel.set_listening(mote, False)
 
     def _settle(self, mote: int, core: Core) -> None:
-        """Act on what a call left behind. An alarm that moved later is only put right when it rings."""
+        """After a call into a mote, send its frames, log its notices and events, and set its alarm.
+
+        An alarm that moved later is only put right when it rings.
+        """
         queue = self._queue
         now_s = queue.now_s
         self._transmit(mote, core)

@@ -48,7 +48,11 @@ from frostline.upgrade.answers import parse_any_answer
 
 
 def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
-    """What `frostline fly RUN --flight N` does, into a scratch archive. That exits 1 if there are `gaps`."""
+    """Replay flight `number` of a finished run into a scratch archive, as `frostline fly RUN --flight N`
+    does.
+
+    That command exits 1 if the result has `gaps`.
+    """
     motes = ReplayedMotes(run, number)
     ids = motes.setup.survey.motes
     route = stream(1, "route", motes.now_s()).sample(range(ids), ids)
@@ -61,7 +65,7 @@ def fly_again(run: Path, number: int, archive_path: Path) -> FlightResult:
 
 
 def fly_all_again(run: Path, archive_path: Path) -> Iterator[FlightResult]:
-    """Each of a run's flights in turn. The archive is closed whenever this yields."""
+    """Replay each of a run's flights in turn, and yield its result. The archive is closed at each yield."""
     for flight, _ in enumerate(_flights_of(run)):
         yield fly_again(run, flight, archive_path)
 
@@ -78,10 +82,13 @@ def _clocks_in(folder: Path) -> Clocks:
 
 
 class ReplayedMotes:
-    """`setup` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
+    """Stands in for the motes of one recorded flight.
+
+    `setup` is for a `Flight`, and `serve` and `now_s` are for a `DroneLink`.
+    """
 
     def __init__(self, run: Path, flight: int | None = None) -> None:
-        """The last flight, unless another is named."""
+        """Load the recorded answers to `flight` of `run`, which by default is the last flight."""
         self._survey = survey = read_survey(run / "survey.toml")
         positions_m, _, geography = layout_of_run(run)
         try:
@@ -128,7 +135,9 @@ class ReplayedMotes:
 
 
 class AnswerView:
-    """The view of a mote's store that its answer gives. A position is an item's number."""
+    """A `StoreView` that serves a mote's recorded answer in place of its flash. A position is an item's
+    number.
+    """
 
     def __init__(self, roster_version: int, page_items: bytes, reading_items: bytes) -> None:
         self._roster_version = roster_version

@@ -36,8 +36,10 @@ class Runner:
         queue.add(float(meter.hour * HOUR_S), Priority.HOUR, self._open_hour)
 
     def run_until(self, end_s: float, poll: Callable[[], bool] = lambda: True) -> None:
-        """Do all up to and at `end_s`. `poll` is called between steps, and ends the loop by returning
-        False."""
+        """Run everything that is due up to and at `end_s`.
+
+        `poll` is called between steps, and ends the loop by returning False.
+        """
         while self.step(end_s) < end_s and poll():
             pass
 
@@ -50,7 +52,7 @@ class Runner:
         return now_s
 
     def pause_at(self, at_s: float) -> None:
-        """Have a step end at this very instant. The clock stands still from then until the next step."""
+        """Make a step end exactly at `at_s`. The clock stands still from then until the next step."""
         heappush(self._pauses_s, at_s)
 
     def offer(
@@ -60,8 +62,10 @@ class Runner:
         done: Callable[[Receipt], None] = lambda receipt: None,
         is_urgent: bool = False,
     ) -> None:
-        """Be a mote's sensor. The offer is in the record before the mote sees it, and so is its answer
-        before `done` does."""
+        """Offer a reading to `mote`, as its sensor would, and call `done` with the answer.
+
+        The offer is logged before the mote sees it, and the answer before `done` does.
+        """
         number = len(self._record.state.ledger)
         self._record.add(OfferMade(self.backend.now_s(), number, mote, payload))
 

@@ -23,7 +23,10 @@ _PROGRESS_S = 60.0
 
 
 class Script:
-    """The scripted source of commands. It pauses the clock at hour 0, and for each flight."""
+    """Puts a scenario's offers, faults and flights in the runner's queue.
+
+    It pauses the clock at hour 0, and for each flight.
+    """
 
     def __init__(self, scenario: ResolvedScenario, runner: Runner) -> None:
         self._scenario = scenario
@@ -71,7 +74,7 @@ def new_run_folder(
     durable: bool = False,
     make_way: Callable[[], None] = lambda: None,
 ) -> RunFolder:
-    """Claim the folder, and write what is known before the start. `runner` is a word for run.json."""
+    """Create a run's folder, and write what is known before the start. `runner` is named in run.json."""
     if scenario.board and scenario.board.bytecode_us and runner != "sim":
         raise UserError("only `frostline sim` can count bytecodes; use that, or leave bytecode_us out")
     site = survey.link_layer, scenario.board, scenario.gateways

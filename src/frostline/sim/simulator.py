@@ -34,14 +34,17 @@ class Inspector(Protocol):
         """The hour at which the simulator is to stop and call `look`."""
 
     def look(self) -> None:
-        """Also called just before each flight."""
+        """Inspect the mesh. It is called at each hour that `next_look` gives, and just before each flight."""
 
     def see_flight(self) -> None:
-        """Called just after each flight."""
+        """Inspect the mesh just after a flight."""
 
 
 class Simulator:
-    """Step it with `run_until`, look into `mesh.cores`, `mesh.flashes` and `ledger`, then `finish`."""
+    """One simulated run. Step it with `run_until`, and end it with `finish`.
+
+    Between steps, a test may look into `mesh.cores`, `mesh.flashes` and `ledger`.
+    """
 
     def __init__(
         self,
@@ -88,7 +91,7 @@ class Simulator:
         self.runner.run_until(end * HOUR_S)
 
     def fly(self, flight: FlightPlan) -> None:
-        """Fly now. The scenario's own flights need no call."""
+        """Make an extra flight now. The scenario's own flights need no call."""
         if self.inspector:
             self.inspector.look()
         fly_planned(flight, self.survey, self.drone, self.mesh, self.folder)

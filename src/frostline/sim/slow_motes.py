@@ -28,7 +28,10 @@ def provisioned(factory: MoteFactory) -> MoteFactory:
 
 
 class SlowMotes:
-    """A `MoteFactory` around another. A visit takes no survey time, so its bytecodes take none either."""
+    """Wraps a `MoteFactory` so that each call into a mote takes the time of its bytecodes.
+
+    A drone's visit takes no survey time, so its bytecodes take none either.
+    """
 
     def __init__(self, factory: MoteFactory, bytecode_us: float) -> None:
         self._factory = factory

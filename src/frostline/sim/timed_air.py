@@ -72,7 +72,7 @@ _WAKING: Final = "waking"  # wake-up frames for one mote. Those for anyone are a
 
 
 def _first_tick(action: Action) -> int:
-    """At which it first sends or listens, leaving aside an assessment."""
+    """The tick at which `action` first sends or listens, not counting its check for a clear channel."""
     if isinstance(action, Transmit) and action.wake_ups:
         return action.at - action.lead * WAKE_UP_TICKS
     return action.at
@@ -94,7 +94,10 @@ def _are_alike(one: Sampling, other: Sampling) -> bool:
 
 
 class TimedAir(BoardAir):
-    """Immediate orders are left to the classes beneath. `board` is None on the cc2420."""
+    """The simulated radios, extended to carry out timed orders.
+
+    Immediate orders are left to the base classes. `board` is None on the cc2420.
+    """
 
     def __init__(
         self,
@@ -119,13 +122,20 @@ class TimedAir(BoardAir):
     # Orders and outcomes
 
     def carry_out(self, mote: int, order: Order) -> None:
-        """The radio goes by a copy, so that the mote cannot change an order past the processor's delay."""
+        """Give `order` to the mote's radio.
+
+        The radio keeps a copy, so that the mote cannot change an order later and bypass the processor's
+        delay.
+        """
         if isinstance(order, TimedOrder):
             order = checked_copy(self.radios[mote], order)
         super().carry_out(mote, order)
 
     def _is_busy(self, mote: int) -> bool:
-        """It takes the order afterwards, unless an outcome has voided that by then."""
+        """Whether the radio is in the middle of an action, so that a new order must wait.
+
+        The radio takes the order afterwards, unless an outcome has voided it by then.
+        """
         timed = self.timed[mote]
         return timed.order is not None and timed.state != SAMPLING
 
@@ -184,7 +194,7 @@ class TimedAir(BoardAir):
         return True
 
     def _drop_order(self, timed: TimedRadio) -> None:
-        """What it was sending is cut short."""
+        """Abandon the radio's order and switch it off. Any transmission is cut short."""
         if not timed.order:
             return
         if emission := timed.emission:
@@ -205,7 +215,7 @@ class TimedAir(BoardAir):
     # Faults
 
     def boot(self, mote: int) -> None:
-        """Nothing that the radio counted for an earlier boot is told to this one."""
+        """Reset the radio's counts when its mote boots, so that nothing of an earlier boot is reported."""
         timed = self.timed[mote]
         timed.frames_sent = 0
         timed.on_s = 0.0
@@ -215,7 +225,7 @@ class TimedAir(BoardAir):
         super().switch_off(mote)
 
     def skew(self, mote: int, jump_s: float) -> None:
-        """A jump of more than a period between samples ends the order, whatever it was doing."""
+        """Make a mote's clock jump by `jump_s`. A jump of more than one sampling period ends its order."""
         timed = self.timed[mote]
         order = timed.order or self.processors[mote].next_order
         if not isinstance(order, TimedOrder):
@@ -246,7 +256,10 @@ class TimedAir(BoardAir):
         self._meter.charge(timed.mote, purpose, self._queue.now_s, tx_s, rx_s, wakes, over_s)
 
     def _charge_so_far(self, timed: TimedRadio) -> None:
-        """A radio that is on and not sending pays for listening, between two frames of its own too."""
+        """Charge the radio's energy up to now.
+
+        A radio that is on and not sending pays for listening, even between two frames of its own.
+        """
         now_s = self._queue.now_s
         over_s = now_s - timed.metered_s
         if timed.state == OFF or over_s <= 0:
@@ -264,7 +277,10 @@ class TimedAir(BoardAir):
         timed.metered_s = now_s
 
     def _count_sending(self, timed: TimedRadio, emission: Emission) -> float:
-        """Return its seconds on the air since the last charge. A wake-up frame counts once it has begun."""
+        """Return the seconds that `emission` has been on the air since the last charge, and count its frames.
+
+        A wake-up frame counts once it has begun.
+        """
         now_s = self._queue.now_s
         if emission.frame is None and self._meter.boards:
             first = emission.begun_by(timed.metered_s)
@@ -275,11 +291,13 @@ class TimedAir(BoardAir):
         return emission.air_s_by(now_s) - emission.air_s_by(timed.metered_s)
 
     def _samples_begun(self, timed: TimedRadio, sampling: Sampling) -> int:
-        """The number of the first for which the radio has not begun to wake."""
+        """The number of the first sample for which the radio has not yet begun to wake."""
         return sampling.number_from(timed.radio.tick_at(self._queue.now_s) + WAKE_TICKS)
 
     def _charge_samples(self, timed: TimedRadio, sampling: Sampling, over_s: float) -> None:
-        """A sample is paid in full once the radio has begun to wake for it."""
+        """Charge the mote for the samples taken so far. Each is paid in full once the radio begins to wake
+        for it.
+        """
         now_s = self._queue.now_s
         radio = timed.radio
         tick = radio.tick_at(now_s)
@@ -313,7 +331,7 @@ class TimedAir(BoardAir):
         self._plan(timed, order)
 
     def _plan(self, timed: TimedRadio, order: TimedOrder) -> None:
-        """Set the end of the samples, and the one among them that noise will spoil."""
+        """Schedule the end of the order's samples, and any sample among them that noise will set off."""
         now_s = self._queue.now_s
         timed.plan += 1
         if action := order.action:
@@ -383,7 +401,9 @@ class TimedAir(BoardAir):
     def _sense_in(
         self, timed: TimedRadio, serial: int, emission: Emission, number: int, start_s: float
     ) -> None:
-        """The sample of this number has listened since `start_s`."""
+        """Decide whether sample `number`, which has listened since `start_s`, senses `emission`, and wake if
+        so.
+        """
         sampling = timed.sampling
         if timed.serial != serial or not sampling:
             return
@@ -411,7 +431,7 @@ class TimedAir(BoardAir):
         self._listen_from(timed, max(start_s, now_s - SAMPLE_S), math.inf, now_s + _WOKEN_S_MAX)
 
     def _sleep_again(self, timed: TimedRadio) -> None:
-        """What woke it was not for it."""
+        """Go back to sampling, since the signal that woke the radio was not for it."""
         order = timed.order
         assert order
         if order.tells_busy:
@@ -439,7 +459,7 @@ class TimedAir(BoardAir):
         timed.metered_s += WAKE_S
 
     def _listen_from(self, timed: TimedRadio, ready_s: float, give_up_s: float, last_s: float) -> None:
-        """Never for less than a sample, which it takes to sense anything."""
+        """Start listening at `ready_s`, for at least one sample, which it takes to sense anything."""
         timed.ready_s = ready_s
         timed.has_sensed = False
         timed.give_up_s = max(give_up_s, ready_s + SAMPLE_S)
@@ -476,7 +496,7 @@ class TimedAir(BoardAir):
             self._queue.add(self._queue.now_s + TURN_S, Priority.MOTE, self._send_first, timed, timed.serial)
 
     def _follow(self, timed: TimedRadio, serial: int, emission: Emission, number: int) -> None:
-        """A listener meets the emission's frames from this number on, each as it begins."""
+        """Present each frame of `emission`, from `number` on, to a listening radio as that frame begins."""
         now_s = self._queue.now_s
         while timed.serial == serial and (start_s := emission.start_of(number)) < emission.end_s - ROUNDING_S:
             if start_s > now_s + ROUNDING_S:
@@ -511,7 +531,10 @@ class TimedAir(BoardAir):
         return emission.is_ack and isinstance(action, Transmit) and action.to == emission.sender
 
     def _read_address(self, timed: TimedRadio, serial: int, emission: Emission, number: int) -> None:
-        """Of a frame for another mote, or of any wake-up frame, which has then come whole."""
+        """Act on a frame whose address has been heard: go back to sleep if it is for another mote.
+
+        A wake-up frame has come whole by then, so one for this mote ends the order.
+        """
         now_s = self._queue.now_s
         start_s = emission.start_of(number)
         is_cut_short = emission.end_s < now_s - ROUNDING_S
@@ -577,7 +600,10 @@ class TimedAir(BoardAir):
                 self._end_reception(timed)
 
     def _echo_emission(self, emission: Emission, frame: bytes) -> None:
-        """It reaches only radios that are listening, and nothing that is on the air spoils it."""
+        """Deliver a delayed repeat of `frame`, for the fault `echo`.
+
+        It reaches only radios that are listening, and collides with nothing.
+        """
         now_s = self._queue.now_s
         began_s = now_s - emission.frame_s
         receivers = []

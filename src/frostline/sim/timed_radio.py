@@ -32,7 +32,7 @@ _LEAD_MAX: Final = 0xFFFF  # what two bytes of a wake-up frame hold
 
 
 class CopiedOrder(TimedOrder):
-    """The radio's own copy. Its outcome names the `original`."""
+    """The radio's own copy of an order. The outcome names the `original`."""
 
     def __init__(
         self, original: TimedOrder, sampling: Sampling | None, ack: bytes | None, action: Action | None
@@ -67,7 +67,7 @@ class Emission:
         return self.start_s + number * self.period_s
 
     def number_at(self, at_s: float) -> int:
-        """Of the first frame that ends after this time."""
+        """The number of the emission's first frame that ends after `at_s`."""
         return max(math.floor((at_s - self.start_s - self.frame_s) / self.period_s) + 1, 0)
 
     def begun_by(self, at_s: float) -> int:
@@ -80,7 +80,9 @@ class Emission:
 
 
 class TimedRadio:
-    """What timed orders need beyond the `Radio`, which has the clock and what collisions go by."""
+    """One radio's state for timed orders. Its `Radio` has the rest: the clock, and what decides
+    collisions.
+    """
 
     def __init__(self, radio: Radio) -> None:
         self.radio = radio
@@ -121,7 +123,7 @@ class TimedRadio:
 
 
 def checked_copy(radio: Radio, order: TimedOrder) -> CopiedOrder:
-    """It refuses what no radio can do."""
+    """Copy `order` for the radio, or raise `ImpossibleOrder` if no radio could carry it out."""
     sampling = order.sampling
     if sampling:
         check_sampling(radio, sampling)

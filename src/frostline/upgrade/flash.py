@@ -1,4 +1,4 @@
-"""Writing all that a former mote had into today's store, by that store's own code.
+"""Writes all that a mote stored under an earlier release into today's store, with that store's own code.
 
 Pages and readings go in the order of their times, and each block is stamped with the time of its first. So
 they leave the window, and give up their room, just as if this release had stored them.
@@ -45,9 +45,10 @@ class _Entry(NamedTuple):
 def write_store(
     former: FormerMote, config: MoteConfig, blank: Flash, bad_blocks: Collection[int] = ()
 ) -> None:
-    """The same mote always gives the same bytes. None of them are in the `bad_blocks`.
+    """Write the `former` mote's data to the flash `blank` in today's format, avoiding the `bad_blocks`.
 
-    Raises `NoRoom` if those blocks would cost a reading, or a page of the window.
+    The same mote always gives the same bytes. Raises `NoRoom` if those blocks would cost a reading, or a page
+    of the window.
     """
     if former.is_unused:
         owner = RECORDS.pack(OwnerRecord(*former.owner)) if former.owner else b""
@@ -115,7 +116,10 @@ def _readings_of(former: FormerMote, fates: tuple[int, ...], now_s: int) -> list
 
 
 def _least_that_fits(store: Store, *streams: list[_Entry]) -> tuple[int, int]:
-    """The worth and the time from which entries are kept. A segment stays free, and one for a roster."""
+    """The lowest (worth, time) of the entries to keep, such that all from there up fit the new store.
+
+    One segment stays free, and one more for a roster.
+    """
     segment_blocks = store.pages.segment_bytes // BLOCK_BYTES
     room = len(store.chip.free) - 1 - (not store.roster.segments)
 

@@ -37,7 +37,7 @@ def has_ring(image: bytes) -> bool:
 
 
 def unused_from(image: bytes) -> int:
-    """The first of the blocks that the ring has surely yet to reach."""
+    """The number of the first block that the ring log in `image` has surely never reached."""
     numbers = _numbers_in(image)
     if not numbers or numbers != list(range(len(numbers))):
         return BLOCKS
@@ -95,7 +95,7 @@ def read_ring(image: bytes) -> Ring:
 
 
 def _numbers_in(image: bytes) -> list[int]:
-    """Of the blocks of the last lap, in order."""
+    """The numbers of the blocks in the ring's last lap, in order."""
     places = range(min(len(image) // BLOCK_BYTES, BLOCKS))
     found = (_number_of(image[place * BLOCK_BYTES : (place + 1) * BLOCK_BYTES], place) for place in places)
     numbers = [number for number in found if number is not None]
@@ -112,7 +112,10 @@ def _number_of(block: bytes, place: int) -> int | None:
 
 
 def _entries_in(room: bytes, base: int) -> Iterator[tuple[int, bytes]]:
-    """Each with its position. While searching, a bit is put right only behind a perfect marker."""
+    """Yield each entry of one block's `room`, with its position in the log.
+
+    While searching past damage, a flipped bit is repaired only behind a perfect commit marker.
+    """
     offset, written, is_searching = _HEADER_BYTES, len(room.rstrip(b"\xff")), False
     while offset < written:
         data, position = room[offset : offset + entry.ENTRY_BYTES_MAX], base + offset
@@ -125,7 +128,7 @@ def _entries_in(room: bytes, base: int) -> Iterator[tuple[int, bytes]]:
 
 
 def _is_resync(data: bytes, position: int) -> bool:
-    """Whether it begins with the empty entry by which the log went on after a torn write."""
+    """Whether `data` begins with the empty entry by which the log went on after a torn write."""
     return data[1:].startswith(entry.pack(b"", _seed_of(position)))
 
 
@@ -141,5 +144,5 @@ def _seed_of(position: int) -> int:
 
 
 def _is_committed(marker: int) -> bool:
-    """Its bits vote, since some may have flipped."""
+    """Whether an entry's commit `marker` is cleared. Most of its bits decide, since some may have flipped."""
     return marker.bit_count() <= 4

@@ -30,7 +30,10 @@ def config_in(survey: Survey, mote: int) -> MoteConfig:
 
 
 def reshaped(config: MoteConfig) -> MoteConfig:
-    """Thin shares might never seal in a former shape. Each mote works out the same new one by itself."""
+    """The mote's settings with today's shape of batch, since its shares might never seal in the old one.
+
+    Each mote works out the same new shape by itself.
+    """
     return replace(config, shape=_todays_shape(replace(config, mote=0, stripe=0, own_key=b"", shape=None)))
 
 
@@ -45,12 +48,15 @@ def _todays_shape(config: MoteConfig) -> tuple[int, int, int] | None:
 
 
 def former_shape(survey: Survey) -> BatchShape:
-    """A survey's file has it only if it is not the usual one."""
+    """The shape of batch that the survey used before the upgrade. Its file has it only if it is unusual."""
     return BatchShape(*survey.shape) if survey.shape else _usual_shape(survey.config_of(0))
 
 
 def readings_in(batches: int, config: MoteConfig) -> int:
-    """In a former round. Upgraded settings lack its shape, so this takes the narrower of two likely ones."""
+    """A low estimate of the readings in so many `batches` of a round from before the upgrade.
+
+    Upgraded settings lack the old shape, so this takes the narrower of two likely ones.
+    """
     each = min(_usual_shape(config).readings, shape_of(config).readings)
     return batches and (batches - 1) * each + 1
 

@@ -61,7 +61,10 @@ _BY_DEPTH: Figure = {
 
 
 def hours_figure(view: View) -> Figure:
-    """Steps and a strip, not bars, so that a year of hours is still a few shapes."""
+    """The chart of each hour's readings by their state.
+
+    It is drawn as steps and a strip, and not as bars, so that a year of hours is still a few shapes.
+    """
     starts = [*(step.hour for step in view.steps), len(view.hours)]
     edges, lengths = [_on_axis(view, hour) for hour in starts], list(map(sub, starts[1:], starts))
     traces: list[Figure] = []
@@ -153,9 +156,10 @@ def rounds_figure(view: View) -> Figure | None:
 
 
 def temperature_figure(readings: MoteReadings, home: Series, depths_m: Sequence[float]) -> Figure | None:
-    """A line for each depth, above the same values as colours by depth and time.
+    """The chart of one mote's temperatures: a line for each depth, above a colour map by depth and time.
 
-    Only what is home is drawn so. What is on the motes has rings, and the rest have crosses and no value.
+    That shows the readings that have come home. Those still on the motes are drawn as rings, and the rest as
+    crosses with no value.
     """
     away = series_of(readings, "basin")
     traces = [*_lines(home, depths_m, ""), *_section(home, depths_m)]
@@ -185,7 +189,9 @@ def temperature_figure(readings: MoteReadings, home: Series, depths_m: Sequence[
 
 
 def borehole_figure(series: Series, depths_m: Sequence[float], curves_m: Sequence[float]) -> Figure | None:
-    """Likewise for a site file's borehole, which may have too many depths to give each a line."""
+    """The chart of a site file's borehole: lines for the depths `curves_m`, above a colour map of
+    all depths.
+    """
     if not series.times:
         return None
     curves = series.of_depths(list(map(depths_m.index, curves_m)))
@@ -265,7 +271,7 @@ def _section(series: Series, depths_m: Sequence[float]) -> list[Figure]:
 
 
 def envelope_figure(series: Series, latest: ShownReading | None, depths_m: Sequence[float]) -> Figure | None:
-    """The trumpet curve: the least, the mean and the most at each depth, and the latest profile."""
+    """The trumpet chart: the lowest, mean and highest temperature at each depth, and the latest profile."""
     if not (latest and latest.profile and (measured := _values_by_depth(series, depths_m))):
         return None
 
@@ -291,7 +297,7 @@ def envelope_figure(series: Series, latest: ShownReading | None, depths_m: Seque
 def comparison_figures(
     boreholes: Mapping[str, Series], depths_m: Sequence[float], depth: int
 ) -> tuple[Figure | None, Figure | None]:
-    """Of several boreholes, by their labels: the temperature at one depth by time, and the mean by depth.
+    """Two charts that compare `boreholes`: the temperature at one `depth` over time, and the mean by depth.
 
     The means are over the time that all share.
     """
@@ -324,12 +330,18 @@ def comparison_figures(
 
 
 def as_text(words: str) -> str:
-    """plotly.js takes some tags in a label for HTML, and would show an escaped quotation mark as its code."""
+    """Escape `words` for a chart's label, since plotly.js reads some tags as HTML.
+
+    Quotation marks are left alone, since it would show an escaped one as its code.
+    """
     return escape(words, quote=False)
 
 
 def _curve_of(values: Sequence[float | None]) -> Figure:
-    """A value between two missing ones is on no line, so it has a marker however long the curve is."""
+    """The plotly trace for `values`: a line, with markers if it is short.
+
+    A value between two missing ones is on no line, so it has a marker however long the curve is.
+    """
     if len(values) <= _MARKERS_MAX:
         return {"y": values, "mode": "lines+markers", "marker": {"size": _MARKER_PX}}
     if None not in values:
@@ -351,7 +363,9 @@ def _values_by_depth(series: Series, depths_m: Sequence[float]) -> dict[float, l
 
 
 def _on_axis(view: View, hour: float) -> float:
-    """Milliseconds since 1970 if the survey has dates."""
+    """A survey hour as a position on a time axis: milliseconds since 1970 if the survey has dates, or the
+    hour.
+    """
     time = view.calendar.time_of(hour)
     return round(1_000 * time.timestamp()) if time else round(hour, 3)
 

@@ -125,7 +125,7 @@ def _temperatures(view: View, depth: int) -> list[Figure]:
 def _scale(
     view: View, name: str, unit: str, values: Mapping[int, float | None], marker: Figure
 ) -> list[Figure]:
-    """The motes that have a value, coloured by it, over those that have none."""
+    """The map's traces that colour each mote by its value, drawn over the motes that have none."""
     traces = []
     if unknown := [one for one in view.placed if values[one.mote] is None]:
         traces.append(_styled(view, _NO_FIGURE, unknown))

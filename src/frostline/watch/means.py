@@ -1,4 +1,7 @@
-"""Means of several boreholes that can be set beside each other. A summer's beside a year's would mislead."""
+"""Mean temperatures of several boreholes over the same times, so that they can be compared.
+
+A summer's mean beside a year's would mislead.
+"""
 
 from collections.abc import Sequence
 
@@ -16,7 +19,9 @@ def _durations(series: Series) -> NDArray[np.float64]:
 
 
 def means_of(series: Series, depths_m: Sequence[float]) -> dict[float, float]:
-    """By depth, over all the time in which that sensor measured."""
+    """The mean temperature at each depth, weighted by time, over all the time in which that
+    sensor measured.
+    """
     durations, means = _durations(series), {}
     for depth_m, row in zip(depths_m, np.array(series.by_depth(), float), strict=True):
         if (is_known := ~np.isnan(row)).any():
@@ -25,10 +30,10 @@ def means_of(series: Series, depths_m: Sequence[float]) -> dict[float, float]:
 
 
 def shared_means(boreholes: Sequence[Series], depths_m: Sequence[float]) -> list[dict[float, float]]:
-    """For each borehole, by depth. All are of the same instants.
+    """Each borehole's mean temperature at each depth, over the instants that all of them cover.
 
-    Loggers need not measure together. So the instants are the sparsest one's, and the rest are read off their
-    curves, which bridge no gap.
+    Loggers need not measure together. So the instants are those of the sparsest, and the others are
+    interpolated, though never across a gap.
     """
     means: list[dict[float, float]] = [{} for _ in boreholes]
     if not boreholes:

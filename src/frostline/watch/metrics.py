@@ -32,7 +32,9 @@ def metrics_text(view: View) -> bytes:
 
 
 class _ViewCollector(Collector):
-    """A figure that the view lacks is left out, and never given as 0."""
+    """Gives Prometheus the metrics of the current view. A figure that the view lacks is left out, and is
+    never 0.
+    """
 
     def __init__(self, view: View) -> None:
         self._view = view
@@ -206,7 +208,7 @@ def _of_the_office(view: View, office: OfficeView) -> Iterator[Metric]:
 
 
 def _labels_of(view: View, mote: int) -> list[str]:
-    """Prometheus takes an empty label for none."""
+    """The labels of a mote's metrics: its id, and its name or "", which Prometheus takes as no label."""
     return [str(mote), view.geography.name_of(mote) or ""]
 
 

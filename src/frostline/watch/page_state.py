@@ -95,20 +95,25 @@ def page_state(
 
 
 def _mote_of_station(view: View, name: str) -> str:
-    """The id of the mote that serves it last, so that picking a borehole picks its mote."""
+    """The id of the mote that last served the station `name`, so that picking a borehole picks its mote."""
     status = station_named(view, name)
     return str(status.station.deployments[-1].mote) if status else ""
 
 
 def _named_in(text: str, view: View) -> dict[str, int | None]:
-    """Commas part the names, unless one is within a mote's."""
+    """Split `text` at commas into motes' names, and find each one's id. A comma within a known
+    name is kept.
+    """
     with_commas = sorted((name for name in view.geography.names if "," in name), key=len, reverse=True)
     names = re.findall(rf"\s*({'|'.join([*map(re.escape, with_commas), '[^,]*'])})\s*(?:,|$)", text)
     return {name: view.find_mote(name) for name in map(str.strip, names) if name}
 
 
 def _compared(selected: int | None, others: list[int | None]) -> list[int]:
-    """The selected mote and the others, if there are any. To select one of them changes no colour."""
+    """The motes to compare on a chart: the `selected` one and the `others`, or [] if there is only one.
+
+    Their order stays the same when one of the others is selected, so no colour changes.
+    """
     named = others if selected in others else [selected, *others]
     motes = dict.fromkeys(mote for mote in named if mote is not None)
     return list(motes)[: len(figures.BOREHOLE_COLOURS)] if len(motes) > 1 else []

@@ -45,7 +45,7 @@ _NO_TOKEN = "This needs the token. Open the whole address that `frostline watch`
 
 
 def application(watcher: Watcher, token: str | None) -> Flask:
-    """With no `token`, every user of the machine can read it."""
+    """Build the Flask application for `watcher`. With no `token`, every user of the machine can read it."""
     app = Flask(__name__, static_folder=None)
     app.config["TRUSTED_HOSTS"] = _TRUSTED_HOSTS
     templates = template_environment(__package__).overlay(trim_blocks=False)  # sentences span blocks
@@ -55,7 +55,10 @@ def application(watcher: Watcher, token: str | None) -> Flask:
 
     @app.before_request
     def require_the_token() -> Response | None:
-        """The scripts hold nothing of the survey, and a page's tags could not give the token for them."""
+        """Refuse any request that lacks the token, except for the page's scripts.
+
+        Those hold nothing of the survey, and a page's tags could not give the token for them.
+        """
         if token is None or request.endpoint == "script":
             return None
         given = request.args.get("token") or (request.authorization and request.authorization.token) or ""
@@ -73,7 +76,7 @@ def application(watcher: Watcher, token: str | None) -> Flask:
 
     @app.get("/state")
     def state() -> Response:
-        """Nothing, if the page has `seen` this view already."""
+        """Serve the page's state as JSON, or an empty reply if the page has `seen` this version already."""
         view = watcher.view()
         if request.args.get("seen") == view.version:
             return Response(status=204)
@@ -93,7 +96,10 @@ def application(watcher: Watcher, token: str | None) -> Flask:
     @app.errorhandler(UserError)
     @app.errorhandler(OSError)
     def unreadable(error: Exception) -> Response:
-        """Old figures must not pass for new ones, so the page warns and Prometheus's `up` falls to 0."""
+        """Answer with an error if the data cannot be read, so that old figures do not pass for new ones.
+
+        The page then warns, and Prometheus's `up` falls to 0.
+        """
         return Response(str(error), _UNAVAILABLE, mimetype="text/plain")
 
     @app.after_request

@@ -34,9 +34,9 @@ def station_named(view: View, typed: str) -> StationStatus | None:
 def site_state(
     view: View, templates: jinja2.Environment, chosen: Mapping[str, str], mote: int | None
 ) -> tuple[dict[str, str], figures.Figure | None]:
-    """The panels and the chart.
+    """The HTML of the site's panels, and the chart of the chosen station.
 
-    The reader may have `chosen` a `station`, its `field`, a depth with the others `beside` it, and the
+    `chosen` may name a `station`, its `field`, a depth at which to show other boreholes `beside` it, and the
     `times` to zoom in to.
     """
     if not view.site:
@@ -59,7 +59,9 @@ def site_state(
 
 
 def _window_in(text: str) -> Window:
-    """From two times in milliseconds since 1970, with a comma between them."""
+    """Parse a chart's time range: two times in milliseconds since 1970, with a comma between. Else it is all
+    time.
+    """
     with suppress(ValueError):
         from_ms, until_ms = map(float, text.split(","))
         if -_WINDOW_MS_MAX < from_ms < until_ms < _WINDOW_MS_MAX:
@@ -105,7 +107,9 @@ def _shown(history: History, field: str, window: Window) -> dict[str, Any]:
 
 
 def _compared(view: View, site: SiteView, history: History, beside: str, window: Window) -> dict[str, Any]:
-    """The depths that this borehole shares with others. If one is chosen, the chart of all at that depth."""
+    """The depths that this borehole shares with others and, if `beside` names one, the chart of all at that
+    depth.
+    """
     own = view.stations[history.station.name]
     others = [one for one in view.stations.values() if one is not own and one.station.kind == "borehole"]
     shared = {

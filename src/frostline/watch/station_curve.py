@@ -25,7 +25,9 @@ class StationCurve(NamedTuple):
 
 
 def curve_of(history: History, window: Window = WHOLE) -> StationCurve:
-    """No line, colour or mean bridges a gap."""
+    """The points to draw for a station's `history`, zoomed to `window`. No line, colour or mean bridges a
+    gap.
+    """
     times_s, values = history.series.times_s, history.series.values
     if not len(times_s):
         return StationCurve(Series(True, [], []), False)
@@ -49,16 +51,19 @@ def curve_of(history: History, window: Window = WHOLE) -> StationCurve:
 
 
 def _periods(times_s: NDArray[np.int64]) -> NDArray[np.int64]:
-    """A number for each record. Records with the same number are drawn as one mean."""
+    """Group records by time for drawing: return a number for each, where equal numbers are drawn
+    as one mean.
+    """
     if len(times_s) <= _POINTS_MAX:
         return np.arange(len(times_s))
     return np.asarray((times_s - times_s[0]) // ((times_s[-1] - times_s[0]) // _POINTS_MAX + 1))
 
 
 def _breaks_s(history: History) -> NDArray[np.float64]:
-    """The times of the empty points. A gap has one near each end, so that the cells by it keep their width.
+    """The times at which to put empty points, so that the chart breaks at each gap.
 
-    A gap of slots in which another logger has records needs none, since those records lack its values.
+    A gap has one near each end, so that the cells beside it keep their width. A gap in which another logger
+    has records needs none, since those records lack its values.
     """
     times_s, breaks_s = history.series.times_s, list[float]()
     for gap in history.gaps:

@@ -70,7 +70,7 @@ def overview(view: View) -> Iterator[str]:
 
 
 def troubles(view: View) -> Iterator[str]:
-    """What the team must act on, or bear in mind when it uses the readings."""
+    """The lines of warning that the team must act on, or bear in mind when it uses the readings."""
     return (line for risk in answer_of(view).risks if risk.alarms for line in risk.describe())
 
 

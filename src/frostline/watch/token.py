@@ -20,7 +20,9 @@ def new_token() -> str:
 
 
 def token_in(path: Path) -> str:
-    """The token in this file. A file that does not exist is made, and only its owner can read it."""
+    """Read the token from the file `path`. If there is no such file, make one that only its owner
+    can read.
+    """
     try:
         if not path.exists():
             with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as made:

@@ -29,7 +29,11 @@ def phase_of(mote: int) -> float:
 
 
 class MeshClock(LinkClock):
-    """It is compensated for temperature, with a `trim` to the mesh's rate, and a `slew` to its time."""
+    """A link clock that follows mesh time.
+
+    It is compensated for temperature. Its `trim` adjusts its rate to the mesh's, and its `slew` closes a gap
+    in time.
+    """
 
     def __init__(self, mote: int) -> None:
         super().__init__(mote)
@@ -41,7 +45,7 @@ class MeshClock(LinkClock):
 
     @property
     def ahead(self) -> float:
-        """From the link clock to mesh time."""
+        """The ticks to add to the link clock to get mesh time."""
         return self.cycles * CYCLE - self.phase
 
     def read(self, clock_s: float) -> None:
@@ -70,7 +74,10 @@ class MeshClock(LinkClock):
 
 
 class Residual(ClockModel):
-    """It has no rate. The last residual is kept, so that calls soon after a stamp need no wake-up frames."""
+    """A model of a neighbour's clock, as just its disagreement with this mote on mesh time. It has no rate.
+
+    The last residual is kept, so that calls soon after a stamp need no wake-up frames.
+    """
 
     def __init__(self, clock: MeshClock, peer: Peer, at: float, offset: float) -> None:
         super().__init__(at, offset, COMPENSATED)
@@ -96,7 +103,11 @@ class Residual(ClockModel):
         return abs(self.residual) > APART
 
     def offset_at(self, time: float) -> float:
-        """One that had another mesh time may have taken this one since, so failed calls try each in turn."""
+        """How far the neighbour's link clock is predicted to be ahead of this mote's at `time`.
+
+        A neighbour that had another mesh time may have adopted this one since, so failed calls try each in
+        turn.
+        """
         if self.is_apart:
             return self.in_step + (0.0 if self._peer.failures % 2 else self.residual)
         return self.in_step + self.residual * exp(min(self.at - time, 0.0) / _FADES_IN)
@@ -137,7 +148,7 @@ def residual_of(peer: Peer) -> Residual:
 
 
 class MeshPeers(Peers):
-    """Each peer has a `Residual` in place of a model of its clock."""
+    """The table of neighbours for `csl-mesh`, in which each has a `Residual` as the model of its clock."""
 
     clock: MeshClock
 
@@ -148,7 +159,9 @@ class MeshPeers(Peers):
         return peer
 
     def assume(self, mote: int, doubt: float) -> None:
-        """A neighbour that has not been heard since the boot."""
+        """Add a record for a neighbour that has not been heard since the boot, assuming that it is on mesh
+        time.
+        """
         now = self.clock.now
         peer = self.table[mote] = Peer(mote, ClockModel(now, 0.0, COMPENSATED))
         peer.clock = model = Residual(self.clock, peer, now, 0.0)

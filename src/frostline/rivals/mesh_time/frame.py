@@ -13,7 +13,7 @@ TRIM_MAX: Final = 300e-6  # that fits two bytes
 
 
 class Sync(NamedTuple):
-    """`time` is mesh time at the frame's first byte, and `free` is the sender's clock unsteered."""
+    """A sync beacon. `time` is mesh time at its first byte, and `free` is the sender's unsteered clock."""
 
     is_settled: bool
     time: int

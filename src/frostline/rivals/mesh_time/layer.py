@@ -1,4 +1,4 @@
-"""`csl` with its clock and its table of peers exchanged, and the steering added."""
+"""The link layer `csl-mesh`: it is `csl` with a clock that is steered to one time for the whole mesh."""
 
 from collections.abc import Callable
 from typing import Final
@@ -18,14 +18,18 @@ _DOUBT_RATE: Final = 2e-6  # the age of the hint. Both are as in `csl`
 
 
 class MeshStation(Station):
-    """The two parts that differ."""
+    """The shared state of `csl`, with the clock and the table of neighbours replaced by those for
+    mesh time.
+    """
 
     clock_type = MeshClock
     peers_type = MeshPeers
 
 
 class MeshTimeLink(Csl):
-    """Its hint has the steering in place of the neighbours' clocks."""
+    """The link layer `csl-mesh`. For a reboot it saves the clock's steering, and not the
+    neighbours' clocks.
+    """
 
     station_type = MeshStation
 

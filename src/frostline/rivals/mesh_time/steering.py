@@ -57,7 +57,10 @@ class Steering:
         return self.clock.now >= self._unsettled_until
 
     def doubt(self) -> None:
-        """The unsteered clock gets a new origin, so that no neighbour measures a rate across the gap."""
+        """Mark this mote's clock as unsettled, after a pause or a jump.
+
+        The unsteered clock gets a new origin, so that no neighbour measures a rate across the gap.
+        """
         clock = self.clock
         self._doubted_at = clock.now
         self._unsettled_until = clock.now + _UNSETTLED_FOR
@@ -69,7 +72,9 @@ class Steering:
 
     @property
     def _cycles(self) -> int:
-        """To a period. Crystals that nothing has steered yet need a short one."""
+        """The number of clock cycles between sync beacons. It is 1 at first, while the crystals are
+        unsteered.
+        """
         return 1 if self.clock.now + self.clock.ahead < _YOUNG else PERIOD_CYCLES
 
     @property
@@ -77,7 +82,9 @@ class Steering:
         return self._cycles * CYCLE
 
     def poll(self, may_step: bool) -> None:
-        """The radio has no order."""
+        """Steer the clock and plan the next beacons, if that is due. Call this when the radio has
+        no order.
+        """
         steps = self.station.agenda.steps
         if self._step is not None and may_step and all(isinstance(one, SendSync | HearSync) for one in steps):
             self._take_step(self._step)
@@ -115,12 +122,16 @@ class Steering:
                 self.listen_to(peer)
 
     def _beacon_time(self, mote: int, residual: float, period: int) -> float:
-        """Of that mote's next, by this mote's link clock."""
+        """The time of the next sync beacon of `mote`, on this mote's link clock."""
         ahead = self.clock.ahead + residual + phase_of(mote) - _BEACON_AT
         return ceil((self.clock.now + 2 * GAP + _GUARD_MAX + ahead) / period) * period - ahead
 
     def listen_to(self, peer: Peer) -> None:
-        """Stamps do not tell which cycle it is in another mesh time, so each of a period is tried."""
+        """Schedule listening for the next sync beacon of `peer`.
+
+        If that neighbour is on another mesh time, its stamps do not tell which cycle it is in, so each is
+        tried.
+        """
         agenda, model = self.station.agenda, residual_of(peer)
         if not any(isinstance(step, HearSync) and step.peer is peer for step in agenda.steps):
             offset = peer.stray[1] if peer.stray else model.offset_at(self.clock.now)
@@ -141,7 +152,9 @@ class Steering:
         return pack_sync(station.key, station.mote, sync)
 
     def take(self, peer: Peer, heard: Heard) -> bool:
-        """Return whether it was that neighbour's sync beacon."""
+        """Handle a frame that was heard from `peer`, and return whether it was that neighbour's
+        sync beacon.
+        """
         station, clock, model = self.station, self.clock, residual_of(peer)
         if (sync := open_sync(station.key, peer.mote, heard.frame)) is None:
             return False
@@ -164,21 +177,24 @@ class Steering:
         return True
 
     def _settle(self, has_rate: bool) -> None:
-        """It agrees with one settled neighbour, and so with all."""
+        """Stop doubting this mote's time, since it agrees with one settled neighbour, and so with all."""
         for peer in self.station.peers.table.values():
             residual_of(peer).doubt = 0.0
         if has_rate:
             self._unsettled_until = -inf
 
     def note_miss(self, peer: Peer) -> None:
-        """Calls look for a silent neighbour, as in `csl`."""
+        """Count a missed beacon of `peer`. After a few, call to look for that neighbour, as `csl` does."""
         model = residual_of(peer)
         model.misses += 1
         if model.misses == SILENT_AFTER and not peer.failures:
             self._keep_alive.call_within(peer, self._period)
 
     def _take_step(self, by: float) -> None:
-        """Neighbours that knew its old time are told the new one. The rest are taken to have it."""
+        """Step this mote's clock `by` so many ticks, to a neighbour's mesh time.
+
+        Neighbours that knew its old time are told the new one. The rest are taken to have it.
+        """
         station, clock = self.station, self.clock
         clock.step(by)
         clock.steer(clock.trim, 0.0)
@@ -214,7 +230,7 @@ def _rate(last: tuple[float, int] | None, free: float, sync: Sync) -> float | No
 
 
 class SendSync(Step):
-    """This mote's beacon."""
+    """The step that sends this mote's sync beacon."""
 
     def __init__(self, steering: Steering, at: float) -> None:
         super().__init__(at, at + FRAME_TICKS)

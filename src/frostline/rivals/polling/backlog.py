@@ -1,4 +1,4 @@
-"""The frames that wait to go."""
+"""The queue of frames that wait to be sent by the polling link layer."""
 
 from typing import Final
 
@@ -11,7 +11,9 @@ _OPTIONAL_ATTEMPTS: Final = 4  # none of which strobes for a whole period, if th
 
 
 class Entry:
-    """A frame for one `peer`, or for all. A long one does not fit in a link frame, and goes by itself."""
+    """A queued frame for one `peer`, or for all. A long one does not fit in a link frame, and
+    goes by itself.
+    """
 
     def __init__(self, frame: bytes, kind: type, peer: int) -> None:
         self.frame = frame
@@ -23,7 +25,10 @@ class Entry:
 
 
 class Backlog:
-    """The frames for one peer keep their order, since short ones ask about the long ones before them."""
+    """The queue of frames to send.
+
+    The frames for one peer keep their order, since short ones ask about the long ones before them.
+    """
 
     def __init__(self) -> None:
         self.entries: list[Entry] = []
@@ -52,7 +57,9 @@ class Backlog:
         return [entry.frame for entry in train]
 
     def short(self, peer: int) -> list[Entry]:
-        """As many as fit in a link frame. They stay until they are removed."""
+        """The first short frames for `peer`, as many as fit in one link frame. They stay queued until
+        removed.
+        """
         fitting: list[Entry] = []
         room = INNER_BYTES
         for entry in self.entries:
@@ -68,7 +75,11 @@ class Backlog:
             self.entries = [entry for entry in self.entries if entry not in entries]
 
     def note_failure(self, peer: int, attempts_max: int) -> bool:
-        """Put the peer's frames last, but drop any that has been tried so often. Return whether one was."""
+        """Handle a failed call: move the frames for `peer` to the back, or drop those tried `attempts_max`
+        times.
+
+        Return whether any was dropped.
+        """
         failed = [entry for entry in self.entries if entry.peer == peer]
         self.remove(failed)
         for entry in failed:

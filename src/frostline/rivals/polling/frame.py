@@ -27,7 +27,7 @@ _SWEEP_SHIFT: Final = 3  # a sweep is too long to count in single ticks
 
 
 class PollFrame:
-    """One copy of a call, or of a turn in the exchange that follows it."""
+    """A link frame: one copy of a call, or of a reply in the exchange that follows it."""
 
     def __init__(self, peer: int, inner: list[bytes]) -> None:
         self.peer = peer  # who should answer
@@ -90,7 +90,7 @@ def is_of_no_use(first_bytes: bytes, mote: int) -> bool:
 
 
 def open_poll_frame(mesh_key: bytes, sender: int, frame: bytes) -> PollFrame | None:
-    """None unless it is authentic."""
+    """Parse a link frame, or return None if it is not authentic."""
     body = frame[:-MAC_BYTES]
     if not is_poll_frame(frame) or _mac(mesh_key, sender, body) != frame[-MAC_BYTES:]:
         return None

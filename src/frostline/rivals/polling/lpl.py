@@ -36,7 +36,9 @@ _LATENCY_PERIODS = 3  # that a call and its repeats may take
 
 
 class LowPowerListening(TurnTaker):
-    """A peer, which is not held to promise 6: it charges no frame to the budget."""
+    """The link layer `lpl`. It is only for comparison, so it ignores promise 6 and charges no frame to the
+    budget.
+    """
 
     is_addressed = True
 
@@ -77,7 +79,7 @@ class LowPowerListening(TurnTaker):
         return [self._span(peer) for peer in peers]
 
     def _span(self, peer: int) -> tuple[int, int, int]:
-        """When the next call to that peer must begin and end, and the peer."""
+        """The ticks at which the next call to `peer` must begin and end, followed by `peer` itself."""
         earliest = max(self.now, min(self._not_before[peer], self.now + _ATTEMPTS * PERIOD)) + self._lead
         head_start = self._rng.randrange(CONTENTION)
         lock = self._locks.get(peer)
@@ -126,7 +128,7 @@ class LowPowerListening(TurnTaker):
         self._note_unanswered(first)
 
     def _defer(self, peer: int) -> None:
-        """The channel is busy."""
+        """Put off the call to `peer` by a random time, because the channel is busy."""
         self._not_before[peer] = self.now + self._rng.randrange(PERIOD) + _BUSY
 
     def _note_unanswered(self, first: Entry) -> None:

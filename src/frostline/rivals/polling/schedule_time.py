@@ -24,7 +24,7 @@ _ROOT_PULL: Final = 0.005  # of the rate, so that it cannot wander from the crys
 
 
 class Fix:
-    """Schedule time was `time` at that tick of the mote's clock."""
+    """A reference point for schedule time: it was `time` at this `tick` of the mote's clock."""
 
     def __init__(self, tick: int, time: float, knows_rate: bool, error: int = _PATH_ERROR) -> None:
         self._error = error
@@ -40,7 +40,7 @@ class Fix:
 
 
 class ScheduleTime:
-    """It begins as the mote's own clock."""
+    """This mote's estimate of the shared schedule time. It begins as the mote's own clock."""
 
     def __init__(self) -> None:
         self.rate = 0.0  # how much faster than the crystal it runs
@@ -52,15 +52,17 @@ class ScheduleTime:
         return self.latest.time + (tick - self.latest.tick) * (1 + self.rate)
 
     def next_tick(self, period: int, phase: int, earliest: int) -> float:
-        """When it next has that phase within that period."""
+        """The first tick from `earliest` on at which schedule time is `phase` into a `period`."""
         return earliest + (phase - self.at(earliest)) % period / (1 + self.rate)
 
     def offset(self, tick: int, stamp: float) -> float:
-        """How far a stamp is ahead, the shorter way round the cycle."""
+        """How far a neighbour's `stamp` is ahead of this schedule time at `tick`, the shorter way round the
+        cycle.
+        """
         return (stamp - self.at(tick) + CYCLE // 2) % CYCLE - CYCLE // 2
 
     def follow(self, tick: int, offset: float) -> None:
-        """Take the time of a round."""
+        """Adopt the time of a round that the mote joins, which is `offset` ahead of its own."""
         if abs(offset) > _JUMP_ERRORS * self.settled.error(tick):
             self.reset(tick, offset)
             return
@@ -69,15 +71,17 @@ class ScheduleTime:
         self._step(tick, offset, _BASELINE_MIN)
 
     def lead(self, tick: int) -> None:
-        """Give a round its time."""
+        """Set the time for a round that this mote leads, pulling it a little towards the mote's
+        own crystal.
+        """
         self.follow(tick, -_ROOT_PULL * self.rate * min(abs(tick - self.settled.tick), _USUAL_BASELINE))
 
     def settle(self) -> None:
-        """The round has ended."""
+        """Make the latest time the reference for measuring the rate, since the round has ended."""
         self.settled = self.latest
 
     def reset(self, tick: int, offset: float) -> None:
-        """Take a neighbour's time, whatever this one was."""
+        """Jump to a neighbour's time, which is `offset` ahead, and forget the earlier reference points."""
         self.latest = self.settled = self._anchor = Fix(tick, self.at(tick) + offset, self.latest.knows_rate)
 
     def blend(self, tick: int, offset: float) -> None:
@@ -86,7 +90,7 @@ class ScheduleTime:
         self.latest = self.settled = Fix(tick, self.latest.time, False, _BLEND_ERROR)
 
     def calibrate(self, tick: int, offset: float) -> None:
-        """Take that neighbour's time again, to measure the rate."""
+        """Take a neighbour's time a second time, to measure this clock's rate against it."""
         self._step(tick, offset, _FIRST_BASELINE)
         self.settle()
 

@@ -47,7 +47,7 @@ _EXCHANGE_MAX: Final = ticks(2)  # well within the drone's call
 
 
 class TurnTaker(DutyCycled):
-    """What both polling layers do once they have chosen when to call."""
+    """The base of the polling link layers, which carries out a call and the exchange that follows it."""
 
     overhears = False
     needs_hellos = True
@@ -66,7 +66,9 @@ class TurnTaker(DutyCycled):
     # What the mote asks of it
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
-        """A frame that is too long for a broadcast goes to each neighbour in turn."""
+        """Queue a frame for the neighbours `to`, or for all. One too long to broadcast goes to
+        each in turn.
+        """
         to_all = Entry(frame, kind, NOBODY)
         if not to and not to_all.is_long:
             self.backlog.add(to_all)
@@ -79,7 +81,7 @@ class TurnTaker(DutyCycled):
         self.backlog.add(entry)
 
     def take(self, sender: int, frame: bytes) -> None:
-        """A link frame for this mote has brought that frame."""
+        """Deliver to the mote a `frame` that came inside a link frame from `sender`."""
         self.deliver(sender, frame)
 
     def cancel(self, kind: type, neighbour: int) -> None:
@@ -96,7 +98,7 @@ class TurnTaker(DutyCycled):
     # Calls
 
     def call_for(self, peer: int) -> tuple[PollFrame, list[Entry]]:
-        """The call to that peer or to all, and what it carries."""
+        """Build the call to `peer`, or to all. Return it, and the queued frames that it carries."""
         sent = self.backlog.short(peer)
         call = self._frame_for(peer, sent)
         call.is_private = peer != NOBODY
@@ -113,7 +115,10 @@ class TurnTaker(DutyCycled):
         return COPIES + int(peer != NOBODY and self._neighbours[peer].prr_out < _POOR_PRR)
 
     def copies(self, frame: PollFrame, count: int, delay: float, later: float = 0.0) -> list[bytes]:
-        """They begin `delay` ticks after the radio has turned round, and more follow for `later` ticks."""
+        """Pack `count` copies of `frame`, each saying how long the transmission goes on after it.
+
+        They begin `delay` ticks after the radio has turned round, and more follow for `later` ticks.
+        """
         air = exact_air_ticks(frame.size)
         time = self.time.at(self.now) + TURN_S * TICKS_PER_S + delay
         copies = []
@@ -125,7 +130,7 @@ class TurnTaker(DutyCycled):
         return copies
 
     def strobe(self, call: PollFrame, channel: int, ends: int, tone_max: int, purpose: str) -> Steps:
-        """Fill the time until `ends` with tones and copies by turns, and then send the last copies."""
+        """Send tones and copies of `call` by turns until `ends`, so that a sleeping neighbour samples one."""
         air = exact_air_ticks(call.size)
         span = max(ends - self.now - TURN_TICKS, 1) + air
         last_copies = self.copies_for(call.peer)
@@ -141,7 +146,9 @@ class TurnTaker(DutyCycled):
     def hear_call(
         self, channel: int, tone_max: int
     ) -> Generator[Order, Result, tuple[int, PollFrame | None]]:
-        """Something has been sensed. Return the sender and its call, unless that is of no use here."""
+        """Listen for a call, after a sample has sensed something. Return its sender and the call, if it is of
+        use.
+        """
         most = 2 * (tone_max + _CALL_QUIET)
         result = yield Listen(channel, _CALL_QUIET, most, "listening", peek=True)
         if result.is_partial and not is_of_no_use(result.frame, self._mote):
@@ -157,7 +164,9 @@ class TurnTaker(DutyCycled):
         return frame
 
     def note_stamp(self, sender: int, frame: PollFrame) -> None:
-        """A frame that tells its sender's time has just ended."""
+        """Take the sender's time from a frame that has just ended. Subclasses that keep time
+        override this.
+        """
 
     def note_failure(self, peer: int, attempts_max: int) -> None:
         if self.backlog.note_failure(peer, attempts_max):
@@ -169,7 +178,9 @@ class TurnTaker(DutyCycled):
         return 1 + CALL_CHANNELS + caller % (CHANNELS - 1 - CALL_CHANNELS)
 
     def lead(self, peer: int, sent: list[Entry], quiet: int) -> Generator[Order, Result, bool]:
-        """A call has just ended. Return whether the peer answered before it had been quiet for so long."""
+        """Carry on the exchange after this mote's call to `peer`. Return whether it answered within `quiet`
+        ticks.
+        """
         channel = self.turn_channel(self._mote)
         theirs = yield from self._hear(peer, channel, quiet)
         if not theirs:
@@ -184,7 +195,10 @@ class TurnTaker(DutyCycled):
     def _take_turns(
         self, peer: int, channel: int, theirs: PollFrame, is_call: bool, tells_time: bool
     ) -> Steps:
-        """The answer to a call has no train, since a caller who had missed it would be asleep."""
+        """Exchange frames with `peer` by turns, until neither has more to send.
+
+        The answer to a call has no burst, since a caller that had missed it would be asleep.
+        """
         self._failures.pop(peer, None)
         began = self.now
         while 0 <= self.now - began < _EXCHANGE_MAX and self._budget.frames_left() > self.copies_for(peer):
@@ -215,7 +229,9 @@ class TurnTaker(DutyCycled):
             is_call = False
 
     def _hear(self, peer: int, channel: int, quiet: int) -> Heard:
-        """Take the peer's turn. It has ended when this returns a frame."""
+        """Receive one turn of frames from `peer`, and return its closing link frame, or None if that does not
+        come.
+        """
         began = self.now
         purpose = "trains" if quiet == _TRAIN_QUIET else "turns"
         most = quiet + _LONG_FRAME
@@ -245,5 +261,5 @@ def exact_air_ticks(payload_bytes: int) -> float:
 
 
 def channel_of(mote: int) -> int:
-    """On which it is called in a round."""
+    """The channel on which `mote` is called during a round."""
     return 1 + mote % CALL_CHANNELS

@@ -1,4 +1,4 @@
-"""Two peers on timed orders, so that they can run on the board.
+"""Two baseline link layers rewritten with timed orders, so that they can run on the simulated board.
 
 clock.py    ticks corrected for temperature, and orders given in them
 lpl.py      low-power listening, with wake-up frames in place of strobes

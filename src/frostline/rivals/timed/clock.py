@@ -1,6 +1,6 @@
-"""A clock that the thermometer keeps steady, as a temperature-compensated timer driver would.
+"""A clock that is corrected for temperature, as a temperature-compensated timer driver would do it.
 
-The peers reckon in its ticks, and it turns them into the crystal's as it builds their orders.
+The baseline link layers count in its ticks, and it turns them into the crystal's as it builds their orders.
 """
 
 from typing import Final
@@ -17,7 +17,7 @@ _READ_EVERY: Final = 60 * TICKS_PER_S  # the sun warms a mote by less than a deg
 
 
 class SteadyClock:
-    """Without a thermometer it is the crystal's own."""
+    """The clock that is corrected for temperature. Without a thermometer it is the crystal's own."""
 
     def __init__(self) -> None:
         self._crystal = 0  # now
@@ -50,7 +50,7 @@ class SteadyClock:
         return round(self._exact(tick))
 
     def next_reading(self) -> int:
-        """By when an order should end, since only an outcome tells the temperature."""
+        """The tick by which an order should end, since only an order's outcome reports the temperature."""
         return round(self.steady(max(min(self._read_at, self._crystal) + _READ_EVERY, self._crystal)))
 
     def sample(self, s: Sampling | None, ack: bytes | None, action: Action | None, until: int) -> TimedOrder:
@@ -79,7 +79,9 @@ class SteadyClock:
         ack: bytes | None,
         channel: int = DRONE_CHANNEL,
     ) -> Receive:
-        """For what should begin within `guard` of `around`, and last `longest` at most."""
+        """Build the action that receives a frame due within `guard` of `around`, and lasting `longest` at
+        most.
+        """
         give_up = self.crystal(around + guard)
         return Receive(
             self.crystal(around - guard), give_up, give_up + longest, sender, purpose, 1, ack, channel

@@ -42,7 +42,7 @@ _PAUSE: Final = (ORDER + WAKE_TICKS + _GUARD) // WAKE_UP_TICKS + 1  # from the l
 
 
 class Step:
-    """A link frame, the short frames in it, and the long ones that it announces."""
+    """One step of an exchange: a link frame, the short frames in it, and the long ones that it announces."""
 
     def __init__(self, frame: PollFrame, short: list[Entry], train: list[Entry]) -> None:
         self.frame = frame
@@ -51,7 +51,9 @@ class Step:
 
 
 class TimedLowPowerListening(LowPowerListening):
-    """In a link frame, `wait` is the number of long frames that it announces."""
+    """The link layer `lpl` on timed orders. A link frame's `wait` here counts the long frames
+    that follow it.
+    """
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -70,7 +72,7 @@ class TimedLowPowerListening(LowPowerListening):
         super().resume(result)
 
     def _account(self, elapsed: int) -> None:
-        """An outcome tells the time for which the radio was on."""
+        """Do nothing, since each outcome already says how long the radio was on."""
 
     def run(self) -> Steps:
         while True:
@@ -80,7 +82,7 @@ class TimedLowPowerListening(LowPowerListening):
                 yield from self._call(first, begins, ends)
 
     def _sample_until(self, tick: int) -> Generator[Order, Result, bool]:
-        """Return whether that tick came, with nothing else before it."""
+        """Sample the channel until `tick`. Return whether that tick came with nothing happening before it."""
         period = self._period(HELLOS)
         purpose = "sampling" if period == PERIOD else "discovery"
         samples = Sampling((DRONE_CHANNEL,), self.time.next_tick(period, 0, self.now), period, purpose)
@@ -110,7 +112,9 @@ class TimedLowPowerListening(LowPowerListening):
         return frame.pack(self.mesh_key, self._mote)
 
     def _opened(self, heard: Heard, tick: int) -> PollFrame | None:
-        """Its stamp, if it has one, is of that tick."""
+        """Parse a received link frame, and note its sender's time, which is as of `tick`. Return None if
+        forged.
+        """
         frame = open_poll_frame(self.mesh_key, heard.sender, heard.frame)
         if frame and frame.stamp >= 0:
             frame.stamp = (frame.stamp + self.now - tick) % CYCLE

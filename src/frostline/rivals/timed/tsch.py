@@ -49,7 +49,9 @@ _NUMBERS: Final = 256
 
 
 class TimedTsch(Tsch):
-    """A peer's `acks_sent` and `ack_heard` number its keep-alives here."""
+    """The TSCH link layer on timed orders. Here a peer's `acks_sent` and `ack_heard` number its
+    keep-alives.
+    """
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -72,14 +74,16 @@ class TimedTsch(Tsch):
         super().resume(result)
 
     def _account(self, elapsed: int) -> None:
-        """An outcome tells the time for which the radio was on."""
+        """Do nothing, since each outcome already says how long the radio was on."""
 
     @property
     def _ack(self) -> bytes:
         return bytes((self.is_active,))
 
     def _instant_of(self, heard: Heard) -> float:
-        """A stamp is half a tick early on average."""
+        """When a received frame began, on the steady clock. Half a tick is added, since stamps are rounded
+        down.
+        """
         return self._steady.steady(heard.tick) + 0.5
 
     # The main loop
@@ -128,7 +132,9 @@ class TimedTsch(Tsch):
         return self._steady.receive(instant, guard, FRAME_TICKS, ANYONE, purpose, self._ack)
 
     def _take_first(self, heard: Heard) -> Steps:
-        """It has come in one of this mote's cells."""
+        """Handle a frame that has arrived in one of this mote's cells, and go on with any burst that it
+        opens.
+        """
         instant = self._instant_of(heard)
         slot = round(self.clock.slots_at(instant))
         if beacon := open_beacon(self.mesh_key, heard.sender, heard.frame):
@@ -147,7 +153,11 @@ class TimedTsch(Tsch):
             )
 
     def _hear_any(self, until: int) -> Generator[Order, Result, tuple[int, bytes, float]]:
-        """Only beacons, and keep-alives for this mote, since the radio drops a frame that is for another."""
+        """Listen until `until`, and return the first frame's sender, its bytes and when it began.
+
+        Only beacons and keep-alives for this mote can come, since the radio drops a frame that is for
+        another.
+        """
         at = self.now + _AHEAD
         longest = self._steady.crystal(max(until, at))
         result = yield only(Receive(self._steady.crystal(at), longest, longest, ANYONE, "scanning"))
@@ -160,7 +170,7 @@ class TimedTsch(Tsch):
     def _send_in(
         self, peer: Peer, slot: int, channel: int, frame: bytes, purpose: str
     ) -> Generator[Order, Result, bool]:
-        """Return whether it was acknowledged."""
+        """Send `frame` to `peer` in this `slot`, and return whether it was acknowledged."""
         result = yield only(
             self._steady.transmit(self.clock.instant(slot), peer.mote, [frame], purpose, True, channel)
         )
@@ -207,7 +217,11 @@ class TimedTsch(Tsch):
         peer.note_keepalive_unanswered(slot)
 
     def _answer_keep_alive(self, peer: Peer, beacon: Beacon, instant: float) -> Steps:
-        """By the time from before its own step, so that both step by the same difference."""
+        """Answer a keep-alive from `peer` with one of this mote's own, in the next slot.
+
+        The answer is timed by the clock as it was before this correction, so both motes correct by the same
+        difference.
+        """
         slot = beacon.slot + 1
         at = self.clock.instant(slot)
         self._take_keep_alive(peer, beacon, instant)

@@ -52,7 +52,7 @@ class Data(NamedTuple):
 
 
 class Beacon(NamedTuple):
-    """An enhanced beacon if it is broadcast, and otherwise a keep-alive."""
+    """A TSCH enhanced beacon if it is broadcast, and otherwise a keep-alive for one neighbour."""
 
     is_active: bool
     receiver: int
@@ -65,7 +65,9 @@ class Beacon(NamedTuple):
 
 
 class LinkAck(NamedTuple):
-    """An enhanced acknowledgement."""
+    """A TSCH enhanced acknowledgement, which also reports the link's quality and the sender's
+    timing error.
+    """
 
     is_active: bool
     is_pending: bool

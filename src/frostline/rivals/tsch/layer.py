@@ -54,7 +54,10 @@ _LATENCY_TURNS: Final = 8  # of the unicast slotframe
 
 
 class Tsch(SlotEngine):
-    """Orchestra's receiver-based schedule, with a short unicast slotframe only while a round needs it."""
+    """The TSCH link layer, with Orchestra's schedule, in which each receiver has its own cells.
+
+    Its short unicast slotframe is used only while a round needs it.
+    """
 
     def __init__(self, context: LinkContext) -> None:
         super().__init__(context)
@@ -80,7 +83,10 @@ class Tsch(SlotEngine):
                 self._peer(mote).add(kind, frame)
 
     def latency_s(self, neighbour: int) -> float:
-        """Long enough for a few tries, or the round would give up on a link that is only backing off."""
+        """How long a frame may wait for `neighbour`.
+
+        It allows for a few tries, or the round would give up on a link that is only backing off.
+        """
         peer = self.peers.get(neighbour)
         return SLOT_S * (_LATENCY_TURNS * UNICAST_SLOTS if peer and peer.is_active else STANDBY_SLOTS)
 
@@ -96,7 +102,7 @@ class Tsch(SlotEngine):
         return self.peers[neighbour].failures if neighbour in self.peers else 0
 
     def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
-        """It is active while it has any reason to be."""
+        """Be active, and so listen in the unicast cells, from `in_s` on and for `for_s`."""
         self._expected[reason] = self.now + ticks(in_s), self.now + ticks(in_s + for_s) + _LINGER
         self.has_news = True
 
@@ -159,7 +165,9 @@ class Tsch(SlotEngine):
             yield from self.send_burst(to, slot)
 
     def _next_sending(self, soonest: int) -> tuple[int, Peer | None, bool]:
-        """The slot, the neighbour or None for a broadcast, and whether it is a keep-alive."""
+        """Find the next slot in which to send. Return it, the neighbour (None for all), and if it is a
+        keep-alive.
+        """
         broadcast_from = soonest if self._broadcasts else max(soonest, self._beacon_from)
         slot = shared_cell(soonest).slot_from(broadcast_from)
         to: Peer | None = None
@@ -193,7 +201,9 @@ class Tsch(SlotEngine):
         return link is not None and (link.prr_round_trip >= _KEPT_IN_STEP or link.sent < _FORMING_BEACONS)
 
     def _samplings(self, slot: int) -> tuple[Sampling, ...]:
-        """The cells that it listens to. The first is the one that hears the drone."""
+        """The cells in which this mote now listens, as samplings. The first is the one that hears
+        the drone.
+        """
         if self._is_forming:
             return (self._sampling(shared_cell(0), slot, "forming", GUARD_S),)
         idle = (
@@ -281,7 +291,7 @@ class Tsch(SlotEngine):
         peer.note_in_step(slot, ahead_ticks)
 
     def _hear_any(self, until: int) -> Generator[Order, Result, tuple[int, bytes, float]]:
-        """A frame's sender, the frame, and the instant at which it began."""
+        """Listen until `until`, and return the first frame's sender, its bytes and when it began."""
         result = yield Listen(DRONE_CHANNEL, FOREVER, until - self.now, "scanning")
         return result.sender, result.frame, self.instant_of(result.frame)
 

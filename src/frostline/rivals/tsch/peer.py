@@ -1,4 +1,4 @@
-"""What waits for one neighbour, and when to try it next."""
+"""The TSCH link layer's queue of frames for one neighbour, and when to try that neighbour next."""
 
 from random import Random
 from typing import Final
@@ -21,7 +21,7 @@ _SILENT_WAIT_MAX: Final = 360_000
 
 
 class Backoff:
-    """Several may send in a receiver's cell, so after a failure each lets a random number of turns pass."""
+    """The random back-off after a failed try, which is needed since several motes may send in one cell."""
 
     def __init__(self, cells: Cells, rng: Random) -> None:
         self.tries = 0
@@ -50,7 +50,7 @@ class Backoff:
 
 
 class Waiting:
-    """A frame in a queue. It keeps its number through every try, so that the receiver can drop repeats."""
+    """A queued frame. It keeps its number through every try, so that the receiver can drop repeats."""
 
     def __init__(self, kind: type, frame: bytes, sequence: int) -> None:
         self.kind = kind
@@ -59,7 +59,10 @@ class Waiting:
 
 
 class Peer:
-    """Its frames and its keep-alives back off apart, since the next keep-alive is usually minutes away."""
+    """One neighbour: its queue, and separate back-offs for frames and for keep-alives.
+
+    They are separate since the next keep-alive is usually minutes away.
+    """
 
     def __init__(self, mote: int, rng: Random) -> None:
         self.mote = mote
@@ -109,7 +112,10 @@ class Peer:
         self._await_keepalive(slot, min(max(self._interval * growth, STANDBY_SLOTS), _INTERVAL_MAX))
 
     def note_keepalive_unanswered(self, slot: int) -> None:
-        """A lossy link must be tried again before its ends drift apart, and a dead one ever more seldom."""
+        """Schedule the next keep-alive after one has failed.
+
+        A lossy link must be tried again before its ends drift apart, and a dead one ever more seldom.
+        """
         self.keepalive.note_failure(slot, self.is_active)
         if self.keepalive.tries >= _TRIES:
             self.keepalive.reset(slot + self._silent_wait)
@@ -120,7 +126,9 @@ class Peer:
         self._await_keepalive(slot, _FIRST_INTERVAL)
 
     def _await_keepalive(self, slot: int, interval: float) -> None:
-        """Whichever of the two motes draws the shorter wait sends it."""
+        """Schedule the next keep-alive at a random slot within `interval`. The mote that draws
+        less sends it.
+        """
         self._interval = interval
         self._silent_wait = STANDBY_SLOTS
         self.keepalive.reset(slot + int(interval * self._rng.uniform(0.5, 1)))

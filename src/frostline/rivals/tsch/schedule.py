@@ -30,7 +30,7 @@ _HOPPING: Final = tuple(channel for channel in range(CHANNELS) if channel != DRO
 
 
 class Cell:
-    """One slot of every slotframe. Its n-th turn is on the n-th of `channels`, which repeat."""
+    """One slot that recurs in every slotframe. It takes each of `channels` in turn."""
 
     def __init__(self, length: int, offset: int, channels: tuple[int, ...] = (DRONE_CHANNEL,)) -> None:
         self.length = length
@@ -57,7 +57,7 @@ class Cells:
         self.standby = Cell(STANDBY_SLOTS, 2 + 2 * (draw % (STANDBY_SLOTS // 2 - 1)))
 
     def channel_in(self, slot: int) -> int:
-        """The slot is one of its cells."""
+        """The channel on which the mote listens in `slot`, which must be one of its cells."""
         return self.hopping_channel(slot) if slot % 2 else DRONE_CHANNEL
 
     def hopping_channel(self, slot: int) -> int:

@@ -22,7 +22,10 @@ _LEAK_TICKS: Final = 10 * 86_400 * TICKS_PER_S  # pulls the mesh's rate to its c
 
 
 class SlotClock:
-    """It begins as the mote's own clock. A slot's *instant* is when a frame in it should begin."""
+    """This mote's estimate of network time, which begins as its own clock.
+
+    A slot's *instant* is when a frame in that slot should begin.
+    """
 
     def __init__(self, now: int) -> None:
         self.slot_ticks = SLOT_TICKS  # by this mote's crystal
@@ -44,7 +47,7 @@ class SlotClock:
         self._slots = slot + (now - instant) / self.slot_ticks
 
     def approach(self, now: int, ahead_ticks: float) -> None:
-        """Step towards a neighbour that is so far ahead."""
+        """Move this clock's time and rate part of the way towards a neighbour that is `ahead_ticks` ahead."""
         step = _GAIN * ahead_ticks
         elapsed = min(abs(now - self._tick), _LEAK_TICKS)
         self._age += elapsed

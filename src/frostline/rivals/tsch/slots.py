@@ -75,12 +75,14 @@ class SlotEngine(DutyCycled):
         self._cells = Cells(self._mote)
 
     def _give(self, order: Order) -> None:
-        """Nothing is charged to the budget."""
+        """Hand `order` to the radio, without charging anything to the transmit budget."""
         self.order = self._given = order
         self._given_at = self.now
 
     def instant_of(self, frame: bytes) -> float:
-        """When the frame began that has just ended. The clock's reading is half a tick early on average."""
+        """When `frame`, which has just ended, began. Half a tick is added, since the clock is
+        rounded down.
+        """
         return self.now + 0.5 - air_s(len(frame)) * TICKS_PER_S
 
     # Sending
@@ -100,7 +102,7 @@ class SlotEngine(DutyCycled):
         return ack
 
     def frame_for(self, peer: Peer, is_first: bool) -> tuple[bytes, bool, bool]:
-        """The next for that peer, whether it only opens a burst, and whether more is pending."""
+        """The next frame for `peer`, whether it only opens a burst, and whether more frames are pending."""
         waiting = peer.queue[0]
         is_bare = goes_bare(waiting.frame)
         is_opener = is_bare and is_first
@@ -135,7 +137,9 @@ class SlotEngine(DutyCycled):
         return Send(channel, 0, [ack.pack(self.mesh_key, self._mote, slot)], purpose)
 
     def deliver_from(self, peer: Peer, data: Data | None, frame: bytes) -> None:
-        """A frame with no `data` header is bare."""
+        """Deliver a received frame's message to the mote, unless it is a repeat. A bare frame has
+        no `data`.
+        """
         if data is None:
             self.deliver(peer.mote, frame)
             return
@@ -157,7 +161,10 @@ class SlotEngine(DutyCycled):
     # Bursts
 
     def send_burst(self, peer: Peer, slot: int) -> Steps:
-        """The slot is one of the peer's cells, and its instant comes as soon as the radio has woken."""
+        """Send the queued frames to `peer`, beginning in `slot`, which is one of that neighbour's cells.
+
+        The slot must begin as soon as the radio has woken.
+        """
         turn = yield from self._send_next(peer, slot, peer.cells.channel_in(slot), True)
         if turn == _LOST:
             peer.note_unanswered(slot)
@@ -165,7 +172,9 @@ class SlotEngine(DutyCycled):
             yield from self._go_on(peer, slot, peer.cells.hopping_channel(slot), turn)
 
     def receive_burst(self, peer: Peer, slot: int, channel: int, frame: bytes) -> Steps:
-        """The frame has arrived in one of this mote's cells."""
+        """Acknowledge `frame`, which has arrived in one of this mote's cells, and receive the rest of its
+        burst.
+        """
         turn = yield from self._take(peer, slot, channel, frame)
         if turn != _LOST:
             yield from self._go_on(peer, slot, self._cells.hopping_channel(slot), turn)

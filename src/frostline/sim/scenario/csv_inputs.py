@@ -1,4 +1,4 @@
-"""The traffic and the lists of ids that a scenario points to."""
+"""Reads the CSV files that a scenario points to: its traffic, and lists of mote ids."""
 
 from pathlib import Path
 
@@ -33,7 +33,7 @@ def _is_urgent(row: Row) -> bool:
 
 
 def read_traffic(path: Path, named_by: str, motes: int) -> dict[int, list[Offer]]:
-    """Offers by hour. Those of one instant keep the file's order."""
+    """Read a traffic file into the offers of each hour. Offers at the same instant keep the file's order."""
     offers = [
         (UrgentOffer if _is_urgent(row) else Offer)(
             row.number("at", "0 or more hours", lambda at: 0 <= at < 1e9) * HOUR_S,

@@ -63,7 +63,7 @@ def resolve_scenario(
 def lone_fault(
     table: Mapping[str, Any], basin: Basin, seed: int, number: int, destroyed: Iterable[int]
 ) -> Fault:
-    """One more fault for a run that is under way."""
+    """Resolve one more fault, given as a scenario's `table`, for a run that is under way."""
     selector = _Selector(basin, Path())
     for mote in destroyed:
         selector.destroyed_at[mote] = 0.0
@@ -126,7 +126,9 @@ def _start(scenario: Scenario, path: Path) -> int | None:
 
 
 def _basin(basin: BasinTable, radio: RadioTable, seed: int, path: Path) -> Basin:
-    """The motes and links of the tables of the scenario at `path`."""
+    """Build the motes' positions, batteries and links from the [basin] and [radio] of the
+    scenario at `path`.
+    """
 
     def file_of(table: str, key: str, name: str) -> tuple[Path, str]:
         return path.parent / name, f"{path}: {table}: `{key}`: "

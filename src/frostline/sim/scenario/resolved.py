@@ -41,7 +41,9 @@ Links = list[list[tuple[int, float]]]  # by sender: (receiver, chance of deliver
 
 
 def choose_link_layer(radio: str | None, link_layer: str | None, usual: str = DIRECT) -> str:
-    """The one named; or else `usual`, if it runs on that radio; or else that radio's default."""
+    """The link layer to use: `link_layer` if given, or else `usual` if it runs on `radio`, or that radio's
+    default.
+    """
     if link_layer and link_layer not in LINK_LAYERS:
         raise UserError(f"unknown link layer {link_layer!r}; use one of {', '.join(LINK_LAYERS)}")
     if link_layer and radio and (radio == "ideal") != (link_layer == DIRECT):
@@ -95,7 +97,10 @@ class FlightPlan:
 
 @dataclass(frozen=True, slots=True)
 class ResolvedScenario:
-    """Faults and flights are in order of time. At one instant come faults, then offers, then flights."""
+    """A scenario that is ready to play.
+
+    Faults and flights are in order of time. At one instant come faults, then offers, then flights.
+    """
 
     name: str
     seed: int
@@ -119,13 +124,13 @@ class ResolvedScenario:
     gateways: tuple[GatewayRow, ...] = ()
 
     def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
-        """The same season on another radio or link layer. None leaves either as it is."""
+        """The same scenario on another radio or link layer. None leaves either as it is."""
         link_layer = choose_link_layer(radio, link_layer, self.link_layer)
         is_board = radio == "board" if radio else self.board is not None and link_layer != DIRECT
         return replace(self, link_layer=link_layer, board=(self.board or Board()) if is_board else None)
 
     def with_gateways(self, gateways: Iterable[GatewayRow], where: str) -> "ResolvedScenario":
-        """The same season with these gateways too. Mains power stands for their batteries."""
+        """The same scenario with these gateways too. They run on mains power, and not on their batteries."""
         chosen, batteries_j = list(self.gateways), list(self.basin.batteries_j)
         for gateway in gateways:
             if any(one.mote == gateway.mote for one in chosen):
@@ -182,7 +187,7 @@ class ResolvedScenario:
         return len(self.basin) - len(self.added_at_s)
 
     def last_hour(self, stop_at: float | None) -> float:
-        """Where a run ends that was asked to stop early, or not."""
+        """The hour at which the run ends: the scenario's last, or `stop_at` if that is earlier."""
         return self.hours if stop_at is None else min(stop_at, self.hours)
 
     def fully_loaded(self) -> "ResolvedScenario":
@@ -194,8 +199,11 @@ class ResolvedScenario:
         return replace(self, traffic={hour: self.offers_in(hour, is_full=True) for hour in hours})
 
     def offers_in(self, hour: int, drained: Container[int] = (), is_full: bool = False) -> list[Offer]:
-        """One hour's offers in order of time. Drawn ones go to motes that are alive as the hour begins,
-        and unless it `is_full`, to none twice."""
+        """The readings offered in this `hour`, in order of time.
+
+        Without a traffic file they are drawn at random, for motes that are alive as the hour begins. No mote
+        gets two unless it `is_full`.
+        """
         if self.traffic is not None:
             return self.traffic.get(hour, [])
         start_s = hour * HOUR_S

@@ -1,7 +1,7 @@
-"""A scenario file as written (docs/simulate.md): its tables, its keys, and what each may hold.
+"""The schema of a scenario file (docs/simulate.md): its tables, its keys, and what each may hold.
 
-The structs are the schema. Each key's type carries a description, which is the mend that an error offers.
-Whatever needs the basin or another file to judge, such as a mote's id, is left to `resolve`.
+Each key's type carries a description, which an error message offers as the fix. Whatever needs the basin or
+another file to judge, such as a mote's id, is left to `resolve`.
 """
 
 from collections.abc import Collection, Mapping
@@ -44,7 +44,7 @@ LinkLayerName = Annotated[
 
 
 class BasinTable(Struct):
-    """A scenario's [basin]."""
+    """A scenario's [basin] table, which says where the motes stand."""
 
     layout: Text | None = None
     motes: Count | None = None
@@ -53,7 +53,7 @@ class BasinTable(Struct):
 
 
 class RadioTable(Struct):
-    """A scenario's [radio]."""
+    """A scenario's [radio] table, which gives the links, the model of radio and the link layer."""
 
     links: Text | None = None
     neighbours: Degree | None = None
@@ -65,13 +65,13 @@ class RadioTable(Struct):
 
 
 class TrafficTable(Struct):
-    """A scenario's [traffic]."""
+    """A scenario's [traffic] table, which names a file of the readings to offer."""
 
     readings: Text | None = None
 
 
 class Disc(Struct):
-    """The share of all motes that is nearest to a point."""
+    """Selects the `fraction` of all motes that stands nearest to the point (x, y)."""
 
     x: Signed
     y: Signed
@@ -79,7 +79,7 @@ class Disc(Struct):
 
 
 class Selection(Struct, kw_only=True):
-    """A time and a selection: the start of a flight, and of a fault."""
+    """The keys that a scenario's flights and faults have in common: a time, and a selection of motes."""
 
     at: Hour
     motes: Ids | None = None
@@ -93,14 +93,14 @@ class Selection(Struct, kw_only=True):
 
 
 class FaultTable(Selection, kw_only=True):
-    """One [[fault]]."""
+    """One [[fault]] table of a scenario, as it was written."""
 
     kind: Kind
     until: Hour | None = None
 
     @property
     def keys(self) -> dict[str, float]:
-        """Those of `faults.KEYS` that were given."""
+        """The settings that this table gives for its kind of fault, out of `faults.KEYS`."""
         return {key: getattr(self, key) for key in _given(self, KEYS)}
 
 
@@ -126,7 +126,7 @@ class ChangeTable(Struct):
 
 
 class FlightTable(Selection, kw_only=True):
-    """One [[flight]]."""
+    """One [[flight]] table of a scenario, as it was written."""
 
     retire: Ids | None = None
     briefs: Ids | None = None
@@ -139,7 +139,7 @@ class AddTable(Selection, kw_only=True):
 
 
 class GatewayTable(Struct):
-    """One [[gateway]]."""
+    """One [[gateway]] table of a scenario, which makes a mote a gateway."""
 
     mote: Annotated[int, Meta(description="a mote's id")]
     uplink_bytes_per_hour: (
@@ -148,7 +148,7 @@ class GatewayTable(Struct):
 
 
 class Scenario(Struct):
-    """A whole file."""
+    """A whole scenario file, as it was written."""
 
     name: Text
     seed: Seed
@@ -226,7 +226,7 @@ def scenario_from(table: Mapping[str, Any], path: Path) -> Scenario:
 
 
 def fault_from(table: Mapping[str, Any]) -> FaultTable:
-    """Check one fault that is in no file."""
+    """Check and convert one fault's `table` that comes from a command, and not from a file."""
     fault = convert(table, FaultTable, "", _WIDER)
     _check_event(fault, VAST, "")
     _check_fault(fault, "")

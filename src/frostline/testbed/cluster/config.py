@@ -1,7 +1,9 @@
-"""What the hosts and the observer of one run agree on without talking: options, keys and shares.
+"""The settings that all machines of a multi-machine run work out alike: options, keys, and who runs which
+motes.
 
-All of it follows from the command's arguments, the scenario and the secret. Every key is bound to the
-options, so a host that was given other options is ignored by the rest, and a secret may serve many runs.
+A *host* runs some of the motes (its *share*), and the *observer* collects the hosts' events. All settings
+follow from the command's arguments, the scenario and the secret. Every key is bound to the options, so a host
+that was given other options is ignored by the rest, and a secret may serve many runs.
 """
 
 import os
@@ -35,12 +37,14 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 
     @property
     def rate(self) -> float:
-        """Survey seconds a real second."""
+        """How many survey seconds pass in one real second."""
         return HOUR_S / self.hour_seconds
 
     @property
     def silence_s(self) -> float:
-        """A host that stands still this long has stalled, and one unheard this long is silent."""
+        """The survey seconds after which a host that stands still counts as stalled, and one unheard as
+        silent.
+        """
         return max(_SILENCE_S, _SILENCE_WALL_S_MIN * self.rate)
 
     def wall_s_until(self, at_s: float) -> float:
@@ -52,7 +56,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 
 
 class Cluster:
-    """All that follows from the options. A *share* is the motes of one host."""
+    """A run's keys, and which motes each host runs, as they follow from the options."""
 
     def __init__(self, config: ClusterConfig, scenario: ResolvedScenario, secret: bytes) -> None:
         self.config = config
@@ -67,7 +71,7 @@ class Cluster:
 
     @cached_property
     def peers(self) -> list[set[int]]:
-        """For each host, those with which it has a radio link in either direction."""
+        """For each host, the other hosts with whose motes its own have a radio link, in either direction."""
         peers: list[set[int]] = [set() for _ in self.shares]
         for sender, host in self.host_of.items():
             for other in self.hosts_in_range(sender):
@@ -89,7 +93,10 @@ class Cluster:
 
 
 def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
-    """A run's keys follow from it, so no upgrade may change it: a later field counts only if it is set."""
+    """A digest of the scenario, from which a run's keys follow.
+
+    No upgrade may change it, so a field that a later release added counts only if it is set.
+    """
     plain = msgspec.msgpack.decode(msgspec.msgpack.encode(scenario))
     for name in "may_grow", "gateways", *(("depths_m", "start_unix_s", "board") if as_in_0_2_0 else ()):
         if not plain[name]:
@@ -111,7 +118,9 @@ def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
 
 
 def cut_into_shares(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
-    """Cut across the longer side again and again: shares are equal and compact, and so are runs of them."""
+    """Divide `motes` among `hosts` in equal, compact areas, by halving across the longer side again and
+    again.
+    """
     if hosts == 1:
         return [sorted(motes)]
     spans_m = [

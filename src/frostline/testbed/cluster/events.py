@@ -19,13 +19,13 @@ _FramesByKind = list[tuple[tuple[bytes, int], int]]
 
 
 class Booted(Event):
-    """The first event of an incarnation."""
+    """A host's command has started. This is the first event of an incarnation."""
 
     flash_as_of_s: float | None  # when its motes' flash was last in use; None if it was blank
 
 
 class Stalled(Event):
-    """The host stood still until now."""
+    """The host was stalled from `since_s` until now."""
 
     since_s: float
 
@@ -37,7 +37,9 @@ class Failed(Event):
 
 
 class Silence(NamedTuple):
-    """Nothing came from a peer. One that goes on is reported again, with the same `since_s`."""
+    """An interval in which nothing came from another host. If it goes on, it is reported with the same
+    `since_s`.
+    """
 
     peer: int
     since_s: float
@@ -55,7 +57,10 @@ class Traffic(Struct, array_like=True):
 
 
 class Polled(Event):
-    """How the host fares, about every survey minute. The counts are of its whole incarnation so far."""
+    """A host's report of its lag, load and traffic, about every survey minute.
+
+    The counts are of its whole incarnation so far.
+    """
 
     lag_s: float  # the worst since the last time
     cpu_s: float
@@ -65,7 +70,7 @@ class Polled(Event):
 
 
 class Metered(Event):
-    """A tally of frames, for only those motes that sent or heard any."""
+    """A host's count of the frames that its motes sent and heard. Motes with none are left out."""
 
     hour: int
     radio: dict[int, tuple[list[float], int, int, int]]  # times and bytes sent, then frames and bytes heard
@@ -101,7 +106,7 @@ HostEvent = _OfMotes | Booted | Stalled | Failed | Polled | Metered
 
 
 class OutboxEntry(Struct, array_like=True, tag=True):
-    """A host's event, with what it takes to know it again. It may be delivered more than once."""
+    """A host's event, with the numbers that identify it, since it may be delivered more than once."""
 
     host: int
     incarnation: int  # the wall clock at its start, in nanoseconds, as a counter would be lost with the disk
@@ -110,7 +115,7 @@ class OutboxEntry(Struct, array_like=True, tag=True):
 
     @property
     def id(self) -> tuple[int, int]:
-        """Among the events of its host."""
+        """The key that identifies this event among those of its host."""
         return self.incarnation, self.number
 
 
@@ -157,7 +162,10 @@ class Incarnation(NamedTuple):
 
 
 def lost_events(log: Sequence[ObserverEvent]) -> int:
-    """Those that were dropped as stored and are not there, as after the observer was given an old disk."""
+    """How many events a host discarded as safely stored, although the observer's log lacks them.
+
+    That happens if the observer is given an old disk.
+    """
     numbers = defaultdict(set)
     for one in log:
         if isinstance(one, OutboxEntry):
@@ -168,9 +176,10 @@ def lost_events(log: Sequence[ObserverEvent]) -> int:
 
 
 def has_its_end(log: Iterable[ObserverEvent], end_s: float) -> bool:
-    """Whether the last observer ended, and any before it that had a host's event from the run's end.
+    """Whether the observer's log is whole at its end.
 
-    No later number shows the loss of a host's last events, even once the observer is started again.
+    It is if the last observer ended properly, as did any earlier one that had a host's event from the run's
+    end. No later number shows the loss of a host's last events, even once the observer is started again.
     """
     is_open = has_seen_the_end = False
     for one in log:
@@ -187,7 +196,10 @@ def has_its_end(log: Iterable[ObserverEvent], end_s: float) -> bool:
 
 
 def incarnations_in(log: Iterable[ObserverEvent]) -> list[Incarnation]:
-    """For each host, they are in order of birth. One whose first event was lost with a disk is left out."""
+    """Group the log's events by the incarnation of the host that sent them, the oldest first for each host.
+
+    An incarnation whose first event was lost with a disk is left out.
+    """
     reports = {(one.host, *one.id): one.event for one in log if isinstance(one, OutboxEntry)}
     events_of = defaultdict(list)
     for (host, incarnation, _), event in sorted(reports.items()):

@@ -45,7 +45,7 @@ def answers_folder(home: Path, flight: int) -> Path:
 
 
 class ClusterTransport:
-    """The drone's way to the motes, through their hosts. It serves one flight."""
+    """Carries the drone's frames to the motes through their hosts, for one flight."""
 
     def __init__(self, cluster: Cluster, channel_to: Callable[[int], RpcChannel]) -> None:
         self.took_off_s: float | None = None
@@ -54,7 +54,9 @@ class ClusterTransport:
         self._transfers = Semaphore(_HOSTS_AT_ONCE)
 
     def now_s(self) -> float:
-        """The drone first asks as it takes off."""
+        """The survey time. The first call is taken as the take-off, and waits until every host's clock is
+        past it.
+        """
         now_s = self._cluster.config.now_s()
         if self.took_off_s is None:
             self.took_off_s = now_s
@@ -62,7 +64,7 @@ class ClusterTransport:
         return now_s
 
     def route(self, motes: Sequence[int]) -> list[int]:
-        """Those whose hosts take a call, host by host.
+        """Those of `motes` whose hosts can be reached, ordered by host.
 
         A flight has hundreds of exchanges, and each waits for the slowest of its hosts. So the dead are
         found first, all in one time-out, and the motes that are visited together are those of a few hosts.
@@ -75,7 +77,9 @@ class ClusterTransport:
     def exchange(
         self, motes: Sequence[int], request_for: Callable[[int], bytes]
     ) -> Iterator[tuple[int, bytes]]:
-        """All their hosts are called at once."""
+        """Send the drone's request to each of `motes`, calling all their hosts at once, and yield the
+        replies.
+        """
         motes_of = defaultdict(list)
         for mote in motes:
             motes_of[self._cluster.host_of[mote]].append(mote)
@@ -117,7 +121,7 @@ class FlightOperator:
         store: Callable[[AnswersStored | Landed], None],
         last: AnswersStored | Landed | None,
     ) -> None:
-        """`last` is the last event that was stored before this start."""
+        """Get ready to fly. `last` is the last flight event that was stored before this observer started."""
         self._cluster = cluster
         self._home = home
         self._channel_to = channel_to

@@ -1,4 +1,5 @@
-"""One incarnation of one host: the processes of its motes, its gateway, and its answers to the observer.
+"""Runs one host of a multi-machine run: its motes' processes, its link to other hosts, and the observer's
+calls.
 
 A host never calls the observer and never waits for it, so it need not know where the observer is.
 """
@@ -87,7 +88,7 @@ def run_host(
     patience_wall_s: float,
     on_progress: Callable[[float], None],
 ) -> None:
-    """Run one share of a cluster's motes, until the run has ended and the observer has stopped asking."""
+    """Run one host's motes, until the run has ended and the observer has stopped asking."""
     interface = directory.interface
     _, port = directory.addresses[index]
     motes = cluster.shares[index]
@@ -118,7 +119,9 @@ def run_host(
 def _start_gateway(
     cluster: Cluster, index: int, directory: Directory, pool: MotePool, outside: socket.socket, drone: Address
 ) -> Worker:
-    """Start the gateway, and have the motes on the border send their frames to it."""
+    """Start the process that relays frames between hosts, and have the motes on the border send
+    theirs to it.
+    """
     hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := cluster.hosts_in_range(mote))}
     hearer_of = {
         sender: receiver

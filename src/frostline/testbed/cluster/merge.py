@@ -48,9 +48,10 @@ _Kind = TypeVar("_Kind", bound=Event)
 
 
 class Merge:
-    """Reads the observer's log, which is in one of `folders`. `write` adds to its `warnings`.
+    """Builds a run's folder from the observer's log, which is in one of `folders`.
 
-    A log that has lost its end looks like that of a run which was `stopped_early`, so that takes a word.
+    `write` adds to `warnings`. A log that has lost its end looks like that of a run which `stopped_early`, so
+    the user must say if it did.
     """
 
     def __init__(
@@ -147,12 +148,12 @@ class Merge:
         )
 
     def _all(self, kind: type[_Kind]) -> list[_Kind]:
-        """In order of time."""
+        """Every event of this `kind` from all hosts, in order of time."""
         found = (event for incarnation in self._incarnations for event in incarnation.of_kind(kind))
         return sorted(found, key=lambda event: event.at_s)
 
     def _faults(self) -> list[Fault]:
-        """The scenario's, and then, numbered on from them, what befell the motes because of their hosts."""
+        """The run's faults: the scenario's, and then the motes' outages that were caused by their hosts."""
         planned = self._cluster.scenario.faults
         faults = [fault for fault in planned if fault.at_s <= self._end_s]
         gone_s = {mote: fault.at_s for fault in faults if fault.is_fatal for mote in fault.motes}
@@ -163,7 +164,10 @@ class Merge:
         return faults
 
     def _ledger(self) -> Iterator[Event]:
-        """The offers are numbered anew. One of the scenario that no host reported has had no answer."""
+        """Yield all hosts' offers and their fates, numbered afresh.
+
+        An offer of the scenario that no host reported counts as unanswered.
+        """
         numbers = count()
         unreported = defaultdict(list)
         for hour in range(int(self._end_s // HOUR_S) + 1):
@@ -186,7 +190,10 @@ class Merge:
         yield from self._all(Finalised)
 
     def _close_hours(self, folder: RunFolder, faults: list[Fault]) -> None:
-        """One meter serves the whole run, so the frame budget is watched across a host's incarnations."""
+        """Replay the hosts' counts of frames into one meter, and write each hour's rows.
+
+        With one meter for the whole run, the frame budget is checked across a host's restarts.
+        """
         queue = EventQueue()
         meter = Meter(self._cluster.scenario.basin.batteries_j)
         holds: Counter[int] = Counter()
@@ -237,7 +244,7 @@ class Merge:
 
 
 def protocol_in(folders: Sequence[Path]) -> str:
-    """Of the run that was observed."""
+    """The name of the protocol that the observed run used."""
     home = _observers_home(folders)
     return _start_in(read_past_holes(home / LOG_NAME, events.ObserverEvent), home).config.protocol
 

@@ -1,4 +1,5 @@
-"""The mote of a host, whose clock is compressed and cannot be held.
+"""The mote for multi-machine runs, which waits longer for answers, since their clock is fast and cannot
+pause.
 
 A mote's usual wait for an answer would be a real millisecond, in which no frame crosses a network and two
 queues for a processor. It would repeat each message many times, and so lengthen those queues

@@ -30,7 +30,9 @@ _Reply = TypeVar("_Reply")
 
 
 class FetchEvents(msgspec.Struct, tag=True):
-    """Asks for the events in the host's outbox. If there are none, the host waits `wait_wall_s` for one."""
+    """A request for the events in the host's outbox. If there are none, the host waits
+    `wait_wall_s` for one.
+    """
 
     stored: list[tuple[int, int]]  # the ids of events that are now on the observer's disk
     wait_wall_s: float
@@ -74,7 +76,7 @@ class _Connection:
         return strip_mac(key, b"body", self._read(length))
 
     def _read(self, size: int) -> bytes:
-        """Fewer bytes if the other end has closed."""
+        """Read `size` bytes, or fewer if the other end has closed."""
         received = bytearray()
         while len(received) < size and (more := self._link.recv(size - len(received))):
             received += more
@@ -86,7 +88,9 @@ class _Connection:
 
 
 class RpcChannel:
-    """The observer's end. It connects when it has to, and carries one request at a time."""
+    """The observer's connection to one host. It connects when it has to, and carries one request
+    at a time.
+    """
 
     def __init__(self, hosts_key: bytes, host: int, address: Address, patience_wall_s: float) -> None:
         self._hosts_key = hosts_key

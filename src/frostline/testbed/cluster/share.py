@@ -1,4 +1,4 @@
-"""One host's share of a scenario: the usual `Runner` on the usual processes, by a clock that nobody holds.
+"""Plays one host's part of a scenario, with the usual `Runner` and processes, by the wall clock.
 
 The motes' clock may run only a little ahead of the runner's last step. So if any part of the host stops, all
 of it does, and the stall in the record is the stall that the motes had. After a stall, as after a boot, the
@@ -71,7 +71,10 @@ class HostBackend(ProcessBackend):
         self._spent_mj = spent_mj
 
     def advance(self, stop_s: float, next_s: float) -> float:
-        """The motes' clock waits for the hour to be closed, or a late close would count later frames."""
+        """Let time pass, but not beyond the end of the meter's hour until that hour has been closed.
+
+        Otherwise a late close would count later frames.
+        """
         return super().advance(min(stop_s, (self._meter.hour + 1) * HOUR_S), next_s)
 
     def count(self, tally: Tally) -> None:
@@ -83,7 +86,7 @@ class HostBackend(ProcessBackend):
 
 
 class ShareRunner:
-    """Gives the runner the commands that concern this host, and keeps the stamp on its disk up to date."""
+    """Gives the runner the commands that concern this host, and saves on disk how far the host has got."""
 
     def __init__(
         self,
@@ -125,7 +128,9 @@ class ShareRunner:
         self._write_stamp()
 
     def _batteries_left_j(self) -> list[float]:
-        """Other hosts' motes never run out here."""
+        """The joules left in each mote's battery. They are infinite for other hosts' motes, which never run
+        out here.
+        """
         full_j = self._cluster.scenario.basin.batteries_j
         left_j = [math.inf] * len(full_j)
         for mote, spent_mj in self._stamp.spent_mj.items():
@@ -157,7 +162,10 @@ class ShareRunner:
         self.backend.settle()  # a first boot uses up the record of deployment, and no snapshot may come first
 
     def _schedule_faults(self, flash_as_of_s: float) -> None:
-        """Whatever a fault does to flash is stamped before a mote can write again, so it is done once."""
+        """Schedule the scenario's faults, and a save of the host's progress after each that changes flash.
+
+        The save comes before a mote can write again, so a restart does not repeat the damage.
+        """
         scenario = self._cluster.scenario
         self._runner.faults.flash_as_of_s = flash_as_of_s
         self._runner.faults.schedule(scenario)

@@ -1,4 +1,4 @@
-"""The way from a scenario's gateways to the office, in a run on many hosts.
+"""Carries gateways' uploads to the office, in a run on many hosts.
 
 No host may wait for the observer, so an upload counts as stored once it is in its host's outbox. The merge
 then gives all uploads to the office's rules, each at its time. Only the fault `uplink` cuts that way.

@@ -1,4 +1,4 @@
-"""The radios of a bench: the testbed's board, with every mote in reach of every other."""
+"""The emulated radios of a test rig: the simulated board's, with every mote in reach of every other."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -17,7 +17,7 @@ from frostline.sim.timed_air import TimedAir
 
 @dataclass(slots=True)
 class Usage:
-    """What one radio has done, by the testbed's meter. Visits are reckoned apart, and are not in the rest."""
+    """One radio's time on, energy and frames. The time of drone visits is counted apart from the rest."""
 
     hosted_s: float = 0.0  # for which a daemon has had a session with it
     tx_s: float = 0.0
@@ -29,12 +29,15 @@ class Usage:
 
     @property
     def asleep(self) -> float:
-        """The share of its daemon's time, with the visits counted as on."""
+        """The fraction of its daemon's running time for which the radio was off. Visits count as on."""
         return 1 - (self.tx_s + self.rx_s + self.visits_s) / self.hosted_s
 
 
 class Radios:
-    """Time is the `queue`'s, and begins at `start_s`. `usages` are as of the last `read_meter`."""
+    """All the emulated radios, with their meter.
+
+    Time is the `queue`'s, and begins at `start_s`. `usages` are as of the last `read_meter`.
+    """
 
     def __init__(
         self, motes: int, start_s: float, loss: float, seed: int, tell: Callable[[int, Result], None]
@@ -58,28 +61,30 @@ class Radios:
         queue.add((meter.hour + 1) * HOUR_S, Priority.HOUR, self._close_hour)
 
     def set_clock_once(self, mote: int, lead_s: float) -> None:
-        """Set it so far ahead of the bench's time, unless it has been set before.
+        """Set a radio's clock `lead_s` ahead of the rig's time, unless it has been set before.
 
-        Its host's word may have waited, which a fast bench magnifies. So no more of a lag is believed than
-        the crystals of earlier emulators could have lost.
+        The daemon's message may have been delayed, which a fast rig magnifies. So no more of a lag is
+        believed than the crystals of earlier emulators could have lost.
         """
         if crystal := self._unset.pop(mote, None):
             now_s = self.queue.now_s
             crystal.skew_s += now_s + max(lead_s, -self._drift_max * abs(now_s)) - crystal.clock_s(now_s)
 
     def begin_session(self, mote: int) -> None:
-        """Whatever the radio was doing for its last host ends."""
+        """Reset a mote's radio for a daemon that has just connected. Any order of the last daemon ends."""
         self.end_session(mote)
         self.air.switch_off(mote)
         self.air.boot(mote)
         self._hosted_since_s[mote] = self.queue.now_s
 
     def end_session(self, mote: int) -> None:
-        """The radio goes on with its order, since a real one cannot tell that its host has died."""
+        """Note that the mote's daemon has gone. The radio goes on with its order, as a real one would."""
         self.usages[mote].hosted_s += self.queue.now_s - self._hosted_since_s.pop(mote, self.queue.now_s)
 
     def read_meter(self) -> None:
-        """It closes the meter's hour, so it is called only as that ends, and at the very end."""
+        """Add the meter's counts to `usages`. This closes the meter's hour, so call it only as an hour or the
+        run ends.
+        """
         for radio in self.air.radios:
             self.air.read_meter(radio)
         rows = self._meter.close_hour(lambda _: 0)

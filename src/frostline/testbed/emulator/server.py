@@ -1,8 +1,8 @@
-"""Serves the co-processors of a bench on one Unix socket, and owns the bench's time.
+"""Serves a test rig's emulated radio co-processors on one Unix socket, and keeps the rig's time.
 
-Time stands still while any host has a report to answer. So it is the same to the motes however slow the
+Time stands still while any daemon has a report to answer. So it is the same to the motes however slow the
 machine is. Otherwise time runs as fast as it can, but never ahead of the survey's clock, so that a server
-which is started again does not turn it back. A host that is silent for too long is no longer waited for.
+which is started again does not turn it back. A daemon that is silent for too long is no longer waited for.
 """
 
 import logging
@@ -43,7 +43,7 @@ class BenchSettings(NamedTuple):
 
 
 class Server:
-    """Call `step` again and again."""
+    """The emulator's server. Call `step` in a loop to run it."""
 
     def __init__(self, listener: socket.socket, clock: SurveyClock, settings: BenchSettings) -> None:
         self.radios = Radios(settings.motes, clock.now_s(), settings.loss, secrets.randbits(32), self._tell)
@@ -79,7 +79,7 @@ class Server:
             session.repeat_if_due(real_s)
 
     def close(self) -> None:
-        """The meter is read for the last time."""
+        """Read the meter for the last time, and close every daemon's connection."""
         self.radios.read_meter()
         for line in self._sessions:
             line.close()

@@ -1,4 +1,4 @@
-"""The Python face of a live mesh, for sensors' clients and operators. The commands only call it."""
+"""The Python interface to a live mesh, for sensors' clients and operators. The commands only call it."""
 
 import fcntl
 import math
@@ -49,7 +49,10 @@ _OWNER_ONLY = 0o700
 
 
 class NotAccepted(Exception):
-    """A mote gave no id for a reading. Unless it `refused`, it went down first, and may have kept it."""
+    """The error for a reading that a mote did not accept.
+
+    Unless the mote `refused` the reading, it went down before it answered, and may have kept it.
+    """
 
     def __init__(self, mote: int, refusal: str) -> None:
         why = (
@@ -89,8 +92,11 @@ def _was_damaged(mote: int, at_s: float, faults: Iterable[FaultBegan]) -> bool:
 
 
 class LiveMesh:
-    """The mesh in one folder, up or down. It keeps no connection, so threads may share it and it outlasts a
-    restart. Times are survey hours. What a person can mend raises `UserError`."""
+    """A client of the live mesh in one folder, whether that mesh is up or down.
+
+    It keeps no connection, so threads may share it and it outlasts a restart. Times are survey hours. A
+    mistake that the user can fix raises `UserError`.
+    """
 
     def __init__(self, run: str | PathLike[str]) -> None:
         self.run = Path(run)
@@ -213,11 +219,11 @@ class LiveMesh:
         return injected(self._operate(control.Inject(table, for_hours), FaultBegan))
 
     def snapshot(self) -> float:
-        """Keep a copy of all flash, and return the hour `to` which a rollback can then go."""
+        """Save a copy of every mote's flash, and return the hour to give as a later rollback's `to`."""
         return float(self._operate(control.Snapshot(), float))
 
     def retire(self, motes: Iterable[int]) -> None:
-        """Give your word that these will never speak again. Roll calls then do not count them."""
+        """Declare that `motes` will never speak again, so that roll calls do not count them."""
         self._operate(control.Retire(list(map(int, motes))))
 
     def wait_until(self, hour: float) -> None:
@@ -227,7 +233,7 @@ class LiveMesh:
     # A sensor
 
     def submit(self, mote: int, payload: bytes, timeout_s: float = math.inf) -> Reading:
-        """Returns once the reading is on the mote's flash, or raises `NotAccepted`. Zeros pad it."""
+        """Give `mote` a reading, padded with zeros. Return it once it is on flash, or raise `NotAccepted`."""
         request = control.Submit(int(mote), bytes(payload).ljust(PAYLOAD_BYTES, b"\0"))
         if is_live(self.run):
             with self._state():  # a damaged log is refused before a mote has the reading, not after
@@ -351,7 +357,7 @@ class LiveMesh:
 
     @contextmanager
     def _state(self) -> Iterator[RunState]:
-        """What the log says by now. Only its new events are read."""
+        """Yield the run's state as of now, after reading the log's new events."""
         with self._reading_log:
             survey = (self.run / "survey.toml").read_bytes()
             if survey != self._survey_read or self._read[1].is_outdated():  # a new mesh is here, or a backup
@@ -397,7 +403,7 @@ class LiveMesh:
             )
 
     def _start_daemon(self, lock: IO[bytes], pace: str) -> None:
-        """Returns once it listens, or has done its work."""
+        """Start the mesh's daemon, and return once it listens or has finished its work."""
         log = home_of(self.run) / "daemon.log"
         # Without -P it would import modules from the working folder, which may be a mesh that somebody sent.
         command = [

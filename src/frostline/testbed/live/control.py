@@ -34,52 +34,57 @@ _CREDENTIALS = struct.Struct("iII")  # process, user, group
 
 
 class _Request(Struct, tag=True):
-    """Its class says what is asked."""
+    """The base of all requests to the daemon. A request's class says what is asked."""
 
 
 class Submit(_Request):
-    """The reply is a `Receipt`."""
+    """A request to give a mote a reading. The reply is a `Receipt`."""
 
     mote: int
     payload: bytes
 
 
 class Inject(_Request):
-    """`table` is a scenario's [[fault]] without its times. The reply is a `FaultBegan`."""
+    """A request to begin a fault. `table` is a scenario's [[fault]] without times. The reply is a
+    `FaultBegan`.
+    """
 
     table: dict[str, Any]
     for_hours: float | None
 
 
 class Snapshot(_Request):
-    """The reply is its hour."""
+    """A request to save every mote's flash. The reply is the snapshot's hour."""
 
 
 class Retire(_Request):
-    """The operator's word that these will never speak again."""
+    """A request to retire `motes`, on the operator's word that they will never speak again."""
 
     motes: list[int]
 
 
 class TakeOff(_Request):
-    """The reply is the time and the survey state. `Exchange` and `KeepRosters` follow, until it hangs up."""
+    """A request to begin a flight. The reply is the time and the survey state.
+
+    `Exchange` and `KeepRosters` requests follow, until the client hangs up.
+    """
 
 
 class Exchange(_Request):
-    """The reply is the mote's frames, if it gives any."""
+    """A request to hand a mote one frame from the drone. The reply is the mote's frames, if it gives any."""
 
     mote: int
     frame: bytes
 
 
 class KeepRosters(_Request):
-    """They are on the disk when the reply comes."""
+    """A request to save the drone's survey state, which is on the disk when the reply comes."""
 
     rosters: SurveyState
 
 
 class Stop(_Request):
-    """The daemon replies, finishes the folder and goes."""
+    """A request to stop the mesh. The daemon replies, finishes the run's folder and exits."""
 
 
 Request = Submit | Inject | Snapshot | Retire | TakeOff | Exchange | KeepRosters | Stop
@@ -99,13 +104,16 @@ class Command(NamedTuple):
 
 
 class ControlServer:
-    """Queues the clients' commands. A thread for each waits for it, so that a silent one holds nobody up.
+    """Listens on the control socket, and queues the clients' commands.
 
-    Clients beyond those that it has descriptors for wait at the socket.
+    Each client has a thread, so that a silent one holds nobody up. Clients beyond the limit on file
+    descriptors wait at the socket.
     """
 
     def __init__(self, home: Path) -> None:
-        """The caller holds the mesh's lock, so a socket that is already there is a dead daemon's."""
+        """Open the socket in `home`. The caller holds the mesh's lock, so any old socket there is a dead
+        daemon's.
+        """
         self.submissions: deque[Command] = deque()
         self.commands: deque[Command] = deque()
         free = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - len(list(Path("/proc/self/fd").iterdir()))
@@ -148,13 +156,13 @@ def _is_given_up(command: Command) -> bool:
 
 
 def is_own_user(link: socket.socket) -> bool:
-    """Of the process at the other end."""
+    """Whether the process at the other end of `link` belongs to the same user as this one."""
     credentials = link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
     return bool(_CREDENTIALS.unpack(credentials)[1] == os.geteuid())
 
 
 def receive(link: socket.socket) -> Command | None:
-    """None if the client has gone, is silent for too long, or talks nonsense."""
+    """Read a client's next command. Return None if it has gone, is silent for too long, or sends nonsense."""
     try:
         return Command(_REQUESTS.decode(_read(link)), link)
     except OSError:
@@ -165,7 +173,10 @@ def receive(link: socket.socket) -> Command | None:
 
 
 def call(link: socket.socket, request: Request, returns: Any = None) -> Any:
-    """`returns` is the reply's type. Raises `ConnectionError` if the daemon goes before it replies."""
+    """Send `request` to the daemon, and return its reply, which is of the type `returns`.
+
+    Raises `ConnectionError` if the daemon goes before it replies.
+    """
     try:
         link.sendall(pack(request))
     except (OverflowError, TypeError, UnicodeError) as error:
@@ -185,14 +196,16 @@ def pack(message: object) -> bytes:
 
 
 def _plain(value: Any) -> object:
-    """A value that msgspec cannot encode by itself. A caller's ids and shares may come from numpy."""
+    """Convert a value that msgspec cannot encode by itself, such as a numpy number, to plain data."""
     if isinstance(value, SurveyState):
         return flattened(value)
     return int(value) if hasattr(value, "__index__") else float(value)
 
 
 def _reply(link: socket.socket, result: object) -> None:
-    """A `UserError` is raised in the client. One that has gone is no concern of the mesh."""
+    """Send `result` to a client, which raises it if it is a `UserError`. A client that has gone
+    is ignored.
+    """
     with suppress(OSError):
         link.sendall(
             pack((os.fsencode(str(result)), None) if isinstance(result, UserError) else (b"", result))
@@ -217,7 +230,9 @@ def _read_exactly(link: socket.socket, size: int) -> bytes:
 
 @contextmanager
 def socket_address(home: Path) -> Iterator[str]:
-    """By way of a descriptor, since a socket's path may have only 107 bytes."""
+    """Yield a short path to the socket in `home`, through a file descriptor. A socket's path has 107 bytes at
+    most.
+    """
     descriptor = os.open(home, os.O_PATH)
     try:
         yield f"/proc/self/fd/{descriptor}/socket"
@@ -226,7 +241,7 @@ def socket_address(home: Path) -> Iterator[str]:
 
 
 def connect(home: Path) -> socket.socket | None:
-    """None if no daemon is listening."""
+    """Connect to the daemon's socket in `home`, or return None if no daemon is listening."""
     link = socket.socket(socket.AF_UNIX)
     try:
         with socket_address(home) as address:
@@ -238,7 +253,10 @@ def connect(home: Path) -> socket.socket | None:
 
 
 def is_attended(home: Path, within_wall_s: float = _TAKEN_WITHIN_WALL_S) -> bool:
-    """A killed daemon's socket listens until its last thread has gone, so a call must also be taken."""
+    """Whether a living daemon serves the socket in `home`.
+
+    A killed daemon's socket listens until its last thread has gone, so a connection alone proves nothing.
+    """
     if not (link := connect(home)):
         return False
     with link, suppress(TimeoutError):  # one that is only slow, or stopped, is still there

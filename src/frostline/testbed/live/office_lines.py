@@ -1,4 +1,4 @@
-"""A live mesh's gateways reach a real office, by the credentials that `office admit` puts in its folder."""
+"""Connects a live mesh's gateways to a real office, with the credentials that `office admit` made."""
 
 import logging
 from pathlib import Path

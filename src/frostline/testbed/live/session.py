@@ -1,4 +1,4 @@
-"""The interactive source of commands: it keeps a `Runner` going, in segments of at most a survey minute.
+"""Runs a live mesh and takes its clients' commands, in segments of at most a survey minute.
 
 Between two segments the clock stands still. Then one command is carried out, and a checkpoint is saved that
 names the next segment's end, the horizon. So however the daemon dies, the next one knows a time that no mote
@@ -188,7 +188,7 @@ class LiveSession:
         self._runner.queue.run_until(self._saved.horizon_s)
 
     def _poll(self, server: ControlServer) -> bool:
-        """False once the mesh is to stop."""
+        """Carry out waiting commands between two steps of the run. Return False once the mesh is to stop."""
         if self._runner.queue.now_s < self._saved.horizon_s:
             for _ in range(min(len(server.submissions), _SUBMISSIONS_A_STEP_MAX)):
                 self._submit(server.submissions.popleft())
@@ -317,7 +317,7 @@ class LiveSession:
         return [mote for mote in self._pool.addresses if mote not in self._faults.dead]
 
     def _take_snapshot(self) -> float:
-        """Keep every mote's flash, for rollbacks to this hour."""
+        """Save every mote's flash for later rollbacks, and return the hour."""
         now_s = self._backend.now_s()
         with writing(self._folder.path / "flash"):
             self._backend.save_flash(self._living(), str(now_s / HOUR_S))
@@ -360,7 +360,11 @@ class LiveSession:
         self._rosters = rosters
 
     def _record_flight(self, called: Roster | None) -> None:
-        """Visit every mote for all that it has, for the checker. No mote hears of `called` from this."""
+        """Log a flight, with all that each mote holds, so that the checker can judge it.
+
+        `called` is the roster of its roll call, if it made one. No mote hears of that roster from these
+        visits.
+        """
         self._reboot_the_killed()  # or the record would have them up, and silent
         self._backend.settle()
         motes = [mote for mote in self._pool.addresses if called is None or mote in called]

@@ -18,7 +18,9 @@ from frostline.testbed.live import control
 
 
 class LiveTransport:
-    """`setup` is for a `Flight`, and `serve` and `now_s` for a `DroneLink`."""
+    """One flight's connection to a live mesh. `setup` is for a `Flight`, and `serve` and `now_s` for a
+    `DroneLink`.
+    """
 
     def __init__(self, run: Path, link: socket.socket) -> None:
         self._run = run
@@ -39,7 +41,7 @@ class LiveTransport:
         return reply
 
     def land(self) -> None:
-        """Returns once the flight is on the mesh's record."""
+        """End the flight, and return once it is in the mesh's record."""
         with suppress(ConnectionError):
             self._link.shutdown(socket.SHUT_WR)
             self._link.recv(1)

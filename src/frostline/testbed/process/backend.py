@@ -19,7 +19,10 @@ POLL_S = 60.0  # survey seconds between looks at low batteries, and at frames fo
 
 
 class ProcessBackend(PoolBackend):
-    """Implements `Backend` on a pool, which may have only a share of the basin. `sniff` sees each frame."""
+    """Runs a pool of mote processes as a `Backend`.
+
+    The pool may have only some of the survey's motes. `sniff` is shown each frame.
+    """
 
     def __init__(
         self,

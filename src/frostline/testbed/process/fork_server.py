@@ -59,7 +59,7 @@ class ForkServer:
             self.reap(list(self._process_of))
 
     def boot(self, motes: Collection[int]) -> str | None:
-        """Returns why not, if the system refuses a process."""
+        """Fork a process for each of `motes`. Return the system's reason if it refuses one, or else None."""
         server = os.getpid()
         for mote in motes:
             try:
@@ -77,7 +77,9 @@ class ForkServer:
                 os.kill(self._process_of[mote], number)
 
     def reap(self, motes: Collection[int]) -> None:
-        """Wait until these, which were killed, can no longer touch their flash."""
+        """Wait until the processes of `motes`, which were killed, have ended and can no longer touch their
+        flash.
+        """
         for mote in motes:
             if mote in self._process_of:
                 os.waitpid(self._process_of.pop(mote), 0)

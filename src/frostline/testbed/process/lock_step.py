@@ -97,7 +97,9 @@ class MoteProxy:
 
 
 class LockStepBackend(PoolBackend):
-    """Implements `Backend` on a pool that is in lock step. The run never gets ahead of `hour_seconds`."""
+    """Runs a pool of mote processes in lock step, as a `Backend`. It never runs faster than
+    `hour_seconds`.
+    """
 
     def __init__(
         self,
@@ -135,7 +137,10 @@ class LockStepBackend(PoolBackend):
         return reached_s
 
     def settle(self) -> None:
-        """Make the first call to each new process. No call is ever left open, so nothing else is awaited."""
+        """Boot each newly started process, by making the first call to it.
+
+        No call is ever left open, so there is nothing else to wait for.
+        """
         up = filter(self._shared.is_up, self._pool.addresses)
         self._mesh.start([mote for mote in up if mote not in self._mesh.cores])
         self.watch()

@@ -38,7 +38,10 @@ class Answer(NamedTuple):
 
 
 class LockStepProcess:
-    """The mote boots in its first call, which tells it the time. `host` is the only caller."""
+    """The process of one mote in lock step. The mote boots in the first call, which tells it the time.
+
+    `host` is the only caller.
+    """
 
     def __init__(
         self, shared: SharedState, slot: MoteSlot, link: socket.socket, host: Address, factory: MoteFactory

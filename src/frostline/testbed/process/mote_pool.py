@@ -145,7 +145,10 @@ class MotePool(ExitStack):
         self._fork_server.ask(ForkServer, shared, slots, client, name_of(factory), self._in_lock_step)
 
     def wake(self, motes: Collection[int]) -> None:
-        """Thaw those that are frozen, and boot the others. One that was killed awaits `on_killed`'s crash."""
+        """Resume those of `motes` that are frozen, and boot the others.
+
+        A mote that was killed from outside stays down until `on_killed` has recorded its crash.
+        """
         motes = [mote for mote in motes if mote not in self._killed]
         shared = self.shared
         self._boots += 1
@@ -172,7 +175,9 @@ class MotePool(ExitStack):
         self._fork_server.ask(ForkServer.send, list(motes), signal.SIGSTOP)
 
     def rouse(self, motes: Iterable[int]) -> None:
-        """Undo a pause that came from outside. One that is frozen stays so."""
+        """Resume `motes` that were paused from outside the run. A mote that a fault has frozen
+        stays frozen.
+        """
         self._fork_server.ask(ForkServer.send, list(filter(self.shared.is_up, motes)), signal.SIGCONT)
 
     def kill(self, motes: Collection[int]) -> None:
@@ -184,7 +189,7 @@ class MotePool(ExitStack):
         self._fork_server.ask(ForkServer.reap, list(motes))
 
     def nudge(self, motes: Collection[int]) -> None:
-        """An empty datagram makes a sleeping mote look at its clock."""
+        """Wake each of `motes` with an empty datagram, so that it looks at its clock."""
         for mote in motes:
             self.client_link.sendto(b"", self.addresses[mote])
 

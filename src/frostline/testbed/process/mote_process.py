@@ -22,7 +22,7 @@ from frostline.testbed.process.wire import Address, Call, Notice, Reply
 
 
 class MoteSlot(NamedTuple):
-    """Where one mote lives, whichever process it is at the time."""
+    """One mote's settings, socket and files, which stay the same through all its boots."""
 
     config: MoteConfig
     protocol: str
@@ -35,7 +35,10 @@ class MoteSlot(NamedTuple):
 
 
 class SharedClock:
-    """The host's `HardwareClock`: true time plus this mote's skew. The runner is paced by what it notes."""
+    """A mote's `HardwareClock`: the run's true time plus this mote's skew.
+
+    It also notes how late the mote is, by which the runner sets its pace.
+    """
 
     def __init__(self, shared: SharedState, mote: int) -> None:
         self.true_s = shared.now_s()  # at the last reading. It never steps back
@@ -68,7 +71,10 @@ class SharedClock:
 
 
 class MoteProcess:
-    """The host's `Outputs`. It boots the mote when it is made. `sensors` is the address for notices."""
+    """The process of one mote, which boots it and sends its frames and notices as the host's `Outputs`.
+
+    `sensors` is the address for notices.
+    """
 
     def __init__(
         self, shared: SharedState, slot: MoteSlot, link: socket.socket, sensors: Address, factory: MoteFactory

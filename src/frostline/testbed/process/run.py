@@ -43,7 +43,9 @@ def run_on_processes(
     sniff: Sniffer | None = None,
     make_way: Callable[[], None] = lambda: None,
 ) -> Lag:
-    """Run to the end. After Ctrl-C or an error, the folder holds the run so far."""
+    """Play `scenario` to its end with one process a mote. After Ctrl-C or an error, `out` holds the run so
+    far.
+    """
     end_s = scenario.last_hour(hours) * HOUR_S
     survey = scenario.survey(protocol, secrets.token_bytes(32))
     drone = Drone(survey, random.SystemRandom())

@@ -67,7 +67,7 @@ class Call(NamedTuple):
 
 
 class Reply(NamedTuple):
-    """What a mote made of the call of this number, and when by the true clock."""
+    """A mote's answer to call `number`, and its true time."""
 
     number: int
     at_s: float

@@ -27,7 +27,7 @@ from frostline.testbed.traces.records import (
 
 
 class Recorder(ExitStack):
-    """A `MoteFactory` around another. Its `traces` are whole once its `with` has ended."""
+    """Wraps a `MoteFactory` to record some motes' calls. Its `traces` are whole once its `with` has ended."""
 
     def __init__(self, factory: MoteFactory, motes: Collection[int], folder: Path) -> None:
         super().__init__()
@@ -52,7 +52,10 @@ class Recorder(ExitStack):
 
 
 class _RecordedFlash:
-    """What is read is recorded too, so a replay needs no chip, and meets whatever faults befell this one."""
+    """A flash that records every call.
+
+    Reads are recorded too, so a replay needs no chip, and meets whatever faults befell this one.
+    """
 
     def __init__(self, flash: Flash, file: BinaryIO) -> None:
         self._flash = flash
@@ -72,7 +75,7 @@ class _RecordedFlash:
 
 
 class _RecordedMote:
-    """Implements `SleepingMote`."""
+    """A `SleepingMote` that passes each call on to a real mote, and records it with its result."""
 
     _mote: Any = None
 

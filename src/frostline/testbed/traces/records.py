@@ -46,7 +46,7 @@ def _listed(value: Any) -> list[Any]:
 
 
 def plain(values: tuple[Any, ...]) -> tuple[Any, ...]:
-    """As they would come back from a trace."""
+    """Convert `values` to the plain form in which they would be read back from a trace."""
     return tuple(codec.as_read(values, _listed))
 
 
@@ -67,9 +67,10 @@ def outputs_of(mote: Any) -> tuple[Any, ...]:
 
 
 def summary_of(frames: Iterable[bytes]) -> tuple[int, int]:
-    """A reply to the drone is recorded as its number of frames and their CRC, and only once it has ended.
+    """The number of frames in a reply to the drone, and their CRC, which is all that a trace records of it.
 
-    The compiled build reads the flash ahead of its frames where the source does so between them.
+    It is recorded only once the reply has ended. The compiled build reads the flash ahead of its frames,
+    where the source does so between them.
     """
     count = checksum = 0
     for frame in frames:
@@ -84,6 +85,6 @@ def write(file: "BinaryIO", *record: object) -> None:
 
 
 def read(file: "BinaryIO") -> tuple[Any, ...]:
-    """Empty at the end of the file."""
+    """Read the next record of a trace, or return () at the end of the file."""
     size = file.read(4)
     return tuple(codec.read_from(file, unpack("<I", size)[0])) if size else ()
