@@ -44,7 +44,7 @@ No rule was eased for any of these.
 | --- | --- | --- | --- |
 | A mote that was `current` turns `behind` with no new fault | A mote dates its record of a visit a second or two after the visit opened, and the drone took the opening as the bound. So the last flight never cleared a boot for good. A flight with too few sound motes then judged the boot again, if it read that mote's whole index | On the flash the record said second 76,594, and the archive 76,592. Time stands still during a visit in the tests, so none saw it. With 0.6 s for each request, six motes show it | [Mended](bugs/late-record-of-a-visit.md) |
 | `nothing seals` comes late | The warning ages readings by the mote's monotonic time, in which a long pause or outage is no time. A restart after one also loses the time since the last save | A lone daemon said it after 3.03 hours. After a pause of an hour that took 4.04, and after an hour down 4.26 | Open, as M60 |
-| A sound mote is `SILENT` on emulated co-processors | A daemon reports the system's uptime if that is the smaller. If it starts while the emulator lags, its boot seems to move later as the emulator catches up | With the emulator starved for 25 s, three motes reported 8.3 hours for 12.6, and were called silent. With `attach_uptime` left out where the clock does not keep pace, none was | Open, as M61 |
+| A sound mote is `SILENT` on emulated co-processors | A daemon reports the system's uptime if that is the smaller. If it starts while the emulator lags, its boot seems to move later as the emulator catches up | With the emulator starved for 25 s, three motes reported 8.3 hours for 12.6, and were called silent. With `attach_uptime` left out where the clock does not keep pace, none was | Mended in that way (M61) |
 
 **A wrong guess.** The first finding had always followed a late seal, so void late votes were suspected first. Late seals have no part in it. The histories only happen to fly over bare quorums just then.
 

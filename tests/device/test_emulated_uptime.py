@@ -8,14 +8,12 @@ from frostline.device.settings_file import MoteSettings
 from frostline.formats.health import parse_health
 from frostline.formats.survey import HOUR_S
 from tests.support.device.board import CONFIG
-from tests.support.known import known_bug, promised
 
 
 def no_line():
     raise RadioDown("the test keeps the emulator's time")
 
 
-@known_bug("M61")
 def test_an_emulator_that_catches_up_does_not_move_the_boot(board, monkeypatch):
     """Or the archive takes the mote to have restarted, and calls it silent until then."""
 
@@ -30,5 +28,4 @@ def test_an_emulator_that_catches_up_does_not_move_the_boot(board, monkeypatch):
         board.mote.handle_timer(began_s + 60 * minute)
     assert board.mote.clock.monotonic_s - board.mote.state.booted_s >= 2 * HOUR_S
     vitals, _ = parse_health(board.mote._view.health())
-    with promised():
-        assert vitals.up_s >= 2 * HOUR_S
+    assert vitals.up_s >= 2 * HOUR_S

@@ -199,7 +199,8 @@ class Daemon:
         self._note_fates()
         self._saved_s = self._mote.state.now_s
         booted_s = uptime_s()
-        self._mote.attach_uptime(lambda: int((uptime_s() - booted_s) * settings.clock.speed))
+        if self._keeps_pace:
+            self._mote.attach_uptime(lambda: int((uptime_s() - booted_s) * settings.clock.speed))
         self._lead = ClockLead(self._mote.state, lambda: uptime_s() * settings.clock.speed)
         self._mote.radio.answer_ms = int(min(_ANSWER_REAL_MS * settings.clock.speed, _ANSWER_MS_MAX))
         self._setting = ClockSetting(folder.clock_setting, self._mote.state)
