@@ -13,7 +13,10 @@ from frostline.mote.pages import stakes
 from frostline.mote.pages.closing import Closing
 from frostline.mote.store.store import Store
 from frostline.record.mote_events import read_mote_events
+from tests.support.mote_host import MoteHost
+from tests.support.scripted_round import FORECAST, answer_for, changed, joined, serve
 from tests.support.small_mesh import breaches, small_mesh
+from tests.support.stages import branch_of
 
 MOTES = 12
 MINUTE = 1 / 60
@@ -62,6 +65,16 @@ def test_a_rank_gives_back_the_age_that_dates_its_page(kind, is_old):
         rank = stakes._rank_of(kind, minutes).to_bytes(2, "big")
         assert stakes.age_minutes(rank) == minutes
         assert stakes.urgent_in([rank]) == (kind == stakes._URGENT and minutes < 128)
+
+
+@pytest.mark.parametrize(("period_s", "due_in_s", "starts_early"), [(0, 1_620, True), (570, 855, False)])
+def test_an_heir_takes_a_turn_for_dead_only_if_the_period_has_left_it_time(period_s, due_in_s, starts_early):
+    """Under a burst two heirs once began eleven turns, each before the other's could close its page."""
+    host = joined(MoteHost())
+    serve(host, heirs=[9, host.config.mote])
+    joined(host, nonce=8, due_in_s=due_in_s, forecast=changed(FORECAST.copy(), period_s=period_s))
+    answer_for(host, due_in_s - 10)
+    assert (branch_of(host.mote).wave.turn > 8) == starts_early
 
 
 def test_a_traffic_file_may_mark_a_reading_only_with_0_or_1(tmp_path):

@@ -148,10 +148,12 @@ class Timetable:
 
         `rank` is its position among the successors. The timer is cancelled when the round is seen to go on:
         the previous successors look for the page to close, and the first of the new ones for the decision.
+        No timer is set if the period leaves a round too little time, or each early round would cause another.
         """
         mote = self._mote
         in_s = self.due_in_s() - mote.sooner_s + rank * mote.crossing_s
-        has_had_time = mote.period_s - mote.sooner_s >= _TURN_CROSSINGS * mote.crossing_s
+        period_s = forecast.period_s or mote.period_s
+        has_had_time = period_s - mote.sooner_s >= _TURN_CROSSINGS * mote.crossing_s
         is_slow = wave.repeat or forecast.is_sparse or is_lossy_ground(mote.radio) or not has_had_time
         if rank >= 0 and not (is_slow or self._is_fast) and mote.crossing_s < in_s < self.due_in_s():
             mote.timers.after(in_s, self._start_early)
