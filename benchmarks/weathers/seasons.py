@@ -6,16 +6,18 @@ here, and the order of the draws, is part of that name. tests/benchmarks/test_we
 
 import re
 from collections.abc import Iterable
+from itertools import cycle
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from scipy.cluster.hierarchy import DisjointSet
 
 from frostline.csv_files import write_rows
 from frostline.formats.survey import PAYLOAD_BYTES, quorum_of
 from frostline.sim.scenario.reference import reference_basin
 from frostline.sim.scenario.resolve import resolve_scenario
-from frostline.sim.scenario.resolved import GradeName, Links, by_pair
+from frostline.sim.scenario.resolved import GOOD_DELIVERY, GradeName, Links, by_pair
 from frostline.sim.scenario.schema import write_scenario
 
 Table = dict[str, Any]
@@ -27,6 +29,10 @@ _CREW_STEPS = 24  # of five minutes each
 _BUSY_MOTES = 10  # which give a third of the readings in `uneven`
 _NECK_LINKS = 3  # the fewest that have twice the capacity of their load, with one to spare
 _NECK_DELIVERY = 0.75
+_ONE_WAY_SHARE = 1 / 3  # of the usable links, which lose one direction in `storms`
+_FAINT_DELIVERY = 0.1  # of that direction
+_LEAK_LOSS = 0.8  # of the frames to or from the motes of a ridge
+_RIDGE_M = 200  # wider than any usable link is long
 
 
 class Site(NamedTuple):
@@ -93,6 +99,27 @@ WEATHERS = {
     "fog": Weather([_fault("loss", until=6, loss=0.6)], 6),
     "flicker": Weather([_fault("fade", until=6, chance=0.3, minutes=1)], 6),
 }
+_STORMS = "flicker", "squall", "fog", "reboots", "fading"
+_STORM_EVERY_HOURS = 6
+_STORMY_HOURS = 72
+
+
+def _later(faults: list[Table], hours: int) -> list[Table]:
+    return [fault | {"at": fault["at"] + hours, "until": fault["until"] + hours} for fault in faults]
+
+
+def _storms() -> list[Table]:
+    """One storm after another, each as in its own weather. The last nine hours are fair."""
+    storms = zip(range(0, _STORMY_HOURS - 2 * _STORM_EVERY_HOURS + 1, _STORM_EVERY_HOURS), cycle(_STORMS))
+    return [fault for hours, name in storms for fault in _later(WEATHERS[name].faults, hours)]
+
+
+def _flaps(cut_minutes: int, joined_minutes: int) -> list[Table]:
+    """For nine hours, two fifths of the motes are cut off and joined again in turn."""
+    starts = range(60 * START, 60 * (START + 9), cut_minutes + joined_minutes)
+    return [_fault("partition", at / 60, until=(at + cut_minutes) / 60, disc=_corner(0.4)) for at in starts]
+
+
 _FLIGHTS = 11.9, 23.9, 35.9, 47.9
 _OTHERS = {
     "kill-owner": Weather([], None, hours=10, victim="owner"),
@@ -103,6 +130,10 @@ _OTHERS = {
     "loss-50": Weather([], None, hours=6, loss=0.5),
     "neck": Weather([], None, hours=6),
     "uneven": Weather([], None, hours=6),
+    "storms": Weather(_storms(), None, (23.9, 47.9), _STORMY_HOURS),
+    "flap-fast": Weather(_flaps(5, 5), None, hours=32),
+    "flap-slow": Weather(_flaps(50, 20), None, hours=32),
+    "leak": Weather([], None, hours=32),
 }
 OUTLINE = ".geojson"  # ends the name of a season on that outline, which is its path
 GROUPS = {
@@ -110,6 +141,7 @@ GROUPS = {
     "kills": ["kill-owner", "kill-relay"],
     "rates": ["rate-1600", "rate-3200", "twice-1600", "twice-3200"],
     "grounds": ["loss-40", "loss-50", "neck", "uneven"],
+    "seasons": ["storms", "flap-fast", "flap-slow", "leak"],
     "glaciers": [f"scenarios/{name}{OUTLINE}" for name in ("cirque", "long-tongue", "branching")],
     "month": ["month"],
 }
@@ -143,8 +175,8 @@ def write_season(
         basin: Table = {"motes": site.motes, "outline": str(Path(name).resolve())}
         links: Table = {"shadowing": grade}
     else:
-        east_m = _write_basin(folder, site, grade, seed, name == "neck")
-        faults = crew_faults(east_m) if name == "crew" else faults
+        east_m = _write_basin(folder, site, grade, seed, name)
+        faults = {"crew": crew_faults(east_m), "leak": _leak_faults(east_m)}.get(name, faults)
         basin = {"layout": "motes.csv"}
         links = {"neighbours": 10, "loss": weather.loss} if weather.loss else {"links": "links.csv"}
     table: Table = {
@@ -178,10 +210,11 @@ def write_season(
     return path
 
 
-def _write_basin(folder: Path, site: Site, grade: GradeName, seed: int, has_neck: bool) -> np.ndarray:
+def _write_basin(folder: Path, site: Site, grade: GradeName, seed: int, name: str) -> np.ndarray:
     """Returns how far east each mote is."""
     points, links = reference_basin(site.motes, grade, seed, site.length_per_width)
-    links = _with_neck(points, links) if has_neck else links
+    links = _with_neck(points, links) if name == "neck" else links
+    links = _with_one_way_links(links, np.random.default_rng(seed)) if name == "storms" else links
     write_rows(folder / "motes.csv", "id,x,y", ((mote, *at) for mote, at in enumerate(points.tolist())))
     rows = ((sender, *link) for sender, out in enumerate(links) for link in out)
     write_rows(folder / "links.csv", "src,dst,delivery", rows)
@@ -205,6 +238,31 @@ def _with_neck(points: np.ndarray, links: Links) -> Links:
         [(to, share) for to, share in out if is_east[mote] == is_east[to] or across.get(mote) == to]
         for mote, out in enumerate(links)
     ]
+
+
+def _with_one_way_links(links: Links, rng: np.random.Generator) -> Links:
+    """Some usable links turn faint one way. A random spanning tree is spared, so all motes stay joined."""
+    delivery = by_pair(links)
+    usable = [
+        (one, other)
+        for (one, other), share in delivery.items()
+        if one < other and min(share, delivery.get((other, one), 0)) >= GOOD_DELIVERY
+    ]
+    parts, spare = DisjointSet(range(len(links))), []
+    for pair in rng.permutation(usable).tolist():
+        if not parts.merge(*pair):
+            spare.append(tuple(rng.permutation(pair).tolist()))
+    faint = {spare[at] for at in rng.permutation(len(spare))[: int(_ONE_WAY_SHARE * len(usable))]}
+    return [
+        [(to, _FAINT_DELIVERY if (mote, to) in faint else share) for to, share in out]
+        for mote, out in enumerate(links)
+    ]
+
+
+def _leak_faults(east_m: np.ndarray) -> list[Table]:
+    """For nine hours, only a few frames cross a ridge that parts west from east."""
+    ridge = np.flatnonzero(abs(east_m - np.median(east_m)) < _RIDGE_M / 2)
+    return [_fault("loss", until=START + 9, loss=_LEAK_LOSS, motes=ridge.tolist())]
 
 
 def crew_faults(east_m: np.ndarray) -> list[Table]:
