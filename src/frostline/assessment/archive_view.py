@@ -129,8 +129,9 @@ class ArchiveView:
 
     @property
     def is_sure_since_first_met(self) -> bool:
-        """Whether a quorum has lost nothing since the drone first met the motes, which are still `behind`
-        then.
+        """Whether the last flight found a quorum that has lost nothing since the drone first met the motes.
+
+        Those motes may still be listed as `behind`, for a window after that first meeting.
         """
         return any(0 < cover.since_s <= self.chain.unwatched_s for cover in self.chain.covers[-1:])
 

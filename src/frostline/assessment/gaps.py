@@ -61,7 +61,7 @@ def _gaps_in(chain: CoverChain) -> list[tuple[int, int]]:
 
 
 def _cover_of(record: Record, flight: FlightRow) -> Cover:
-    """The time that one of the run's flights covers.
+    """The span of time for which one of the run's flights fetched all that sealed (its *cover*).
 
     It takes all, so the motes' horizons are enough to tell.
     """

@@ -130,5 +130,5 @@ class MeshView:
         return gaps_of_flights(self.record)
 
     def chain(self) -> CoverChain:
-        """The times that the run's own flights cover."""
+        """The spans of time for which the run's own flights fetched all that sealed."""
         return chain_of(self.record)

@@ -125,7 +125,7 @@ def mote_readings(
 
 
 def _lost_s(archived: Readings, account: Account | None, metadata: SurveyMetadata) -> list[Span]:
-    """The stretches in which the mote's numbers prove that profiles may be lacking."""
+    """The intervals in which a mote's series may lack profiles, as its readings' serial numbers prove."""
     if not (account and (account.holes or account.refusals) and (probe := metadata.probe)):
         return []
     are_profiles = _are_profiles(archived.payload, probe)
@@ -319,7 +319,7 @@ def series_of(readings: MoteReadings, where: Whereabouts = "home") -> Series:
 
 
 def _breaks_at(lost: Sequence[Span], by_time: Mapping[float, object]) -> list[float]:
-    """The middle of each step that would be drawn as a line across a stretch in which rows were lost."""
+    """The times at which to break a chart's line, so that it crosses none of the `lost` intervals."""
     times = np.array(sorted(by_time) if lost else [])
     middles = (times[:-1] + times[1:]) / 2
     steps = (step for ends in lost for step in range(*middles.searchsorted(ends)))

@@ -62,7 +62,9 @@ class StationStatus(NamedTuple):
 
     @property
     def counted_gaps(self) -> list[Gap]:
-        """The gaps that every view counts. The last rows of a stopped logger are not on their way."""
+        """The gaps that every view counts as lacking records. If the logger has stopped, its last gap counts
+        too.
+        """
         gaps = self.gaps if self.has_stopped or self.is_empty else self.lacking
         return [gap for gap in gaps if gap.cause not in _NOTHING_LOST]
 
@@ -106,7 +108,8 @@ class StationStatus(NamedTuple):
 
 
 def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> bool:
-    """Whether a logger lacks more than one record up to the last flight. Gaps that touch count as one.
+    """Whether a logger seems to have stopped: it lacks more than one record that was due before the last
+    flight.
 
     One record may merely be on its way from the logger. Records since its mote's last visit may be waiting
     for their seals.

@@ -166,9 +166,8 @@ class View:
 
     @property
     def is_sealing_by_the_office(self) -> bool | None:
-        """Whether the office finds the mesh sealing.
-
-        None unless it knows, with news as late as any flight's.
+        """Whether the office finds the mesh sealing, or None if it does not know or a flight has
+        later news.
         """
         office, visited_at = self.office, self.visited_at
         if not office or office.known_at is None or (visited_at is not None and office.known_at < visited_at):
@@ -199,7 +198,11 @@ class View:
         return {one.station.name: one.with_lost(lost[one.station]) for one in self.site.stations}
 
     def is_made_good(self, mote: int) -> bool:
-        """Whether the series of a mote's loggers lack nothing, whatever readings the archive lacks."""
+        """Whether the site file's series from this mote are whole, even if the archive lacks some of its
+        readings.
+
+        That is so when a logger's rows were offered again.
+        """
         served = [one for one in self.stations.values() if mote in one.station.motes]
         is_all_read = self.site is not None and all(one.mote != mote for one in self.site.unread)
         return bool(served) and is_all_read and not self.mesh and all(one.is_whole for one in served)

@@ -1,4 +1,7 @@
-"""How wrong each mote's clock may be: by its own drift and jumps since the drone last set it, and no more."""
+"""How wrong each mote's clock may be: by its own drift and jumps since the drone last set it, and no more.
+
+A *skew* is a fault that makes a clock jump. A *setting* is a visit at which the drone sets the mote's clock.
+"""
 
 import math
 from bisect import bisect_right
@@ -55,8 +58,8 @@ class Clocks:
         return Jumps(last.back - first.back, last.forward - first.forward)
 
     def gained(self, mote: int, after: float, by: float) -> float:
-        """The hours by which the mote's clock jumped forward in this span, or 0 if it only went a little to
-        and fro.
+        """The hours by which the mote's clock jumped forward from `after` to `by`. Small steps to and fro
+        count as 0.
         """
         skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
         lead = most = 0.0
@@ -67,7 +70,7 @@ class Clocks:
         return self.jumps(mote, after, by).forward if most > _TO_AND_FRO_HOURS else 0.0
 
     def error(self, mote: int, at: float, is_marked: bool = True) -> Jumps:
-        """How far the mote's time may be behind at that hour, and how far ahead.
+        """How far the mote's clock may be behind at hour `at`, and how far ahead.
 
         Damage excuses only a time that `is_marked` as in doubt.
         """
@@ -77,7 +80,8 @@ class Clocks:
         return Jumps(back + drift, forward + drift)
 
     def error_once_corrected(self, mote: int, at: float) -> Jumps:
-        """How far a time that is counted back from the next visit may be behind, and how far ahead.
+        """How far a reading's time may be behind and ahead, once the archive has corrected it by the next
+        visit.
 
         A long step of the clock forbids counting back, so each step adds only a few minutes here.
         """
@@ -88,7 +92,9 @@ class Clocks:
         return Jumps(forward + self._drift * (by - at), back + self._drift * (by - at))
 
     def set_at(self, mote: int, at: float, is_marked: bool = True) -> float:
-        """The drone's last setting before that hour that the mote's flash must still hold."""
+        """The hour at which the drone last set the mote's clock before `at`, leaving out settings that a
+        fault undid.
+        """
         for setting in reversed(self._settings[mote]):
             if setting + self._lag_hours < at and not self._may_be_undone(mote, setting, at, is_marked):
                 return setting
@@ -117,7 +123,9 @@ class Clocks:
         return is_whole or (is_marked and copies >= _COPIES)
 
     def _was_never_written(self, mote: int, setting: float, boots: list[FaultRow]) -> bool:
-        """Whether every write failed from the setting until a boot, which leaves the flash of a rollback."""
+        """Whether the mote's flash took no write from the `setting` of its clock until a boot, so the setting
+        was lost.
+        """
         return any(
             fault.chance == 1 and fault.at <= setting <= boot.at <= fault.until
             for fault in self._timeline.faults_of(mote, ["unwritable"])
@@ -125,7 +133,8 @@ class Clocks:
         )
 
     def _may_be_rollback(self, mote: int, setting: float, losses: list[FaultRow]) -> bool:
-        """Whether every block that was written since the setting may have reverted, which no mote can mark.
+        """Whether faults may have reverted every block written since the `setting`, so that the mote cannot
+        notice.
 
         They are at least its two copies, and as many as the meter shows the flash to have grown by.
         """

@@ -76,19 +76,25 @@ class Timeline:
 
     @cached_property
     def running(self) -> Mask:
-        """The same as `up`, but a mote whose flash is failing counts as up."""
+        """Which motes are running in each interval. Unlike `up`, this includes a mote whose flash
+        is failing.
+        """
         return self._up_for([span for span in self._outages if span[0].kind in OUTAGES], 0)
 
     @cached_property
     def listening(self) -> Mask:
-        """A mask like `running`, without the motes that may have failed to boot, since their flash cannot be
+        """Which motes can hear the radio in each interval.
+
+        It is like `running`, but leaves out motes that may have failed to boot, since their flash cannot be
         read.
         """
         return self._running_unless_booted_in(["unreadable"], RETRIED_CHANCE)
 
     @cached_property
     def keeping_time(self) -> Mask:
-        """A mask like `running`, without the hours of a failing flash that a boot may have made the mote
+        """Which motes' clocks count time in each interval.
+
+        It is like `running`, but leaves out the hours of a failing flash that a boot may have made the mote
         forget.
         """
         return self._running_unless_booted_in(FLASH_FAILURES)
@@ -227,7 +233,7 @@ class Timeline:
 
 
 def _stoppages(record: Record) -> Iterator[FaultRow]:
-    """Yield each step back of the clocks that leaves some all but stopped, as a fault of just those motes.
+    """Yield a fault for the motes whose clocks are set back so often that they all but stand still.
 
     The clock is a mote's only timer, so promise 7 takes this for an outage.
     """

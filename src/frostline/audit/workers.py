@@ -21,7 +21,9 @@ def share_out(work: Callable[[_Item], _Result], items: Sequence[_Item], jobs: in
 
 
 def begin(work: Callable[[], _Result], jobs: int) -> Callable[[], _Result]:
-    """Do it meanwhile on another core or, with one job, at once. What is returned waits for its result."""
+    """Start `work` on another core, and return a function that waits for its result. With one job it runs at
+    once.
+    """
     if jobs == 1:
         result = work()
         return lambda: result

@@ -23,7 +23,7 @@ class ChangeProgress(NamedTuple):
 
     @classmethod
     def of(cls, filed: Survey, state: SurveyState | None) -> "ChangeProgress | None":
-        """None if the survey has never been changed."""
+        """Work out how far the newest change has got, or return None if the survey has never been changed."""
         state = state or SurveyState.at_deployment(filed.deployed)
         survey = state.as_changed(filed)
         if not (survey.first_window_hours or state.sizings.made_sizings):
@@ -35,7 +35,9 @@ class ChangeProgress(NamedTuple):
         return cls(*sizing[:3], sorted(having), sorted(motes - having), hours, unfitting)
 
     def lines(self, name: Callable[[Sequence[int]], str]) -> Iterator[str]:
-        """`name` lists some of many motes."""
+        """Yield the lines that tell the user of the change's progress. `name` turns a list of motes into
+        text.
+        """
         settings, having = describe_sizing(Sizing(*self[:3])), len(self.motes_with)
         is_short = self.promised_window_hours < self.window_hours
         waits = f"The window stays {self.promised_window_hours:,} hours until"

@@ -95,8 +95,8 @@ class ClockHistory:
         return cls(dict(sorted(unproved.items())), disputes)
 
     def _with_its_setter(self, sortie: int, in_the_air: InTheAir) -> dict[int, Unproved]:
-        """`unproved`, with this sortie given the clock of the other team's sortie that set its agreeing
-        motes.
+        """The `unproved` sorties, with `sortie` counted as one clock with the other team's sortie that it
+        agreed with.
 
         If that clock is proved, so is this sortie's.
         """
@@ -266,7 +266,8 @@ def _joined(unproved: Mapping[int, Unproved], clocks: set[int]) -> dict[int, Unp
 
 
 def _disputes(check: ClockCheck, sortie: int, motes: Sequence[int]) -> list[Dispute | None]:
-    """The disputes that arise from `motes`, which one clock had set.
+    """The disputes against the one clock that had set `motes`, going by how far `sortie` finds those motes
+    out.
 
     If just two motes are out by different amounts, either may have jumped, so each gets a dispute of its own.
     """

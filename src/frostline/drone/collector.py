@@ -4,6 +4,10 @@ A mote's *index* lists the heads of the records in its log of pages. Its *horizo
 has lost nothing.
 
 A visit fetches each share that adds rank, so a mote that has ended its visit has nothing more to give.
+
+A flight's *cover* is the span of time for which it fetched all that sealed, and its *frontier* is the last
+page that it accounts for (page_cover.py). A *late vote* is for a page that was stored in an earlier round,
+and is *void* if the mote has since lost the share (late_votes.py).
 """
 
 import zlib
@@ -390,7 +394,8 @@ class Collector:
         return {mote: log.for_the_archive(to_join) for mote, log in self._logs.items()}
 
     def _joins_from_s(self, on_rosters_s: dict[int, float], by_stripe: Sequence[list[bytes]]) -> float:
-        """The cover's horizon if no void late vote counts at all, or 0 if it counts none.
+        """The time from which the flight's cover holds without counting any void late vote, or 0 if it has
+        none.
 
         It must also hold up to the frontier, of which `by_stripe` has the pages.
         """
@@ -483,7 +488,7 @@ class Collector:
         return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def _cleared_pages(self, mote: int) -> set[bytes]:
-        """The frontier pages that the mote had when a flight last found it current.
+        """The earlier flights' frontier pages that the mote had when a flight last found it current.
 
         It lacked no earlier page.
         """
@@ -547,7 +552,9 @@ class Collector:
         ]
 
     def _is_dead(self, name: BatchName) -> bool:
-        """Whether a quorum that would hold this batch, had it sealed, has been met since its round ended."""
+        """Whether the batch `name` surely never sealed: a quorum that would hold it has been met since its
+        round.
+        """
         began_s = name.start_tick * TICK_S
         is_held = self._haul.has_heard_of(name) or began_s >= self.window_start_s
         if not is_held or began_s >= self._at_s - _ROUND_ENDS_WITHIN_S or self._haul.is_called_sealed(name):
@@ -569,7 +576,9 @@ class Collector:
         return range(began_s // HOUR_S, max(one.at_s for one in self._indexes.values()) // HOUR_S + 1)
 
     def _was_owed(self, sealed_by_s: float) -> bool:
-        """Whether the motes that were met after `sealed_by_s` cover all time."""
+        """Whether the motes met after `sealed_by_s` have lost nothing, and so must hold a batch that sealed
+        by then.
+        """
         ends = {
             mote: end for mote, end in self.heard.items() if end and self._indexes[mote].at_s >= sealed_by_s
         }

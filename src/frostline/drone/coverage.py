@@ -60,8 +60,8 @@ class Cover(NamedTuple):
         return date_of(self.at_s) - self.in_round_s
 
     def doubted_from(self, from_s: float, certain_since_s: float) -> "Cover":
-        """What is left of the cover, if since `from_s` a roster may have sealed without the motes
-        it counted.
+        """The part of this cover that still holds if, since `from_s`, an unknown roster may have been
+        sealing.
         """
         if self.at_s + 1 - min(self.in_round_s, 0) < from_s:
             return self
@@ -89,7 +89,9 @@ def _passed_s(horizons_s: Sequence[float], count: int) -> float:
 
 
 class CoverChain:
-    """Flights in order of time. Each *reaches back* as far as its cover and those before it are unbroken.
+    """The covers of all flights in order of time, and the hours that they confirm together.
+
+    A flight *reaches back* as far as its own cover and those before it are unbroken.
 
     A flight in `joins_from_s` may lack an older page that sealed late. So it joins only the covers that end
     at that time or later, and not all that end after its own begins.
@@ -121,7 +123,9 @@ class CoverChain:
                 ends_s[outdone], reaches_s[outdone] = [cover.until_s], [back_s]
 
     def joins_s(self, flight: int) -> float:
-        """The flight has all that sealed in the rounds after this time, however old the pages."""
+        """The time after which `flight` has all that sealed in any round, including old pages that sealed
+        late.
+        """
         return max(self.covers[flight].since_s, self.joins_from_s.get(flight, -inf))
 
     @property
@@ -171,7 +175,9 @@ class CoverChain:
         return flight == len(self.covers) - 1 or self.lasts(hour, flight)
 
     def covered_until_s(self, from_s: float) -> float:
-        """How far back another flight must cover, for the hours from this time on to be complete."""
+        """The time back to which another flight's cover must reach, for all hours from `from_s` on to be
+        complete.
+        """
         start_s = whole_hour_s(from_s)
         pairs = zip(self.covers, self.backs_s, strict=True)
         return max([start_s, *(cover.until_s for cover, back_s in pairs if back_s <= start_s)])

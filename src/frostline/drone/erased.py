@@ -19,7 +19,10 @@ _LISTINGS_MAX = 256  # of one mote in one visit, so that a captured one cannot k
 
 
 class ErasedReadings:
-    """One flight's account of those readings. `is_decoded` says whether the archive has a page's readings."""
+    """Tells each mote, in one flight, which of its erased readings have come home.
+
+    `is_decoded` says whether the archive has a page's readings.
+    """
 
     def __init__(self, archive: Archive, is_decoded: Callable[[bytes], bool]) -> None:
         self._archive = archive
@@ -27,7 +30,7 @@ class ErasedReadings:
         self._untold: dict[int, list[tuple[bytes, int, int]]] = {}  # by mote: a page, and a span of serials
 
     def settle(self, client: VisitClient) -> Dialogue[None]:
-        """Ask a synchronised mote for those that it has erased, and tell it of the ones that are home."""
+        """Ask the mote which held readings it has erased, and tell it which of them the archive has."""
         spans, start = list[tuple[bytes, int, int]](), 0
         with suppress(Malformed):
             for _ in range(_LISTINGS_MAX if client.freshness.marks & HAS_ERASED else 0):
@@ -42,11 +45,16 @@ class ErasedReadings:
         self._untold[client.mote] = sorted(set(spans) - set(home))
 
     def with_news(self) -> list[int]:
-        """The motes of which more such readings have come home since their visits."""
+        """The motes that should be visited again, since more of their erased readings have come home
+        meanwhile.
+        """
         return [mote for mote, spans in sorted(self._untold.items()) if self._home(mote, spans)]
 
     def _home(self, mote: int, spans: list[tuple[bytes, int, int]]) -> list[tuple[bytes, int, int]]:
-        """The serials alone would not do, since an earlier flash under this id may have drawn the same."""
+        """Those `spans` of a mote's erased readings whose page is decoded, and which the archive has in full.
+
+        The serials alone would not do, since an earlier flash under this id may have drawn the same.
+        """
         if not (decoded := [one for one in spans if self._is_decoded(one[0])]):
             return []
         serials = {serial_of(salt_of(one.reading)) for one in self._archive.readings_of(mote)}

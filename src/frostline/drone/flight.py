@@ -4,6 +4,10 @@ It must bring home all that was sealed when it set out. Whatever a request bring
 sent, so it can be killed at any instant. The mesh's time may run on meanwhile: a batch that had sealed by
 the take-off was voted for before every visit, and one that seals later is left to the next flight.
 A testbed's flight (`dump.py`) makes the same visits.
+
+A flight's *cover* is the span of time for which it fetched all that sealed. The *survey state* is what the
+drone remembers of rosters, keys, clocks and devices (state/). A mote's *horizon* is the time since which it
+has lost nothing.
 """
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
@@ -529,7 +533,10 @@ class Flight:
             rosters.deadline.note_unwatched(whole_hour_s(date_of(max(archive.landings_s()[first], set_s))))
 
     def _note_fetched(self, cover: Cover) -> list[int]:
-        """Move the deadline as far as this flight has earned. Return the motes that hold it back."""
+        """Record how much this flight has fetched, which moves the next flight's deadline.
+
+        Return the motes that may still hold unfetched readings, and so keep the deadline from moving.
+        """
         rosters, archive, survey = self.rosters, self._archive, self._survey
         fetched_s = unfetched_since_s(survey, archive.chain_if_upheld(), archive.damaged_hours())
         if cover.since_s < inf and leaves_nothing(

@@ -31,7 +31,7 @@ class HoldingTime(NamedTuple):
         return cls(survey.window_hours, max(fitting_hours, survey.window_hours))
 
     def caution(self) -> str | None:
-        """What a survey must be told before it starts, if the flash has too little to spare."""
+        """A warning for a new survey whose flash has too little room beyond the window, or None."""
         spare_hours = self.flash_hours - self.promised_hours
         if spare_hours >= _BETWEEN_FLIGHTS_HOURS:
             return None
@@ -54,7 +54,11 @@ class HoldingTime(NamedTuple):
 
 
 class NextFlight(NamedTuple):
-    """The latest take-off of a last sortie that leaves the archive no new gap. Times are survey hours."""
+    """When the next flight is due: the latest take-off of its last sortie that leaves no new gap in the
+    archive.
+
+    Times are survey hours.
+    """
 
     due_at: float  # by the promise
     due_utc: str | None  # the same on real devices, in ISO 8601
@@ -93,7 +97,10 @@ def next_flight(
     damaged_hours: Mapping[int, int] | None = None,
     latest_s: float = inf,
 ) -> NextFlight:
-    """`damaged_hours` are as `Archive` gives them. It is due by `latest_s` in any case."""
+    """Work out when the next flight is due, given the `flights` so far. It is never later than `latest_s`.
+
+    `damaged_hours` are as `Archive.damaged_hours` gives them.
+    """
     holding = HoldingTime.of(survey)
     unfetched_s = unfetched_since_s(survey, flights, damaged_hours or {})
     if flights.covers:  # motes are emptied after the take-off, from which the window is counted
@@ -109,7 +116,7 @@ def next_flight(
 
 
 def unfetched_since_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int, int]) -> float:
-    """Of what had sealed by this time, the motes are promised to hold nothing that the archive lacks."""
+    """The time up to which the archive has every sealed reading that the motes are promised still to hold."""
     fetched_s = flights.fetched_s
     for cover, back_s in zip(flights.covers, flights.backs_s, strict=True):
         if leaves_nothing(survey, cover.at_s, back_s, fetched_s):
@@ -121,12 +128,16 @@ def unfetched_since_s(survey: Survey, flights: CoverChain, damaged_hours: Mappin
 
 
 def leaves_nothing(survey: Survey, at_s: float, back_s: float, fetched_s: float) -> bool:
-    """Whether a flight that reaches so far back has all of its window that was not fetched before."""
+    """Whether a flight at `at_s` that covers back to `back_s` has fetched all of its window since
+    `fetched_s`.
+    """
     return back_s <= max(window_start_s(survey, at_s), date_of(fetched_s))
 
 
 def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int, int]) -> Iterator[float]:
-    """The start of each, unless a flight since the damage has reached back to it or to its own window's."""
+    """Yield the start of each damaged hour that no later flight has fetched again, or found out of its
+    window.
+    """
     chains = {flight: flights.without_those_before(flight) for flight in set(damaged_hours.values())}
     for hour, flight in damaged_hours.items():
         if not any(
@@ -139,7 +150,7 @@ def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int,
 
 
 def _tenths_of_hours(seconds: float) -> float:
-    """Rounded down, so that no deadline is put later than it is."""
+    """`seconds` in hours, rounded down to a tenth, so that no deadline is shown as later than it is."""
     return floor(round(10 * seconds / HOUR_S, 6)) / 10
 
 

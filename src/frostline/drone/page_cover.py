@@ -5,6 +5,9 @@ at its *frontier*, which is the last page that it accounts for.
 
 The archive keeps each flight's frontier as a few pages, and their horizon is that flight's. So whatever voids
 or moves a flight's cover does the same to its frontier.
+
+A *stripe* is a subset of the motes that stores a subset of the rounds. Only very large surveys have more than
+one. A page is *assigned* when its leader closes it.
 """
 
 from collections import Counter, defaultdict
@@ -94,7 +97,8 @@ def frontier_pages(coverage: Coverage) -> list[bytes]:
 
 
 def assigned_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:
-    """The latest of the motes' earlier visits that, by the word of two, came before the page was assigned.
+    """The time of the latest earlier visit that is known, on two motes' word, to precede the closing of
+    `page`.
 
     A mote is in one round at a time. So that is so of the second page that it stores after a visit.
     """
@@ -102,7 +106,9 @@ def assigned_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mappin
 
 
 def stored_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:
-    """The latest of the motes' earlier visits that, by the word of two, came before the page was stored."""
+    """The time of the latest earlier visit that is known, on two motes' word, to precede the storing of
+    `page`.
+    """
     return _visited_before_s(page, 0, logs, visited_s)
 
 
@@ -139,7 +145,7 @@ def undated_s(at_s: float, clocks: SlowClocks) -> float:
 
 
 class Earlier(NamedTuple):
-    """The frontier of an earlier flight."""
+    """What an earlier flight left to this one: its time, its horizon and its frontier pages."""
 
     at_s: float
     horizon_s: float  # for all that sealed in the rounds since, with the older pages that those listed
@@ -225,7 +231,9 @@ class Starts:
         return date_of(self.visited_s[mote]) + _RECORDED_WITHIN_S if mote in self.visited_s else 0
 
     def offered_by(self, mote: int) -> bytes:
-        """The page up to which the mote has offered all its shares, unless damage may have taken them."""
+        """The page up to which the mote has offered the archive all its shares, or b"" if damage may have
+        taken them.
+        """
         at_s, page = self._devices.offered.get(mote, (0, b""))
         return page if at_s >= self.visited_s.get(mote, inf) else b""
 

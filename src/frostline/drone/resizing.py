@@ -71,7 +71,10 @@ def _hour_count(survey: Survey) -> int:
 
 
 def _require_room(before: Survey, after: Survey, k: int) -> None:
-    """`after` has the new window and length, and the old rate."""
+    """Raise `UserError` unless the motes could seal and hold `k` readings an hour under the settings `after`.
+
+    `after` has the new window and record length, and the old rate.
+    """
     if k <= most_readings_per_hour(after):
         return
     traffic = f"{k:,} readings an hour of {after.record_bytes} bytes"

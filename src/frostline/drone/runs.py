@@ -124,7 +124,8 @@ class MoteLog:
         self.has_inner_hole = late.has_inner_hole
 
     def for_the_archive(self, to_join: bool = False) -> "MoteLog":
-        """This log, without the void votes whose lost shares the mote had already offered to the archive.
+        """This log without those void votes that do no harm, since the archive was offered the lost shares
+        earlier.
 
         A cover that is `to_join` an earlier one speaks of older pages too, so no other void vote counts.
         """
@@ -151,7 +152,8 @@ class MoteLog:
             self.boot.since_s = min(self.boot.since_s, met_s)
 
     def cleared_up_to(self, pages: set[bytes]) -> "MoteLog":
-        """This log, with the runs joined across the boots before the last of `pages`.
+        """This log with its runs joined across each boot before the last of `pages`, which are known to be
+        whole.
 
         No boot can since have come between earlier records.
         """
@@ -243,13 +245,17 @@ class Coverage:
         return np.minimum(self._dates_s, quorum_s)
 
     def _apply_void_votes(self, log: MoteLog, since_s: NDArray[np.float64]) -> None:
-        """Raise the mote's `since_s` in each stretch in which it may have cast a late vote that is void."""
+        """Raise `since_s` for each stretch in which the mote may have cast a late vote for a share that it
+        has lost.
+        """
         for one in log.void:
             own_s = since_s[self._stretches_of_pages.get(one.round, slice(None))]
             np.maximum(own_s, one.since_s, out=own_s)
 
     def _carried(self, horizons_s: NDArray[np.float64]) -> NDArray[np.float64]:
-        """For each stretch, the horizon of all pages up to its end, counting what earlier flights fetched."""
+        """Lower each stretch's horizon by what earlier flights fetched, and extend it over all earlier
+        stretches.
+        """
         horizons_s = horizons_s.copy()
         for page, horizon_s in self._frontiers:
             end = self._places.get(page, -1) + 1

@@ -72,7 +72,11 @@ class KnownReadings(NamedTuple):
 def _ask_abridged(
     client: VisitClient, request: LogRequest, known: KnownReadings
 ) -> Dialogue[tuple[list[Item], int]]:
-    """As `_ask`, for the heads of own readings. If a run is not what the drone has, it asks for them all."""
+    """Request the index of a mote's own readings, leaving out those `known`. Return the items and last
+    position.
+
+    If the mote's summary does not match what the drone has, it asks for the whole index.
+    """
     abridged = OwnIndexRequest(request.start, request.since_tick, known.first, len(known.heads))
     given, position = yield from _ask(client, abridged)
     items = []

@@ -2,6 +2,9 @@
 
 A `Dialogue` yields each frame to send, and is sent the frames that came back. So it serves both a drone with
 one radio and a testbed with many sockets. The drone's *record* is its survey state (state/).
+
+A mote's *horizon* is the time since which it has lost nothing, and so counts towards a quorum. A *stamp* is
+the time that it signed into a reading.
 """
 
 import secrets

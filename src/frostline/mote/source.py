@@ -1,6 +1,9 @@
 """A mote's own readings, from their submission to their seal (promises 1 and 3).
 
 They stay on flash. RAM has positions in their stream, and never a table of them.
+
+A pending reading is *held* once a quorum of other motes have stored it while nothing can seal, and *fetched*
+once the drone has archived it. A *list* is a later round's vote on held pages.
 """
 
 from collections.abc import Iterator, Sequence

@@ -166,7 +166,9 @@ def _name_hours(hours: int) -> str:
 
 
 def describe_size(survey: Survey) -> list[str]:
-    """For a person: what it is sized for, the flash to buy, and how far its rate or its window may grow."""
+    """Sentences that say what the survey is sized for, the flash to buy, and how far its rate or window may
+    grow.
+    """
     hours, most = survey.window_hours, most_readings_per_hour(survey)
     lines = [
         f"It is sized for {survey.readings_per_hour:,} readings an hour of {survey.record_bytes} bytes, and a"

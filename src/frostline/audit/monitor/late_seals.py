@@ -1,4 +1,8 @@
-"""What the monitor demands of held readings and late seals, from the shares and records on every flash."""
+"""What the monitor demands of held readings and late seals, from the shares and records on every flash.
+
+A reading is *held* once a quorum of other motes have stored it while nothing can seal. It seals *late* when
+those motes vote on its page again in a later round.
+"""
 
 import random
 from collections.abc import Iterator, Sequence

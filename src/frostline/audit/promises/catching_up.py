@@ -57,7 +57,8 @@ class CatchingUp(Checker):
 
     @cached_property
     def _stored_rosters(self) -> RosterHistory:
-        """The rosters as the motes could store them.
+        """The history of the rosters, counting a mote as having a new roster only if its flash could store
+        it.
 
         Motes that could not store a new one may seal under the old.
         """
@@ -221,6 +222,8 @@ class CatchingUp(Checker):
 
 
 def _is_due(disruptions: list[_Disruption], neighbours_until: list[float], at: float) -> bool:
-    """Whether the mote has had its 3 hours, among neighbours that were not recovering themselves."""
+    """Whether the mote must have refilled by hour `at`: it has had 3 hours, with no neighbour
+    recovering too.
+    """
     last = max(disruptions, key=lambda disruption: disruption.until)
     return last.until + _REFILL_HOURS <= at and max(neighbours_until) + _REFILL_HOURS < last.at

@@ -46,7 +46,9 @@ class Quarters:
             self._labels[sum(1 << mote for mote in motes[: len(motes) // 4].tolist())] = label
 
     def fewest_outside(self, holders: int) -> tuple[int, str]:
-        """How many holders lie outside the quarter that has most of them, and which that is."""
+        """The fewest `holders` that lie outside any one quarter of the basin, and the name of
+        that quarter.
+        """
         negated, quarter = min([(-(holders & quarter).bit_count(), quarter) for quarter in self._labels])
         return holders.bit_count() + negated, self._labels[quarter]
 

@@ -3,6 +3,9 @@
 Nothing expires. A source erases a reading only for room, and only if it is sealed, held or fetched.
 It gives the drone all that it keeps, of any age. p3_held.py has what is owed for a held reading, and
 p3_outliving.py for those of a source that dies while nothing seals.
+
+A reading is *held* once a quorum of other motes have stored it unsealed, and *fetched* once the drone has
+archived it.
 """
 
 import math

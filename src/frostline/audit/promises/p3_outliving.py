@@ -54,7 +54,11 @@ class Outliving:
             self._check(_FAST, evidence)
 
     def _check(self, tier: _Tier, evidence: FlightEvidence) -> None:
-        """Each source's readings are sought in that quorum of its `_company` which holds least of them."""
+        """Check that enough of the dead sources' pending readings can be decoded, for one `tier` of the
+        promise.
+
+        Each source's readings are sought in that quorum of its `_company` which holds least of them.
+        """
         survey, owed, lost = self._record.survey, 0, list[LedgerRow]()
         for company, rows in self._owed_by_company(tier, evidence).items():
             held, taken = np.zeros(survey.motes), [row for row in rows if row.outcome == "accepted"]
@@ -79,7 +83,9 @@ class Outliving:
     def _owed_by_company(
         self, tier: _Tier, evidence: FlightEvidence
     ) -> dict[tuple[int, ...], list[LedgerRow]]:
-        """The window's pending readings of dead sources, by the survivors that each source was joined to."""
+        """The pending readings of dead sources that must come home, grouped by the survivors each source
+        could reach.
+        """
         history, survey = self._history, self._record.survey
         owed = defaultdict[tuple[int, ...], list[LedgerRow]](list)
         for source, offers in self._offers.items():
@@ -105,7 +111,7 @@ class Outliving:
     def _company(
         self, tier: _Tier, source: int, first_at: float, died: float, evidence: FlightEvidence
     ) -> tuple[int, ...]:
-        """The motes that were joined to the source for its last hours, and have lost no share."""
+        """The motes that good links joined to the source in its last hours, and that have lost no share."""
         history, flight = self._history, evidence.flight
         joined = self._record.mask(flight.current) & ~self._record.unread_by(flight)
         for part in self._parts(
@@ -118,7 +124,11 @@ class Outliving:
         )
 
     def _had_its_chance(self, row: LedgerRow) -> bool:
-        """A refusal counts only if the source could have had its readings held, and so have made room."""
+        """Whether this offer counts towards the promise. An accepted reading always does.
+
+        A refused one counts only if the source could reach enough motes to have its readings held, and so
+        make room.
+        """
         if row.outcome != "refused":
             return row.outcome == "accepted"
         parts = self._parts(
@@ -127,7 +137,7 @@ class Outliving:
         return all(part.sum() > voters_needed(self._record.survey) for part in parts)
 
     def _parts(self, among: Mask, source: int, start: float, end: float) -> Iterator[Mask]:
-        """For each interval of that time, the motes that good links join to the source."""
+        """Yield, for each interval from `start` to `end`, the motes that good links join to `source`."""
         history = self._history
         for interval in range(len(history.starts))[history.intervals(start, end)]:
             if history.starts[interval] < end:

@@ -86,7 +86,10 @@ def _owed(history: History, called: float, members: Mask, necks: list[Neck]) -> 
 
 
 def _is_usual_wait(history: History, since: float, due: float, called: float, necks: list[Neck]) -> bool:
-    """Whether the wait had few enough rounds, and no hour of it an overload or a neck that binds."""
+    """Whether a backlog is small and ordinary enough for the two-hour deadline to apply.
+
+    It must have waited few enough rounds, with no hour of overload and no bottleneck at its capacity.
+    """
     survey = history.record.survey
     config = survey.config_of(0)
     rounds = (called - since) * 3_600 / round_of(survey.protocol).period_s(config, shape_of(config))

@@ -83,7 +83,9 @@ def check_surges(history: History, finding: Finding) -> str:
 
 
 def _is_in_a_surge(history: History, times: list[float], at: float, spare_readings: int) -> bool:
-    """`times` has the hour of every offer, in order."""
+    """Whether hour `at` is within a surge that the promise covers. `times` has every offer's
+    hour, in order.
+    """
     survey = history.record.survey
     edges = [bisect_right(times, at - sixths / 6) for sixths in range(7)]
     rates = [6 * (later - earlier) for later, earlier in pairwise(edges)]
@@ -116,7 +118,9 @@ def _hops_to_most(history: History, interval: int, source: int) -> float:
 
 
 def _is_calm(history: History, row: LedgerRow, minutes: int) -> bool:
-    """Whether no mote is silent, and no fault or flight comes from an hour before it until its deadline."""
+    """Whether the mesh was free of silent motes, faults and flights, from an hour before `row` to its
+    deadline.
+    """
     record, since, due = history.record, row.at - _CALM_HOURS, row.at + minutes / 60
     return (
         since >= 0
@@ -129,6 +133,6 @@ def _is_calm(history: History, row: LedgerRow, minutes: int) -> bool:
 
 
 def _spare_hours(history: History) -> int:
-    """Of flash, beyond the window."""
+    """How many more hours of shares than the window the motes' flash can hold."""
     survey = history.record.survey
     return room_of(survey.config_of(0)).longest_window_hours() - survey.window_hours

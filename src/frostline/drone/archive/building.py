@@ -32,7 +32,7 @@ class Contents(NamedTuple):
 
 
 class _Part(NamedTuple):
-    """What some sources add to an archive."""
+    """The rows and counts that a group of motes adds to a new archive."""
 
     blocks: list[list[Row]]
     loose: dict[str, list[Row]]  # by series
@@ -43,7 +43,9 @@ class _Part(NamedTuple):
 
 @contextmanager
 def new_archive(path: Path) -> Iterator[Archive]:
-    """It is not synced, and is whole only once this ends."""
+    """Create an empty archive at `path`, and yield it to be filled. It is whole only on exit, and is not
+    synced.
+    """
     with closing(sqlite3.connect(path, isolation_level=None)) as connection:
         connection.execute("PRAGMA synchronous = OFF")
         create_tables(connection)
@@ -63,7 +65,9 @@ def new_archive(path: Path) -> Iterator[Archive]:
 
 
 def fill(archive: Archive, contents: Contents, progress: Progress = lambda *_: None) -> None:
-    """One source at a time, so that years of them need little memory."""
+    """Write `contents` into a new archive, one source at a time, so that years of readings need little
+    memory.
+    """
     tables, hours = archive.tables, HourCounts()
     for table in SMALL:
         tables.insert(table, contents.tables.get(table, ()), "IGNORE")
@@ -115,7 +119,7 @@ def _part_of(contents: Contents, settled: int, motes: Sequence[int]) -> _Part:
 
 
 def number_without_holes(tables: Tables, sources: list[int]) -> None:
-    """Motes and flights, whose rows damage may have taken."""
+    """Add blank rows for any motes and flights that damage has taken, so that their numbers have no holes."""
 
     def last(column: str, *names: str) -> int:
         query = "SELECT coalesce(max({}), -1) FROM {}"

@@ -6,6 +6,9 @@ time. A flight with no date is *filed* just after the flight before it, and cove
 
 A flight that is dated after a later flight is *displaced*. It has no date while the later flight's clock
 stands.
+
+A flight's *cover* is the span of time for which it fetched all that sealed. The *survey state* is what the
+drone remembers of rosters, keys, clocks and devices (drone/state/).
 """
 
 from bisect import bisect_left, bisect_right
@@ -170,7 +173,8 @@ class Dates:
 
     @cached_property
     def misleading(self) -> list[int]:
-        """The flights that are dated on an operator's word, and whose setting a mote's next visit undid.
+        """The flights whose clocks only the operator vouched for, and whose setting of a mote a later visit
+        undid.
 
         Either that mote's clock stepped there and back, or the drone's was wrong. One mote cannot show which.
         """
@@ -206,7 +210,7 @@ class Dates:
         return [self.undated[flight] for flight in wrong if _is_within(self._sorties[flight], clock_s)]
 
     def fetched_s(self, in_doubt_from_s: float = inf, has_emptied_all: bool = False) -> float:
-        """The latest time by which the survey state says that nothing was left on the motes, or 0.
+        """The latest time at which the motes are known to have held nothing that the archive lacks, or 0.
 
         A time in which a wrong clock had a part does not count. After a missed flight any mote may have
         sealed, so it is then no use to have emptied only some.
@@ -237,7 +241,7 @@ def _is_within(sorties: dict[int, int], at_s: float) -> bool:
 
 
 def _displacing_in_vain(stored: Sequence[StoredFlight], rosters: SurveyState, wrong_s: set[int]) -> set[int]:
-    """The take-offs of unproved clocks which the order of flights shows to be slow.
+    """The take-offs of the flights whose clocks must be slow, to judge by the order in which they were flown.
 
     Each has displaced another clock. Then its motes were found to lag, or others upheld that clock again.
     """

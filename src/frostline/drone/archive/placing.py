@@ -3,6 +3,9 @@
 Numbers prove that nothing lies between two readings, but only their times say when that was. A reading whose
 time is in doubt bounds nothing (archive/true_times.py). A clock may also have been wrong in a boot that no
 visit has seen, so a boot counts only as far as its stamps fit the reports and the other boots.
+
+A *boot* is one run of a mote, from a start to the next restart. A *report* is its health report to a flight,
+and a *stamp* is the time that it signed into a reading.
 """
 
 from collections.abc import Iterator, Sequence
@@ -85,7 +88,8 @@ def intervals_of(reports: Sequence[HealthRow]) -> Iterator[Interval]:
 
 
 def _placed(boot: Boot, flight: int) -> list[Span]:
-    """The spans in which the boot lacks no reading, up to where its clock first went back after `flight`.
+    """The spans of time in which one boot of a mote is known to lack no reading, and whose stamps can be
+    trusted.
 
     Later stamps are too early. That does no harm if the boot has been whole ever since the flight.
     """

@@ -2,6 +2,9 @@
 
 Each query checks what it reads. One that comes upon damage goes on with a sound copy, whose verdicts allow
 for the loss. So whoever gives both readings and verdicts must `check` those readings first.
+
+A *source* is a mote that takes readings, and a *stamp* is the time that it signed into one. The *survey
+state* is what the drone remembers of rosters, keys, clocks and devices.
 """
 
 from collections import Counter
@@ -338,7 +341,10 @@ class Queries(Record):
     def _brought_up(
         self, mote: int, kept: KeptSummary, basis: Basis, totals: tuple[int, ...]
     ) -> tuple[KeptSummary, Summary]:
-        """Update a kept summary. Return one of the settled flights, to keep, and one of all flights."""
+        """Add new rows to a mote's `kept` summary. Return two summaries: one to keep, and one of all flights.
+
+        The one to keep has only the *settled* flights, which will bring nothing more.
+        """
 
         def after(summary: Summary | None, rows: Sequence[Sequence[Row]]) -> Summary | None:
             if not summary or not any(rows):

@@ -1,4 +1,9 @@
-"""What an archive says of its survey, its flights and their verdicts. Opening it has checked these tables."""
+"""What an archive says of its survey, its flights and their verdicts. Opening it has checked these tables.
+
+A flight's *cover* is the span of time for which it fetched all that sealed, and the *chain* is all flights'
+covers together (drone/coverage.py). The *survey state* is what the drone remembers of rosters, keys, clocks
+and devices.
+"""
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -353,7 +358,7 @@ class Record:
 
     @remembered("flights", "rosters")
     def chain_if_upheld(self) -> CoverChain:
-        """The `chain` as it is if no missed flight has changed the roster, for a new flight to build on.
+        """The `chain` of covers, assuming that no flight which the archive lacks has changed the roster.
 
         The new flight gets a cover only once it has settled that doubt.
         """
@@ -405,8 +410,8 @@ class Record:
         ]
 
     def lineage(self, flights: int) -> int:
-        """A checksum that stays the same while the archive has just what its first `flights`
-        flights brought.
+        """A checksum of the archive's first `flights` flights and its damage. It changes if a merge alters
+        them.
         """
         query = "SELECT began_s, landings.* FROM landings LEFT JOIN flights USING (flight) WHERE flight < ?"
         others = (self._run(select(table)).fetchall() for table in ("survey", "damage"))
@@ -481,7 +486,9 @@ class Record:
         return self._ask("codewords", "mote, row", "WHERE name = ?", name.pack())
 
     def frontiers(self) -> list[tuple[int, RoundName]]:
-        """The pages that each flight left to the next (page_cover.py)."""
+        """For each flight, the last pages that it accounted for, from which the next goes on
+        (page_cover.py).
+        """
         rows = self._ask("frontiers", "flight, start_tick, nonce")
         return [(flight, RoundName(*name)) for flight, *name in rows]
 
@@ -541,7 +548,9 @@ class Record:
 
 
 def _leads_s(rosters: SurveyState) -> Iterator[tuple[float, float, float]]:
-    """From and until when some mote's stamps may have led the true time, and by how much."""
+    """Yield each interval in which some mote's clock may have been ahead: from when, until when, and by how
+    much.
+    """
     for mote in {*rosters.clocks.jumps, *rosters.clocks.corrections}:
         yield from (jumps := rosters.clocks.jumps.get(mote, []))
         for one in (one for one in rosters.clocks.corrections.get(mote, ()) if one.step_s):

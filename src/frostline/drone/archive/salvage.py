@@ -177,7 +177,10 @@ def gather(images: Sequence[Path], heap: Heap, identify: Identify) -> set[Part] 
 def _record_among(
     tables: Mapping[str, list[Row]], damaged: set[Part], head: Head | None, found: Totals, recorded: Totals
 ) -> tuple[list[Row], bool]:
-    """The rows of `rosters`, and whether they are whole. Dropped writes leave old copies that look sound."""
+    """Pick the stored survey state out of a damaged archive. Return its rows, and whether they are whole.
+
+    Writes that the disk dropped can leave an old copy that looks sound.
+    """
     copies = [tables[table] for table in TWINS if (table, 0) not in damaged]
     earlier = sorted(tables["flights"], key=lambda row: row[0])[:-1]
     sums = accumulate(checksum("flights", row) for row in earlier)

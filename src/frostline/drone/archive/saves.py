@@ -6,6 +6,9 @@ archive's visits from another team's (state/visit_names.py).
 
 The saves are a field of the state's own text, so that damage takes both or neither. No save is ever
 forgotten.
+
+The *survey state* is what the drone remembers of rosters, keys, clocks and devices. A flight's *cover* is the
+span of time for which it fetched all that sealed.
 """
 
 import secrets
@@ -96,7 +99,7 @@ def count_of(saves: Saves) -> int:
 
 
 def covers_stand_since(tables: Tables) -> int:
-    """The count of saves since which no cover was voided.
+    """How many saves the survey state had when a flight's cover was last voided.
 
     A backup with at least that many saves has each of its flights' covers as this archive last had it.
     """

@@ -1,7 +1,8 @@
-"""Each source's readings and health reports, as stored: the newest in loose rows, and the rest in blocks.
+"""How each mote's readings and health reports are stored: the newest as single rows, and the rest in blocks.
 
-A flight writes loose rows, each request's in one commit. They are closed later, once nothing can change
-them. A pending reading therefore stays loose. Rows here are plain tuples, with the times that were signed.
+A flight writes single (*loose*) rows, each request's in one commit. They are *closed* into blocks later, once
+nothing can change them. A pending reading therefore stays loose. Rows here are plain tuples, with the times
+that were signed.
 """
 
 from collections import defaultdict
@@ -31,7 +32,7 @@ ids = (ids + excluded.ids) & {SUM_MASK}, states = states + excluded.states
 
 
 def as_taken(reading: Row) -> Row:
-    """The key of a source's readings. Within a stamp an id counts up, with no leading zeros."""
+    """The key that sorts one mote's readings in the order taken: by time, and then by id as a number."""
     return reading[TIME], len(reading[0]), reading[0]
 
 
@@ -40,7 +41,10 @@ def digest_of_id(reading: str) -> int:
 
 
 class HourCounts(defaultdict[int, list[int]]):
-    """What is yet to be added to the table `hours`. Its sums show which hours have lost or changed rows."""
+    """Counts and checksums of new readings by hour, which are yet to be added to the table `hours`.
+
+    That table later shows which hours have lost or changed rows.
+    """
 
     def __init__(self) -> None:
         super().__init__(lambda: [0, 0, 0, 0])
@@ -63,14 +67,17 @@ class HourCounts(defaultdict[int, list[int]]):
 
 
 class Closer:
-    """Writes blocks, and with `finish` their parities."""
+    """Packs rows into blocks and writes them. `finish` then writes the blocks' parities."""
 
     def __init__(self, tables: Tables) -> None:
         self._tables = tables
         self._unguarded: list[Row] = []
 
     def close(self, table: str, mote: int, rows: Iterable[Row], settled: int, is_first: bool) -> list[Row]:
-        """Return those that have gone into blocks. Flights from `settled` on may still change theirs."""
+        """Pack those of a mote's `rows` that can no longer change into blocks, and return those rows.
+
+        Flights numbered `settled` or later may still change theirs.
+        """
         made, closed = blocks_of(table, mote, rows, settled, is_first)
         self.add(made)
         return closed
@@ -100,20 +107,23 @@ def blocks_of(
 
 
 def closed_blocks(tables: Tables, table: str, mote: int, from_s: float, until_s: float = inf) -> list[Row]:
-    """Those that may have rows of these times. The caller checks the part, if it must have them all."""
+    """The mote's blocks that may have rows from `from_s` to `until_s`.
+
+    A caller that must have all of them checks that part of the table first.
+    """
     where = "mote = ? AND what = ? AND last_s >= ? AND first_s <= ?"
     return tables.some("blocks", where, mote, table, from_s, until_s)
 
 
 def columns_of(tables: Tables, table: str, mote: int, from_s: float = -inf, until_s: float = inf) -> Columns:
-    """All the mote's rows of these times, and perhaps others, in no certain order."""
+    """The mote's rows from `from_s` to `until_s` as columns, perhaps with other rows, in no certain order."""
     return joined(table, *stored_of(tables, table, mote, from_s, until_s))
 
 
 def stored_of(
     tables: Tables, table: str, mote: int, from_s: float = -inf, until_s: float = inf
 ) -> tuple[list[Row], list[Row]]:
-    """The blocks and the loose rows that `columns_of` joins."""
+    """The mote's blocks and loose rows from `from_s` to `until_s`, as they are stored."""
     if (from_s, until_s) == (-inf, inf) and not tables.is_checked("blocks", mote):  # so one pass does both
         loose, closed = tables.rows(table, mote), tables.rows("blocks", mote)
         if not tables.is_a_copy:  # or else they may be from before and after the mending
@@ -138,12 +148,15 @@ def rows_of(tables: Tables, table: str, mote: int) -> list[Row]:
 
 
 def period_of(name: bytes) -> int:
-    """Of a batch or a page: 15 days, by the first byte of its name."""
+    """The 15-day period that a batch or a page falls in, by the first byte of its name."""
     return int.from_bytes(name[:1])
 
 
 def united(table: str, rows: Iterable[Row]) -> list[Row]:
-    """Each of one mote's readings, or its report to each flight, once. The order of `rows` is no matter."""
+    """One mote's `rows` without duplicates: each reading once, or one report for each flight.
+
+    The result does not depend on the order of `rows`.
+    """
     if table == "health":
         return list({row[1]: row for row in sorted(rows, key=lambda row: (*row[:3], row[5:]))}.values())
     by_id: dict[str, Row] = {}
@@ -155,7 +168,10 @@ def united(table: str, rows: Iterable[Row]) -> list[Row]:
 
 
 def settled_flights(flights: Sequence[tuple[bool, bool]]) -> int:
-    """So many will bring nothing more, and have a known landing. Each is: finished, and undated."""
+    """How many of the first flights are *settled*: they will bring nothing more, and have a known landing.
+
+    Each item of `flights` says whether that flight is finished, and whether it is undated.
+    """
     count = len(flights) - (bool(flights) and not flights[-1][0])
     while count and flights[count - 1][1]:
         count -= 1

@@ -27,7 +27,9 @@ def in_chunks(motes: Sequence[int]) -> list[Sequence[int]]:
 def shared_out(
     work: Callable[[_Item], _Result], items: Sequence[_Item], kind: type[_Result], read: Sequence[Tables]
 ) -> Generator[_Result, None, None]:
-    """As `map`, for work that reads these archives and gives a `kind`. Whatever it changes may be lost.
+    """Yield `work` of each item, as `map` does, on several cores. Whatever `work` changes may be lost.
+
+    `work` may read the archives in `read`, and its results are of the type `kind`.
 
     It is done in this process if the archives are small, or if any does not stand still.
     """

@@ -212,7 +212,9 @@ def _first_s(summary: Summary, dated: Sequence[HealthRow]) -> float:
 
 
 def _vouched_from_s(interval: Interval, windows: Windows) -> float:
-    """The time since which the visit at the interval's end has taken all that the source accepted."""
+    """The time since which a mote's visit at the end of `interval` is sure to have fetched all
+    its readings.
+    """
     if not (report := interval.report):
         return inf
     if report.is_bridged:
@@ -235,7 +237,7 @@ def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:
 
 
 def _lag_s(at_s: float, ground: _Ground) -> float:
-    """How much too early `at_s` may be, if a slow clock showed it."""
+    """By how much the time `at_s` may be too early, if a drone with a slow clock recorded it."""
     return ground.slow.latest_s(date_of(at_s)) - date_of(at_s) if at_s < inf else 0
 
 

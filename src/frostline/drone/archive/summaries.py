@@ -82,8 +82,9 @@ class Summary(NamedTuple):
     redated_sum: int = 0  # of those readings, as `sum_of_times` gives it
 
     def after(self, readings: Readings, reports: Iterable[HealthRow], basis: Basis) -> "Summary | None":
-        """This summary with later flights' readings and reports added, or None if that needs rows it has left
-        out.
+        """This summary with later flights' readings and reports added.
+
+        Return None if that needs rows which the summary has left out, so that it must be made afresh.
         """
         rows, moved, since_s = list(readings.rows()), Counter(dict(self.moved)), basis.numbered_s
         new = [

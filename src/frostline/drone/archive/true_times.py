@@ -47,7 +47,9 @@ class Flights(NamedTuple):
         return max(self.landings_s.get(flight, inf), self.dates.set_clocks_until_s(flight))
 
     def follows_closely(self, flight: int, found_s: float) -> bool:
-        """Whether the flight is within a window of `found_s`, or is the first flight after that window."""
+        """Whether `flight` came within a window of the time `found_s`, or was the first flight after that
+        window.
+        """
         return all(one.at_s <= found_s + self.windows.longest_s for one in self.dates.covers[:flight][-1:])
 
 
@@ -236,7 +238,9 @@ class TrueTimes:
         return sorted(places)
 
     def _are_over(self, stamped: Readings) -> Iterator[bool]:
-        """For each jump of the clock, yield whether it was put right long before any of these readings."""
+        """For each jump of the clock, yield whether it was put right long before any of the readings in
+        `stamped`.
+        """
         dates, window_s, first = self._flights.dates, self._flights.windows.longest_s, min(stamped.flight)
         for _, found_s, lead_s in self._errors.jumps:
             is_dated = not dates.may_be_wrong(found_s) and dates.flights_at(found_s)[0] < first
@@ -307,8 +311,8 @@ class TrueTimes:
         return bool(period.leads_s) and has_salts and self._flights.follows_closely(flight, period.until.at_s)
 
     def _landed_s(self, flight: int) -> float:
-        """The latest true time at which this flight may have landed, by the next landing with a reliable
-        time.
+        """The latest true time at which this flight may have landed. If its own clock is in doubt, a later
+        one's is used.
         """
         dates, landings_s = self._flights.dates, self._flights.landings_s
         while any(landings_s.get(flight) == landings_s.get(one, -1) for one in dates.misleading):
@@ -329,7 +333,9 @@ class TrueTimes:
 
 
 def _creeping_leads_s(periods: Sequence[Period], measured: Correction | None, is_marked: bool) -> list[float]:
-    """The clock leads that bound a reading's error if its clock has only drifted, or else an empty list."""
+    """The errors that bound a reading's time, if its mote's clock has only drifted and not jumped. Otherwise
+    [].
+    """
     if measured and abs(measured.step_s) <= max(one.drift_s for one in periods) < inf:
         return [-measured.step_s]
     if is_marked or not all(one.is_steady for one in periods if one.leads_s):

@@ -2,6 +2,9 @@
 
 Writes are made inside `saving()`, which is all or nothing, so a flight that is killed leaves an archive that
 the next one simply continues.
+
+A flight's *cover* is the span of time for which it fetched all that sealed. The *survey state* is what the
+drone remembers of rosters, keys, clocks and devices.
 """
 
 import secrets

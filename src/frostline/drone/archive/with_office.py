@@ -178,7 +178,9 @@ class WithOffice(Archive):
 
     @remembered()
     def _sure_mark(self) -> int:
-        """The lowest mark that proves a reading of the office to be in the archive too."""
+        """The lowest value of a row's `mark` which proves that the archive has that reading too
+        (office_file.py).
+        """
         head = self._head
         is_index_true = head.flights <= len(self.flights()) and self.lineage(head.flights) == head.lineage
         return head.mark + (not is_index_true)

@@ -7,6 +7,9 @@ next flight. That is why the order of merges does not matter.
 
 One branch must have made every roster and key that any has, and then it *leads*. Otherwise motes hold two
 meanings of one version, and only a recovery goes above both. No doubt is dropped unless a branch explains it.
+
+A flight's *cover* is the span of time for which it fetched all that sealed. A *recovery* is a flight that
+makes a new roster and key after the archive was lost or found out of date.
 """
 
 from collections import defaultdict
@@ -119,7 +122,7 @@ class Branch(NamedTuple):
         return self._replace(rows=[row.doubted_from(0, inf) if key in flights else row for key, row in pairs])
 
     def with_lost_flights(self, files: Collection[str]) -> "Branch":
-        """Allow for the flights of these damaged files, which have left no trace of when or how they flew.
+        """This branch, with the doubts added that follow from flights which the damaged `files` have lost.
 
         Any cover may have counted motes that such a flight had written off. The doubt counts as a save, so
         that no backup passes for a copy of the result.
@@ -236,7 +239,8 @@ def copies_that_count(
 def _overtaken(
     one: Branch, other: Branch, survey: Survey, clocks: TeamClocks
 ) -> Iterable[tuple[FlightKey, float, float]]:
-    """Yield the flights of `one` that may have counted motes which a roster of `other` left out.
+    """Yield the flights of `one` whose covers are in doubt, since `other` may have changed the roster before
+    them.
 
     Each comes with the arguments of `Cover.doubted_from`.
     """
@@ -278,8 +282,8 @@ def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) ->
 
 
 def _has_only_missed_ids(record: SurveyState, tips: Sequence[Branch]) -> bool:
-    """Whether the team only had an old survey file, and the flights that told motes of more ids
-    are all here.
+    """Whether a team's only doubt came from an old survey file that lacked some ids, and the merge explains
+    it.
     """
     if record.keys.key_epoch != record.keys.next_key_epoch:  # a third team may have put that key to use
         return False
@@ -296,7 +300,8 @@ def _has_only_missed_ids(record: SurveyState, tips: Sequence[Branch]) -> bool:
 
 
 def _has_made_all_that_was_strange(maker: SurveyState, record: SurveyState, tips: Sequence[Branch]) -> bool:
-    """Whether `maker` made, or has recovered from, every unknown roster and key that `record` has met.
+    """Whether the survey state `maker` accounts for every unknown roster and key that `record` has met on
+    motes.
 
     A third team's roster may have the same version as one of the maker's.
     """
@@ -319,7 +324,7 @@ def _has_made_all_that_was_strange(maker: SurveyState, record: SurveyState, tips
 
 
 def _missed_by_all(record: SurveyState, tips: Sequence[Branch]) -> MissedVisits:
-    """The visits that the record has missed, and that no branch has made."""
+    """The visits that `record` learned of from motes but lacks, and that no branch in the merge has made."""
     others = [one.rosters for one in tips if one.rosters]
     saves = pooled(one.saves for one in tips if one.rosters)
     sorties, unnamed_s, times_s = record.staleness.missed_visits
@@ -375,7 +380,7 @@ def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
 
 
 def _has_further_doubts(record: SurveyState, other: SurveyState) -> bool:
-    """Whether `record`, unlike `other`, allows for a roster of any age that neither of them knows."""
+    """Whether `record` allows for an unknown roster, of any age, that `other` does not allow for."""
     is_doubting = any(
         at_s > other.members.doubted_s.get(mote, 0) for mote, at_s in record.members.doubted_s.items()
     )

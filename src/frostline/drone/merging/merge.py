@@ -150,9 +150,7 @@ class _Input:
         )
 
     def has_the_covers_of(self, later: "_Input") -> bool:
-        """Whether this archive is a backup of `later`, which has since voided no cover and
-        displaced no date.
-        """
+        """Whether this archive is a backup of `later`, and its flights' covers and dates still hold there."""
         own, theirs = self.branch.saves, later.branch.saves
         if not (self.keys and self.branch.rosters and later.branch.rosters) or saves.lacking_in(theirs, own):
             return False
@@ -160,8 +158,8 @@ class _Input:
         return are_in_order and saves.count_of(own) >= saves.covers_stand_since(later.archive.tables)
 
     def confine_damage(self, others: Sequence["_Input"]) -> None:
-        """Limit damage to every hour, so that it voids only the covers for which no other team's archive
-        stands.
+        """Narrow any damage that affects all hours, so that it voids only covers which no other team's
+        archive has.
         """
         own = self.branch
         teams = [
@@ -180,7 +178,8 @@ class _Input:
                 self.damage[place] = flight, *rest, last_hour, CONFINED
 
     def lacks_only(self, other: "_Input", but: Row) -> bool:
-        """Whether all this archive's damage is among the earlier damage of `other`, as a backup's would be.
+        """Whether all of this archive's damage is also among the earlier damage of `other`, as a backup's
+        would be.
 
         `but` is the damage that is to be made good, which does not count.
         """
@@ -357,7 +356,9 @@ class _Merge:
             yield number, *flight._replace(at_s=before_s)
 
     def _since(self, keys: Sequence[FlightKey], flight: int) -> int:
-        """The merged number of the first flight after all of `keys[:flight]`."""
+        """The first flight number in the merged archive that comes after all the flights in
+        `keys[:flight]`.
+        """
         return max((self.numbers[key] + 1 for key in keys[:flight]), default=0)
 
     def _due(self, branch: Branch, missing: Row) -> Row:
@@ -396,7 +397,7 @@ class _Merge:
         return decoded
 
     def _damage(self) -> tuple[list[Row], list[Branch]]:
-        """The damage that no other archive makes good, and the branches that give back lost rows of
+        """The damage that remains after the merge, and the branches that can restore lost rows of the table
         `missing`.
         """
         left, healers = set(), []
@@ -421,8 +422,9 @@ class _Merge:
         return sorted(left, key=repr), healers
 
     def _ids_of_lost_flights(self, one: _Input, damage: Row) -> int | None:
-        """The column `ids` for damage that took flights: `CONFINED` if other archives' rows for them can be
-        trusted.
+        """The value of the column `ids` for a row of `damage` that took flights.
+
+        It is `CONFINED` if other archives' rows for those flights can be trusted.
         """
         if len(self.tips) == 1 and any(
             other.is_whole and other.has_the_covers_of(one) for other in self._inputs

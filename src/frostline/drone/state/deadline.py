@@ -77,7 +77,7 @@ class Deadline(Struct):
         self.sealed_late.add(page)
 
     def note_lacking(self, pages: set[bytes]) -> None:
-        """Forget the pages that sealed late, apart from these, which the archive still lacks."""
+        """Of the pages known to have sealed late, remember only `pages`, which the archive still lacks."""
         self.sealed_late &= pages
 
     def note_claimed(self, take_off_s: float) -> None:

@@ -124,7 +124,9 @@ class Members(Struct):
         return horizon_s if horizon_s < LAST_S else inf
 
     def wanted_to_close_again(self, survey: Survey) -> int:
-        """How many more motes must move, before a roster that has opened again lets every mote count."""
+        """How many more motes must get a newer roster before each old roster that was reopened can no longer
+        seal.
+        """
         again = [one for one in self.open if one.closed_s is not None and not one.is_unknown]
         lacking = [one for one in again if any(map(one.may_lack, self.in_service(survey)))]
         return max((sum(max(count, 0) for count in one.wanted) for one in lacking), default=0)
@@ -183,7 +185,7 @@ class Members(Struct):
         return unnamed
 
     def confirm_retirements(self) -> None:
-        """The operator has just left the unnamed motes off a list, so they are retired like any other."""
+        """Treat the motes that the operator's latest list left out as retired in the ordinary way."""
         self.unnamed = set()
 
     # New rosters

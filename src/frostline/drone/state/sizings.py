@@ -8,6 +8,9 @@ Invariants:
   lack it, that promise ends for good, and a later landing may begin another.
 
 In a merge, the sizings and the lengthenings are pooled. A mote's sizing is that of its likely last visit.
+
+A *sizing* is one set of those settings. A *lengthening* records that all motes had a longer window from some
+time on (formats/windows.py).
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -26,7 +29,9 @@ _Settings = tuple[int, int, int]  # those of a `Sizing`
 
 
 class Sizings(Struct):
-    """It is empty unless the survey has been changed."""
+    """The sizings that flights have carried, and which one each mote has. It is empty until the survey
+    changes.
+    """
 
     made_sizings: set[_Settings] = set()
     mote_sizings: dict[int, _Settings] = {}  # by mote: what its last visit left on its flash
@@ -54,16 +59,18 @@ class Sizings(Struct):
         return survey
 
     def shortest_window_s(self, motes: Collection[int]) -> int:
-        """The window that all these motes have been given, or 0."""
+        """The shortest window, in seconds, that any of `motes` has been given. It is 0 if one has had no
+        sizing.
+        """
         return HOUR_S * min((self.mote_sizings.get(mote, (0,))[0] for mote in motes), default=0)
 
     def note_windows(self, promised: Windows, motes: Collection[int], now_s: float) -> None:
-        """Begin a longer window than is `promised`, if all these motes have one."""
+        """Record a lengthening from `now_s`, if all of `motes` have a longer window than is `promised`."""
         if (window_s := self.shortest_window_s(motes)) > promised.after(now_s):
             self.lengthenings.add(Lengthening(window_s, date_of(now_s), int(promised.at(now_s))))
 
     def lapsed(self, motes: Collection[int], flown_s: int) -> set[Lengthening]:
-        """The lengthenings, with each that one of these motes lacks ended at the last flight."""
+        """The lengthenings, in which any that one of `motes` turns out to lack is ended at `flown_s`."""
         shortest_s = self.shortest_window_s(motes)
         return {
             one._replace(until_s=flown_s) if one.until_s is None and one.window_s > shortest_s else one

@@ -131,7 +131,11 @@ class Staleness(Struct):
     # A missed flight
 
     def note_missed_flight(self, clocks: Clocks, latest_s: int, missed_s: int) -> None:
-        """Doubt the flights since `missed_s`, and the upholders that were met before `latest_s`."""
+        """Record that the archive has missed a flight between `missed_s` and `latest_s`.
+
+        The flights since then are in doubt, and motes that were met before `latest_s` no longer count as
+        upholders.
+        """
         before = self.upholders
         if before is None:
             self.upholders, self.shown_ids = set(), {}
@@ -217,8 +221,9 @@ class Staleness(Struct):
         self.upheld_s = LAST_S  # `bring_back_to` or `date_recovery` dates it
 
     def date_recovery(self, earliest_s: float) -> None:
-        """Date a recovery whose flight had no date at its earliest time, or a merge would excuse later
-        flights.
+        """Give the time `earliest_s` to a recovery whose flight had no date.
+
+        Otherwise a merge would take later flights to have come before the recovery.
         """
         if self.upheld_s == LAST_S:
             self.upheld_s = min(max(date_of(earliest_s), 1), LAST_S)
@@ -230,7 +235,9 @@ class Staleness(Struct):
     # Merging
 
     def merge(self, teams: Sequence["Staleness"]) -> None:
-        """Pool what the teams have seen, and drop their doubts. `keep_doubts_of` brings back what is left."""
+        """Pool the `teams`' observations, and clear all doubts. `keep_doubts_of` then restores those that
+        remain.
+        """
         for team in teams:
             self.note_ids(team.known_ids)
             self.note_strange_version(team.strange_version)

@@ -1,6 +1,10 @@
 """The parts of the survey state together, and the changes that touch several of them at once.
 
 The *record* is this state, as the archive stores it.
+
+A flight's *cover* is the span of time for which it fetched all that sealed. A *missed flight* is one that
+motes know of and this archive lacks. The archive is *old* if motes have a roster or key that it never made,
+and a *recovery* then makes new ones (staleness.py).
 """
 
 from collections import Counter
@@ -195,7 +199,10 @@ class SurveyState:
         return self.sizings.lapsed(self.counted_motes(), flown_s) if self.sizings.lengthenings else set()
 
     def end_lapsed_windows(self) -> None:
-        """Call this before a flight can give a mote the window that it has lacked."""
+        """End the promise of any longer window that some mote is known to lack.
+
+        Call this before a flight can give that mote the window.
+        """
         self.sizings.note_lengthenings(self._lengthenings())
 
     def begin_longer_window(self, survey: Survey, now_s: float) -> None:
@@ -294,7 +301,9 @@ class SurveyState:
 
     @property
     def in_doubt_from_s(self) -> int:
-        """The time since which flights may have met only motes that a missed flight wrote off."""
+        """The time since which flights are in doubt, as they may have met only motes that a missed flight
+        wrote off.
+        """
         missed_s, harmless_s = self.staleness.missed_s, self.staleness.harmless_s
         return max(missed_s, 0 if self.clocks.slow_clocks.may_be_fast(harmless_s) else harmless_s)
 
@@ -416,7 +425,8 @@ class SurveyState:
         return is_news
 
     def _predates_recovery(self, told: KeyReport, is_recovery_flight: bool) -> bool:
-        """Whether no later copy of this record can have made the mote's roster.
+        """Whether the mote's roster is from before this archive's recovery, and so no sign of a newer
+        archive.
 
         While the recovery's key is not in use, such a roster spreads to motes that lack that key.
         No version is too high for a later copy, since that may have leapt over a forged one.
@@ -429,7 +439,9 @@ class SurveyState:
         return told.epoch < keys.recovered_epoch and (is_recovery_flight or is_earlier or is_key_in_use)
 
     def may_be_overlooked(self, mote: int) -> bool:
-        """Whether the id is new since a recovery. It may be on a lost roster, even if it is shut out."""
+        """Whether the mote's id was unknown at the last recovery, so that it may be on a roster that was
+        lost.
+        """
         is_new = mote >= self.staleness.known_ids and mote not in self.members.added
         return self.keys.recovered_epoch > 0 and is_new
 

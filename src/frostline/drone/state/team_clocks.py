@@ -54,8 +54,8 @@ class TeamClocks:
 def may_be_after_parting(
     own: Sorties | None, other: Sorties | None, other_s: float, take_offs_s: Iterable[float]
 ) -> bool:
-    """Whether `other_s` seems to be of a sortie that both teams have, but may be a slow clock's after they
-    parted.
+    """Whether the other team's time `other_s` only seems to be from before the teams parted, due to a slow
+    clock.
 
     `take_offs_s` are those of the flights that only `other` has.
     """

@@ -3,6 +3,9 @@
 A fresh read must find no hole in the segment, and each of its readings sealed, held, fetched or *moved*.
 A move writes a reading again at the stream's end, unless the same record has been read there. So it may be
 cut short and repeated at any point. A tally from an earlier read only chooses the segment.
+
+A reading is *held* once a quorum of other motes have stored it unsealed, and *fetched* once the drone has
+archived it. A *hole* is a place on flash that may hide a reading.
 """
 
 from collections.abc import Callable, Iterator

@@ -3,6 +3,9 @@
 The receipts on flash are the truth (receipts.py). RAM has a count, and in `Readings.held` some ranges of
 positions. Those only choose what to send and which segment to try, and no erasure or seal rests on them.
 Any call may raise `OSError`, and `add` may raise `NoRoom`.
+
+A reading is *held* once a quorum of other motes have stored it, while nothing can seal. Its *receipt* says
+which page it is in, and names it by a *serial* number. A *list* is a later round's vote on such pages.
 """
 
 from collections.abc import Callable, Iterator
@@ -58,7 +61,9 @@ class HeldReadings:
         return receipts_in(self._store.pages, self._start)
 
     def _settled(self, fate: int) -> Iterator[Ranges]:
-        """Yield the serials that the records of that fate name, in tables that are small enough for RAM."""
+        """Yield the serials of the readings that are recorded as having met `fate`, a few ranges
+        at a time.
+        """
         table = Ranges()
         for receipt in self._receipts():
             table.put_all([] if receipt.name or receipt.fits != fate else receipt.pairs)
@@ -69,7 +74,9 @@ class HeldReadings:
             yield table
 
     def are_free(self, first: int) -> bool:
-        """Whether a boot may number its readings from `first`, with no receipt then naming two readings."""
+        """Whether this boot may number its readings from `first` on, without reusing a pending or held
+        reading's serial.
+        """
         for one in self._readings.pending():
             if (serial_in(one.record) - first) % numbers.NUMBERS < _BOOT_NUMBERS:
                 return False
@@ -164,7 +171,9 @@ class HeldReadings:
             self._write(b"", fate, table, now_s)
 
     def _mark_some(self, table: Ranges) -> int:
-        """Seal the first few readings on flash that have those serials. Return how many."""
+        """Mark as sealed the first few pending readings whose serials are in `table`. Return how many there
+        were.
+        """
         wanted = (one for one in self._readings.pending() if one.is_sure and table.has(serial_in(one.record)))
         positions = [one.position for one in islice(wanted, _AT_ONCE)]
         self._has_unmarked_seals |= bool(positions)  # until a search finds none

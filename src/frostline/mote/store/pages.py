@@ -2,6 +2,9 @@
 
 The first record of each boot says so. Nothing else is remembered of a loss: stream.py finds the rest as the
 drone reads.
+
+A *late vote* is for pages that were stored earlier and that a round *lists* again. A page's *bound* tells
+that round's leader how many votes it needs.
 """
 
 from collections.abc import Iterator
@@ -74,7 +77,9 @@ class Pages:
         return position
 
     def _note_bound(self, bound: int, share_bytes: int, now_s: int) -> None:
-        """Write the bound in the block of the share that comes next, unless the stretch has it already."""
+        """Write the page's `bound` in the same block as the next share, unless the records before it already
+        have it.
+        """
         record = bytes((page_log.BOUND,)) + pack_integers([bound])
         self._stream.keep_together(len(record), share_bytes)
         if bound != self._bound or self._stream.end != self._stretch_end:

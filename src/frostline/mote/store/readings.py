@@ -6,6 +6,10 @@ has been told, so a boot reads only those from there on.
 
 A *hole* is a place that may hide a reading, because it is damaged or misread. `settled` passes a segment with
 a hole, but does not speak for it. That segment is *doubted*: each boot reads all of it.
+
+A reading is *held* once a quorum of other motes have stored it unsealed, and *fetched* once the drone has
+archived it. A *segment* is the unit of erasure (chip.py), and the *marks* are what the store saves for its
+next boot.
 """
 
 from collections.abc import Iterator
@@ -400,7 +404,7 @@ class Readings:
                         yield one
 
     def _skipped(self, tally: Tally, skips_held: bool) -> int:
-        """How many of a segment's readings a search that `skips_held` is sure to skip.
+        """How many of a segment's readings a search may count as held, and so skip, if it `skips_held`.
 
         That is 0 once a range was forgotten, since a reading that is then held again counts twice in the
         tally.

@@ -79,7 +79,7 @@ class Room:
         return fresh_readings * self.hour_bytes // self.readings_per_hour
 
     def excused_bytes(self, fresh_readings: int) -> int:
-        """The bytes that a small page takes beyond its earnings.
+        """The bytes of a small page beyond what its `fresh_readings` earn, since every page has a least size.
 
         They count neither as excess nor as time passed.
         """

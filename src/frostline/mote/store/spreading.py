@@ -178,7 +178,9 @@ class Spreading:
         self._steady = min(1 if has_changed else self._steady + 1, self._waited)
 
     def _recount(self, span: Span, census: Census, stripe: int, least: int) -> None:
-        """Find the span's margin among the present motes, which is `least` or more, and among each group."""
+        """Update the span's margin among the motes present, which is at least `least`, and among
+        each group.
+        """
         stripes, own = self._stripes, span.of_stripe(stripe, self._stripes)
         margin = max([least] + [its - census.strangers_to(group) for group, its in own])
         margins = dict(own)
@@ -296,7 +298,7 @@ class Spreading:
         self._spans, self.until = kept[:-1], kept[-1].start
 
     def _margins_max(self, spans: list[Span]) -> int:
-        """The most margins that censuses can give these spans."""
+        """An upper bound on the number of margins that censuses can give `spans`, which sizes the table."""
         return self._groups_max * sum([len(span.stripes(self._stripes)) for span in spans])
 
     def _unlikeness(self, span: Span, later: Span) -> int:

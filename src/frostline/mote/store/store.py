@@ -8,6 +8,10 @@ Not finding data never makes room. The marks list the places that have readings,
 is until it can be read, or a probe proves it empty.
 
 What is to spare follows from the pages on flash and their ages. No sum is kept that could run dry.
+
+A *segment* is the unit of erasure (chip.py). *Registers* are small values such as keys and the clock, and the
+*marks* are the register in which the store keeps its place. A reading is *held* once a quorum has stored it
+unsealed, and *fetched* once the drone has archived it.
 """
 
 from collections.abc import Callable
@@ -363,7 +367,8 @@ class Store:
         )
 
     def _unexcused(self, size: int) -> int:
-        """How many of `size` bytes of pages are not excused (room.py).
+        """How many of `size` bytes of pages count against the spare room, leaving out small pages' overhead
+        (room.py).
 
         Only the sum of the excused bytes is kept, so it is spread evenly over all pages.
         """
@@ -403,7 +408,8 @@ class Store:
         return self.spare_bytes(0 if has_slack else self._must_stay()) > self.room.batch_bytes
 
     def _own_excess(self) -> int:
-        """The largest excess (room.py) since any segment of the window.
+        """The most bytes by which pages have exceeded the usual load, counted from any segment of the window
+        on.
 
         Savings in older segments are no credit.
         """

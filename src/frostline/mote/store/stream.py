@@ -601,7 +601,7 @@ class Stream:
         return False
 
     def _link_at(self, block: int, end: int, latest: Entry | None) -> bytes:
-        """What the next block links to, if this one ends at that offset."""
+        """The checksum that the next block's header must carry, if this `block` ends at the offset `end`."""
         if latest:
             return self._checksum_of(latest)
         if end > ROOM_START:

@@ -1,4 +1,4 @@
-"""Choosing a tree for each sheet of a page, so that no relay runs out of frames.
+"""Chooses a tree for each sheet (a few batches) of a page, so that no relay runs out of frames.
 
 Only the relays that are shortest of frames report to the leader. It takes one sheet after another, and gives
 each the tree that harms those relays least. A frame is dearer, the fewer that its relay has left.
@@ -26,13 +26,15 @@ def _uses_max(trees: int) -> int:
 
 
 def _slack(relay: Relay, trees: int) -> int:
-    """Its spare frames after a usual page that is spread evenly over so many trees."""
+    """The frames that `relay` would have left after a usual page, spread evenly over so many `trees`."""
     sheets = min(_USUAL_SHEETS, trees * _uses_max(trees))
     return relay.spare - sum(relay.costs.values()) * sheets // max(trees, 1)
 
 
 def own_relay(spare: int, costs: dict[int, int]) -> list[Relay]:
-    """This mote as a list of one, or of none if it has frames enough."""
+    """This mote's entry for the leader's list of relays that may run short of frames, or [] if it
+    has enough.
+    """
     named = {age: frames for age, frames in costs.items() if frames > _SLIGHT_FRAMES}
     slight = (sum(costs.values()) - sum(named.values())) * _USUAL_SHEETS // max(len(costs), _USUAL_SHEETS)
     relay = Relay(max(spare - slight, 0), named)
@@ -40,7 +42,7 @@ def own_relay(spare: int, costs: dict[int, int]) -> list[Relay]:
 
 
 def merged(stocks: list[Stock], trees: int) -> Stock:
-    """All those as one, cut to the size of a report."""
+    """Merge the children's `stocks` into one, cut to the size of a report."""
     stock, strays = Stock(), {}
     for one in stocks:
         stock.drafts += one.drafts
@@ -64,7 +66,10 @@ def _most_lacked(sets: list[int]) -> int:
 
 
 def allot(relays: list[Relay], ages: list[int], sheets: int) -> bytes:
-    """The tree of each of so many sheets, or of as many as relays can afford. `ages` are the fit trees."""
+    """Choose a tree for each of so many `sheets`, or for as many as the `relays` can afford.
+
+    `ages` are those of the usable trees. The result has one age for each sheet.
+    """
     if len(ages) > _FEW_TREES:  # the newest is kept for the votes, and as every sheet's second way
         ages = [age for age in ages if age]
     left, chosen = [one.spare for one in relays], b""

@@ -1,8 +1,10 @@
-"""A mote in one wave of the forest. Every open wave leaves a tree, and a plain one does nothing else here.
+"""One mote's work in a round of the forest, a rival design that spreads a page over several trees.
 
-In a turn of sheets a mote holds its branch's readings until it has a sheet's worth or has heard its whole
-branch. It makes one sheet at most, announces that as a draft, and passes the rest up. The offer brings the
-sheet's number. The mote votes once it has its piece of every sheet, and only then waits for its children.
+Every flood leaves a tree, which the motes keep. A *plain* round is otherwise as the default one, and a *bare*
+round only grows a tree. In a round of *sheets*, a mote holds its subtree's readings until it has a sheet's
+worth (three batches) or has heard from its whole subtree. It makes one sheet at most, announces that as a
+*draft*, and passes the other readings up. The parent's offer brings the sheet's number. The mote votes once
+it has its share of every sheet, and only then waits for its children.
 """
 
 from bisect import bisect_left
@@ -54,7 +56,11 @@ def age_hours_in(cargo: list[bytes]) -> int:
 
 
 class ForestChild(Child):
-    """`allotment_for` packs what a branch with those makers is told, which is nothing in a plain turn."""
+    """A child in the forest, which also reports its subtree's drafts and relays.
+
+    `allotment_for` packs what a subtree with the given makers must be told, which is nothing in a plain
+    round.
+    """
 
     def __init__(
         self,
@@ -139,7 +145,9 @@ class ForestBranch(Branch):
         return whole_pieces(self._mote.config, self.wave.forecast.whole)
 
     def _foreseen_frames(self) -> int:
-        """The toll goes by the trees that the mote is in, unless it is short of frames for the votes."""
+        """The frames by which this mote's flood is delayed: what its kept trees will cost it, or more if it
+        is short.
+        """
         if self.kind == PLAIN:
             return super()._foreseen_frames()
         budget, planned = self._mote.radio.budget, self._trees.toll_frames(self.wave.turn, self._whole())
@@ -160,7 +168,9 @@ class ForestBranch(Branch):
         self._mote.timers.cancel(self._note_overdue)
 
     def is_spreading(self) -> bool:
-        """Whether the terms or a sheet may come at any moment."""
+        """Whether the page's terms or a sheet may arrive at any moment, so that the mote must
+        keep listening.
+        """
         is_due = self.kind != PLAIN and not (self.has_sheets or self.is_over())
         return is_due and (not self.terms or self._mote.now_s() < self.spread_s + self._mote.crossing_s)
 
@@ -197,12 +207,14 @@ class ForestBranch(Branch):
         self.step()
 
     def _is_holding(self) -> bool:
-        """Whether the cargo waits here, since more may come and make a sheet."""
+        """Whether this mote keeps its subtree's readings for now, since more may come and fill a sheet."""
         is_early = self._mote.now_s() < self.joined_s + self._mote.crossing_s
         return self.kind == SHEETS and self.is_busy and is_early and not self._draft
 
     def _has_news(self) -> bool:
-        """A latecomer's marks go to the root whatever became of the page, since they make the tree."""
+        """Whether there is anything new to report. News of late motes always goes up, since they belong in
+        the tree.
+        """
         if self._is_holding() or self.kind == BARE:
             return self.marks.has_news() or self._has_new_stock
         return super()._has_news() or self._has_new_stock
@@ -233,7 +245,9 @@ class ForestBranch(Branch):
         self._told_digest = -1
 
     def _report_due_s(self) -> int:
-        """A latecomer is reported almost at once, since the tree that lacks it would be used for hours."""
+        """When the next report is due. A late mote is reported almost at once, since the tree will be used
+        for hours.
+        """
         due_s = super()._report_due_s()
         is_late = due_s > 0 and self.kind != PLAIN and not (self.is_busy or self.page)
         return min(due_s, self._reported_s + _LATE_GAP_S) if is_late else due_s
@@ -246,7 +260,10 @@ class ForestBranch(Branch):
         super().step()
 
     def _make_draft(self) -> None:
-        """Readings that have waited long get sheets of their own, so that the leader can put them first."""
+        """Set aside enough waiting readings for one sheet, if there are so many, and announce it as a draft.
+
+        Readings that have waited long get sheets of their own, so that the leader can put them first.
+        """
         cargo, self._tried_readings = self.cargo, len(self.cargo)
         overdue = bisect_left(
             cargo, True, key=lambda one: age_minutes(one) < _OVERDUE_MINUTES or not fresh_in([one])
@@ -270,7 +287,9 @@ class ForestBranch(Branch):
         super().take_offer(offer)
 
     def grant(self, number: int, cargo: list[bytes]) -> None:
-        """For the leader, which makes sheets of all the readings that reach it."""
+        """Queue `cargo` to be spread as sheet `number`. The leader does this with the readings
+        that reach it.
+        """
         self._granted.append((number, cargo))
 
     def take_terms(self, terms: Terms, echo: int, listed: bytes = b"") -> None:
@@ -304,7 +323,9 @@ class ForestBranch(Branch):
         self.collect()
 
     def collect(self) -> None:
-        """Take the mote's piece of the page, if that of every sheet has come."""
+        """Join this mote's shares of the sheets into its share of the page, and start voting, once all have
+        come.
+        """
         page, allotment = self.page, self.allotment
         if page and allotment and not self.has_sheets:
             parts = self._spreading.own_parts(page.name)
@@ -316,7 +337,9 @@ class ForestBranch(Branch):
                 self._begin_voting()
 
     def _missing(self) -> list[tuple[int, Tree]]:
-        """The sheets that have not come, each with its tree, if the mote has that."""
+        """The numbers of the sheets that have not come, each with its tree, for the trees that this mote is
+        in.
+        """
         parts, ages = (
             self._spreading.own_parts(self.wave.name),
             self.allotment.ages if self.allotment else b"",
@@ -325,7 +348,9 @@ class ForestBranch(Branch):
         return [(number, tree) for number, tree in trees if tree and number not in parts]
 
     def _note_overdue(self) -> None:
-        """A mote speaks for its subtree, if the page can hardly do without so many votes."""
+        """Stop waiting for sheets, and start voting. Missing sheets are asked for again if many motes lack
+        them.
+        """
         if not (self.has_sheets or self.is_over()):
             for number, tree in self._missing():
                 if _ASKING_SHARE * tree.size() > self._mote.config.quorum:
@@ -333,7 +358,7 @@ class ForestBranch(Branch):
             self._begin_voting()
 
     def ask_again(self, number: int) -> None:
-        """Pass the request for a sheet on towards its maker, once."""
+        """Pass the request to spread sheet `number` again on towards its maker, but only once."""
         terms, allotment = self.terms, self.allotment
         if not (terms and allotment) or self._asked_for >> number & 1 or number >= len(allotment.ages):
             return
@@ -351,7 +376,9 @@ class ForestBranch(Branch):
         self._spreading.begin_again(self.wave.name, number)
 
     def _begin_voting(self) -> None:
-        """Until now the branch has been silent, since nobody could tell how long the sheets would take."""
+        """Start waiting for the children's votes. Until now they were not expected, since sheets take an
+        unknown time.
+        """
         if not self._is_voting:
             self._is_voting = self._is_awaited = True
             self._reported_s = self._mote.now_s()
@@ -360,6 +387,10 @@ class ForestBranch(Branch):
             self.step()
 
     def note_missed_sheets(self) -> None:
-        """The page has sealed without some. Their makers will send this mote its pieces another way."""
+        """Count a miss against the tree of each sheet that never came, now that the page has sealed without
+        them.
+
+        Makers will later send this mote its shares another way.
+        """
         for _, tree in self._missing():
             tree.misses += 1

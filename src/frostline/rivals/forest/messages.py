@@ -1,7 +1,8 @@
-"""What the forest adds to the messages of formats/waves.py.
+"""The messages that the forest, a rival design of round, adds to those of formats/waves.py.
 
-A tree is named by its *age*, which is how many turns before the message's own it grew. A set of trees has a
-bit for each age. A sheet is named by the nonce of its maker until it has a number.
+A *sheet* is a few batches of a page, which a mote near their sources (its *maker*) spreads over one tree. It
+is named by its maker's nonce until it has a number. A tree is named by its *age*, which is how many rounds
+before the message's own it grew. A set of trees has a bit for each age.
 """
 
 from typing import Final
@@ -48,7 +49,9 @@ def _strays_in(raw: bytes, count: int) -> tuple[dict[int, int], bytes]:
 
 
 def draft_of(rank: bytes, age_hours: int, nonce: bytes) -> bytes:
-    """A *draft* announces a sheet that has its readings and no number. The lowest should go first."""
+    """Pack a *draft*, which announces a sheet that has its readings but no number. Lower drafts should go
+    first.
+    """
     return rank + bytes((age_hours,)) + nonce
 
 
@@ -61,7 +64,9 @@ def maker_of(draft: bytes) -> bytes:
 
 
 class Relay:
-    """A mote that may run short: its spare frames, and those that a sheet costs it by the age of the tree."""
+    """A relay that may run short of frames: how many it has to spare, and what a sheet costs it
+    on each tree.
+    """
 
     def __init__(self, spare: int, costs: dict[int, int]) -> None:
         self.spare = spare
@@ -83,7 +88,10 @@ def _relay_in(raw: bytes) -> tuple[Relay, bytes]:
 
 
 class Stock:
-    """What a branch tells the leader in the annex of a report. It stands until a report has another."""
+    """A subtree's drafts, short relays and broken trees, as its report tells the leader.
+
+    It stands until a later report has another.
+    """
 
     def __init__(self) -> None:
         self.drafts: list[bytes] = []
@@ -92,7 +100,9 @@ class Stock:
         self.unfit = 0  # trees that are not to be used again
 
     def digest(self) -> int:
-        """Of all but the relays' spare frames, which change a little with each report."""
+        """A checksum that shows whether this stock has changed. It leaves out spare frames, which always do a
+        little.
+        """
         costs = sorted([one.pack()[2:] for one in self.relays])
         return crc32(b"".join(self.drafts + costs) + pack_integers([self.unfit]) + _pack_strays(self.strays))
 
@@ -114,7 +124,7 @@ def parse_stock(raw: bytes) -> Stock:
 
 
 class Allotment:
-    """The data of an offer in a turn that is not plain. A branch is sent only its own `grants`."""
+    """The leader's choice of a tree and a number for each sheet. A subtree is sent only its own `grants`."""
 
     def __init__(self, unfit: int, ages: bytes) -> None:
         self.unfit = unfit
@@ -142,7 +152,8 @@ def parse_allotment(raw: bytes) -> Allotment:
 
 
 class Spread:
-    """Some of a sheet, on its way over a tree. Its `terms` are the page's, but for the count of batches.
+    """A message with part of a sheet, on its way over a tree. Its `terms` are the page's, but for the batch
+    count.
 
     It goes as an offer of number 0, which the default round never sends. One with no `data` goes towards
     the sheet's maker, and asks it to spread the sheet again. But if it `has_more`, it tells a neighbour that

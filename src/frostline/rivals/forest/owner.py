@@ -1,7 +1,8 @@
-"""A turn of the forest at its leader: a page of sheets, or a bare turn that only grows a tree.
+"""The leader's side of a round of the forest, a rival design whose page is made of *sheets* of a few batches.
 
-The leader never sees most of its page. It chooses the coding, gives the best drafts their numbers and trees,
-and counts the votes as the default round does.
+Other motes make the sheets and announce them as *drafts*, so the leader never sees most of its page. It
+chooses the coding, gives the best drafts their numbers and trees, and counts the votes as the default round
+does. A *bare* round only grows a tree, and a *plain* round is as the default one.
 """
 
 from collections.abc import Callable
@@ -44,7 +45,8 @@ _OWN: Final = 0xFF  # four of these and a count stand for the leader's own sheet
 
 
 class ForestClosing(Closing):
-    """Of any turn, since a plain one too must say whether the next may have sheets.
+    """Closes a page in the forest. Plain rounds use it too, since each must say whether the next may have
+    sheets.
 
     `next_in_s` gives the time from this turn's start to the next, if so many trees are fit.
     """
@@ -63,7 +65,9 @@ class ForestClosing(Closing):
         self._next_in_s = next_in_s
 
     def _suits_sheets(self) -> bool:
-        """Late seals and gateways need whole pages, and kept trees need links that last."""
+        """Whether the next round may use sheets. Late seals and gateways need whole pages, and trees need
+        steady links.
+        """
         branch = self._forest
         return self.can_seal and not (branch.claim() or branch.has_gateway() or self._is_sparse())
 
@@ -115,7 +119,9 @@ class ForestClosing(Closing):
         return terms
 
     def _own_drafts(self) -> dict[bytes, list[bytes]]:
-        """The readings that have reached the leader, as sheets. Only the last may be short."""
+        """Divide the readings that have reached the leader into sheets, by draft. Only the last
+        may be short.
+        """
         cargo = self._forest.cargo
         drafts: dict[bytes, list[bytes]] = {}
         while cargo:
@@ -170,7 +176,8 @@ class ForestOwner(Owner):
         return ForestClosing(self._mote, branch, tally, has_failed, self._period_s, self._next_in_s)
 
     def _gather(self, branch: Branch, tally: Tally, is_still: bool) -> None:
-        """It waits longer for the last few motes, who would be missing from the tree, and for all cargo.
+        """Wait for reports before closing the page, and longer than the default round does, for a fuller
+        tree.
 
         The oldest readings come last, since they are too few to make sheets on the way.
         """
@@ -180,6 +187,6 @@ class ForestOwner(Owner):
             super()._gather(branch, tally, is_still)
 
     def _count(self, branch: Branch, tally: Tally, page: Page, is_still: bool) -> None:
-        """A branch is silent while sheets spread, so until then silence is no stillness."""
+        """Count the votes. While sheets spread no mote reports, so that silence does not count as a stall."""
         is_spreading = isinstance(branch, ForestBranch) and self._mote.now_s() < branch.spread_s + _ASKING_S
         super()._count(branch, tally, page, is_still and not is_spreading)

@@ -1,4 +1,8 @@
-"""The forest as its mote sees it: which kind of turn is next, and where each message goes."""
+"""The forest, a rival design of round, as its mote sees it: which round is next, and where each message goes.
+
+A round has a page of *sheets*, which spread over the trees of earlier floods. Or it is *bare*, and only grows
+a tree, or *plain*, as the default round is.
+"""
 
 from contextlib import suppress
 from typing import Final
@@ -28,7 +32,10 @@ _FIRST_PAGE_SHARE: Final = 4  # of the trees that are wanted, before which a tur
 
 
 class ForestRounds(PageRounds):
-    """Every 16.5 minutes a leader closes a page of sheets. While trees are few, bare turns come between."""
+    """The forest's rounds. Every 16.5 minutes a leader closes a page of sheets.
+
+    While few trees are kept, bare rounds come between.
+    """
 
     def __init__(self, parts: RoundParts) -> None:
         super().__init__(parts)
@@ -45,7 +52,7 @@ class ForestRounds(PageRounds):
         self._allow_short_periods()
 
     def _allow_short_periods(self) -> None:
-        """Bare turns and plain pages may follow each other as turns do in the default round."""
+        """Let bare and plain rounds follow each other as quickly as rounds do in the default design."""
         mote = self._mote
         mote.sooner_s = max(mote.sooner_s, mote.period_s - usual_period_s(mote.config, mote.shape))
         mote.soonest_s = max(mote.soonest_s, mote.sooner_s)
@@ -93,7 +100,9 @@ class ForestRounds(PageRounds):
         )
 
     def _join(self, wave: Wave, parent: int) -> Branch:
-        """A leader that floods again tells its page's trees again. Its grants then fit no nonce."""
+        """Join `wave` below `parent`. A leader that floods again for a closed page keeps that page's choice
+        of trees.
+        """
         last, branch = self._forest_branches(wave.name), super()._join(wave, parent)
         if last and wave.is_closed and not wave.depth and isinstance(branch, ForestBranch):
             branch.allotment = last[0].allotment
@@ -138,7 +147,9 @@ class ForestRounds(PageRounds):
         self._make_room()
 
     def _tell_forgotten(self, wave: Wave) -> None:
-        """Only its neighbours know whether it was a relay of the trees that it lacks."""
+        """Tell the neighbours that this mote has lost its older trees. Only they know whether it was a relay
+        in them.
+        """
         notice = Spread(wave.name, wave.turn, 0, 0, blank_terms())
         notice.has_more = 1
         for neighbour in self._courier.ways.own_list(True):
@@ -168,7 +179,9 @@ class ForestRounds(PageRounds):
         super()._take_outcome(outcome)
 
     def _make_room(self) -> None:
-        """A sheet is given up before a wave, but only when nothing else will do."""
+        """Free RAM until the round is within its limit. Sheets are dropped late, but before a
+        whole round is.
+        """
         if self._excess_bytes():
             self._release_readings(0)
         if self._excess_bytes():

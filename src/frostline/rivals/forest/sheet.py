@@ -20,13 +20,13 @@ if TYPE_CHECKING:
 
 
 def batch_counts(cargo: list[bytes], shape: "BatchShape") -> list[int]:
-    """The readings in each batch that this cargo would make."""
+    """How many readings each batch would have, if `cargo` were packed into batches."""
     bodies = (one[RANK_BYTES:-MAC_BYTES] for one in cargo)
     return fill_batches(bodies, shape.generation_size, shape.symbol_bytes)
 
 
 def full_sheet(cargo: list[bytes], shape: "BatchShape") -> int:
-    """How many of the first readings fill a sheet, or 0 if all of them do not."""
+    """How many of the first readings of `cargo` fill a sheet, or 0 if there are too few."""
     if weight_of(cargo) < SHEET_BATCHES * shape.generation_size * shape.symbol_bytes:
         return 0
     counts = batch_counts(cargo, shape)
@@ -34,7 +34,7 @@ def full_sheet(cargo: list[bytes], shape: "BatchShape") -> int:
 
 
 def sheet_terms(page: Terms, number: int) -> Terms:
-    """Those of the page's terms that the coding of this sheet needs."""
+    """The part of the terms of `page` that is needed to code its sheet `number`."""
     terms, rest = blank_terms(), page.batches - SHEET_BATCHES * number
     terms.ids, terms.gaps, terms.plan, terms.symbol_bytes = page.ids, page.gaps, page.plan, page.symbol_bytes
     terms.batches = min(rest, SHEET_BATCHES)
@@ -43,7 +43,9 @@ def sheet_terms(page: Terms, number: int) -> Terms:
 
 
 def batches_of(mote: "Context", page: bytes, age_hours: int, number: int, cargo: list[bytes]) -> list[bytes]:
-    """The batches of that sheet, before they are padded. It empties `cargo` as it goes, to spare the RAM."""
+    """Pack `cargo` into the unpadded batches of sheet `number`. It empties `cargo` as it goes, to spare the
+    RAM.
+    """
     batches: list[bytes] = []
     for count in batch_counts(cargo, mote.shape):
         name = BatchName.unpack(page + bytes((SHEET_BATCHES * number + len(batches), age_hours)))
@@ -53,14 +55,14 @@ def batches_of(mote: "Context", page: bytes, age_hours: int, number: int, cargo:
 
 
 class Sheet(Page):
-    """It is coded as a page of so few batches would be, since a mote has the same weights for every batch."""
+    """One sheet in RAM. It is coded as a small page, since a mote has the same weights for every batch."""
 
     def fill(self, batches: list[bytes]) -> None:
         for number, size in enumerate(self.sizes_from(0)):
             self.add_batches(number, batches[number] + bytes(size - len(batches[number])))
 
     def addressees(self) -> list[int]:
-        """The motes whose pieces have come."""
+        """The motes whose shares of this sheet have arrived here."""
         return sorted(self._pieces)
 
     def discard(self, motes: list[int]) -> None:
@@ -74,7 +76,7 @@ class Sheet(Page):
 
 
 def joined_piece(mote: int, parts: list[tuple[bytes, list[bytes]]]) -> bytes:
-    """A mote's piece of a page, from its sums and receipts of each sheet in order."""
+    """Join a mote's sums and receipts of each sheet, in order, into its piece of the whole page."""
     receipts = [one for _, receipts in parts for one in receipts]
     head = mote.to_bytes(2, "big") + pack_integers([len(receipts)])
     return head + b"".join([sums for sums, _ in parts] + receipts)

@@ -3,6 +3,8 @@
 A sheet goes out from its maker along every link of its tree. It goes whole towards the root and to a large
 subtree, and a small subtree is sent only its pieces. Pieces that a link fails to carry go on over the page's
 own tree, which is the newest. If a whole sheet is stopped, its maker spreads it again over that tree.
+
+A *sheet* is a few batches of a page, and a *piece* is one mote's share of them.
 """
 
 from collections.abc import Callable
@@ -35,7 +37,9 @@ _FRAMES_MIN: Final = 44  # with fewer, a mote waits for its budget before it sen
 
 
 class _Link:
-    """One that a sheet has yet to cross. With no `wants` it takes the whole sheet."""
+    """A link that a sheet has yet to cross, and the motes whose pieces go over it. With none, the whole sheet
+    goes.
+    """
 
     def __init__(self, to: int, wants: list[int]) -> None:
         self.to = to
@@ -50,7 +54,7 @@ class _Link:
 
 
 class _Passage:
-    """A sheet, or some pieces of it, at this mote. `sender` is -1 if it begins here."""
+    """A sheet, or some pieces of it, that is passing through this mote. `sender` is -1 if it begins here."""
 
     def __init__(self, head: Spread, sheet: Sheet, sender: int, now_s: int) -> None:
         self.head = head
@@ -72,7 +76,9 @@ class _Passage:
 
 
 class Spreading:
-    """`on_change` is told when the mote has another piece of its own, or has nothing left to pass on.
+    """Relays sheets over the kept trees, and collects this mote's own pieces of them.
+
+    `on_change` is called when the mote has another piece of its own, or has nothing left to pass on.
 
     `ask_again` is given the page and the number of a sheet that cannot go on over its tree.
     """
@@ -117,11 +123,11 @@ class Spreading:
         return self._own[-1][1]
 
     def release_made(self, page: bytes = b"") -> None:
-        """Forget the sheets that it has made of that page, or of any."""
+        """Forget the sheets that this mote has made for `page`, or for any page if none is given."""
         self._made = [one for one in self._made if page and one[0].page != page]
 
     def release(self) -> bool:
-        """Give up the oldest passage, for want of RAM. Return whether there was any."""
+        """Drop the oldest sheet that is passing through, to free RAM. Return whether there was one."""
         if not self._passages:
             return False
         self._end(self._passages[0])
@@ -133,7 +139,9 @@ class Spreading:
         self._own, self._made = [], []
 
     def begin(self, head: Spread, sheet: Sheet, strays: list[int]) -> None:
-        """Spread a sheet that the mote has made. The `strays` are not in its tree."""
+        """Spread a sheet that this mote has made. The motes in `strays` are not in its tree, and get theirs
+        by a detour.
+        """
         self._detour(head, sheet, b"", strays)
         head.batch = 1
         self._open(head, sheet, -1)
@@ -173,7 +181,10 @@ class Spreading:
         self._step()
 
     def _can_pass_on(self, passage: _Passage) -> bool:
-        """Not without the frames, nor if it has forgotten the tree, which is then given up."""
+        """Whether this mote can relay the sheet. It must have the frames, and still know the sheet's tree.
+
+        A tree that it has forgotten is given up.
+        """
         head, sheet, budget = passage.head, passage.sheet, self._mote.radio.budget
         if not self._trees.of_turn(head.turn - head.age):
             self._trees.give_up(head.turn, 1 << head.age)
@@ -213,7 +224,9 @@ class Spreading:
         return passage
 
     def _route_pieces(self, passage: _Passage) -> None:
-        """Those that it has no way for go on over the newest tree, where they may go towards the root."""
+        """Choose the link for each piece that has arrived. A piece with no way down may go up the newest
+        tree.
+        """
         head, sender = passage.head, passage.sender
         tree = self._trees.of_turn(head.turn - head.age) or Tree(-1)
         upward = -1 if passage.head.age else tree.parent
@@ -228,7 +241,9 @@ class Spreading:
             self._detour(passage.head, passage.sheet, b"", wants.get(-1, []))
 
     def _detour(self, head: Spread, source: Sheet, pieces: bytes, motes: list[int], but: int = -1) -> None:
-        """Send those pieces on over the newest tree, and the pieces of those motes, as far as RAM allows."""
+        """Send `pieces`, and those that `source` has for `motes`, on over the newest tree, as far as RAM
+        allows.
+        """
         if pieces or motes:
             sheet = Sheet(self._mote.config, self._mote.shape, head.page, head.terms)
             room = self._courier.free_bytes(0) // 2
@@ -239,7 +254,10 @@ class Spreading:
             )
 
     def _fail(self, passage: _Passage, link: _Link) -> None:
-        """Take another way. A message that is on its way goes on, since the link may only be slow."""
+        """Handle a link that has failed: ask for the sheet again, or send its pieces over the newest tree.
+
+        A message that is on its way goes on, since the link may only be slow.
+        """
         head, tree = passage.head, self._trees.of_turn(passage.head.turn - passage.head.age)
         if link.has_failed or not (tree and head.age):
             return
@@ -351,7 +369,9 @@ class Spreading:
         )
 
     def _room_for(self, link: _Link, sheet: Sheet) -> int:
-        """For the next pieces, or 0 if it is better to wait until another message has left."""
+        """The bytes that the next pieces over `link` may take, or 0 if it is better to wait for RAM to be
+        freed.
+        """
         wanted = min(len(link.wants) * sheet.piece_bytes, _DATA_BYTES_MAX)
         free = self._courier.free_bytes(wanted) if sheet.is_whole else _DATA_BYTES_MAX
         if free < wanted and any(one.transfer for passage in self._passages for one in passage.links):

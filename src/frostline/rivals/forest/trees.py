@@ -1,6 +1,9 @@
 """The trees that a mote keeps from its last floods, and what a sheet on each would cost it.
 
 Nothing here bears on safety. A tree that is stale or broken costs frames, or the votes of those behind it.
+
+A *sheet* is a few batches of a page, which the forest spreads over one tree. A tree is named by the round
+(*turn*) that grew it.
 """
 
 from math import sqrt
@@ -50,7 +53,7 @@ class Subtree:
 
 
 class Tree:
-    """A mote's links in the tree of one turn. The root has no `parent`, which is then -1."""
+    """This mote's parent and children in one round's tree. At the root, `parent` is -1."""
 
     def __init__(self, parent: int) -> None:
         self.parent = parent
@@ -81,7 +84,10 @@ class Tree:
 
 
 class Trees:
-    """By turn. Sets of trees have a bit for each age, as of the `turn` that a method is given."""
+    """The trees that this mote keeps, by round.
+
+    A set of trees has a bit for each age, counted back from the `turn` that a method is given.
+    """
 
     def __init__(self, mote: "Context", ways: "Ways") -> None:
         self._mote = mote
@@ -93,7 +99,7 @@ class Trees:
         self._newest = Tree(-1)
 
     def plant(self, turn: int, parent: int) -> Tree:
-        """Begin the tree of this turn, in place of any rival's, and forget the oldest."""
+        """Start a new tree for round `turn`, replacing any other of that round, and forget the oldest."""
         self._trees = {at: one for at, one in self._trees.items() if turn - TREES_MAX < at < turn}
         self._unfit = [at for at in self._unfit if turn - TREES_MAX < at < turn]
         self._older_bytes = sum([one.held_bytes() for one in self._trees.values()])
@@ -110,24 +116,24 @@ class Trees:
         return self._older_bytes + self._newest.held_bytes()
 
     def give_up(self, turn: int, unfit: int) -> None:
-        """Those trees cost no toll and make no strays from now on."""
+        """Drop the trees in the set `unfit`, so that they no longer count as load or as missing this mote."""
         for age in range(1, TREES_MAX):
             if unfit >> age & 1 and turn - age not in self._unfit:
                 self._unfit.append(turn - age)
                 self._trees.pop(turn - age, None)
 
     def note_forgotten(self, neighbour: int, turn: int) -> None:
-        """That neighbour has no tree from before this turn."""
+        """Mark as broken the trees before `turn` that depend on `neighbour`, which has lost them."""
         for at, tree in self._trees.items():
             tree.failures += _STRIKES * (at < turn and tree.depends_on(neighbour))
 
     def unfit(self, turn: int) -> int:
-        """The trees that it knows to be broken or given up, and those of turns that never were."""
+        """The set of trees that this mote knows to be broken or given up, or that never existed."""
         turns = self._unfit + [at for at, one in self._trees.items() if one.failures >= _STRIKES]
         return (sum([1 << turn - at for at in turns if at < turn]) | -(1 << min(turn, TREES_MAX))) & ALL_TREES
 
     def lacking(self, turn: int) -> int:
-        """The other trees that do not reach it."""
+        """The set of trees that may be usable, but that do not reach this mote."""
         had = [1 << turn - at for at, one in self._trees.items() if at <= turn and one.misses < _STRIKES]
         return ALL_TREES & ~(sum(had) | self.unfit(turn))
 
@@ -155,6 +161,8 @@ class Trees:
         return costs
 
     def toll_frames(self, turn: int, whole: int) -> int:
-        """The load beyond the usual that a flood should take the mote to have, for its trees."""
+        """The extra load, in frames, by which this mote delays its flood because it relays in the
+        kept trees.
+        """
         excess = sum(self.costs(turn, whole).values()) - _USUAL_FRAMES * len(self._trees)
         return int(_TOLL_FRAMES * sqrt(max(excess, 0)))

@@ -97,7 +97,11 @@ class ShareRunner:
         outbox: Outbox,
         gateway_disks: Mapping[int, GatewayDisk],
     ) -> None:
-        """`gateway` talks to the other hosts. `gateway_disks` are those of motes that are gateways."""
+        """Set up one host's runner.
+
+        `gateway` is the process that talks to the other hosts. `gateway_disks` belong to motes that are
+        gateways.
+        """
         self._cluster = cluster
         self._pool = pool
         self._motes = list(pool.addresses)

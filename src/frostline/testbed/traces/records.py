@@ -38,8 +38,10 @@ FIELDS: Final[dict[type, str]] = {
 
 
 def _listed(value: Any) -> list[Any]:
-    """An order or a result is its kind's name, and then its fields. A train that makes its frames as they go
-    is listed as those."""
+    """Turn an order or a result into a list for a trace: its kind's name, and then its fields.
+
+    A burst that makes its frames on demand becomes the list of those frames.
+    """
     if type(value) not in FIELDS:
         return list(value)
     return [type(value).__name__] + [getattr(value, field) for field in FIELDS[type(value)].split()]
