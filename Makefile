@@ -85,6 +85,7 @@ torture-aimed: setup
 	$(BIN)/frostline torture --aimed --clocks --seeds 1..200
 	$(BIN)/frostline torture --aimed --wear --seeds 1..300
 	$(BIN)/frostline torture --aimed --backlog --seeds 1..300
+	$(BIN)/frostline torture --aimed --rounds --seeds 1..200
 	$(BIN)/frostline torture --aimed --seeds 1..100 --branches
 	$(BIN)/python -m tests.audit.tiny_surveys 1 500
 	$(BIN)/python -m tests.drone.aimed_overflight 1 60

@@ -29,7 +29,7 @@ if TYPE_CHECKING:
     from frostline.audit.torture.campaign import SeedResult
 
 _FAILURES_FOLDER = Path("runs/torture")
-_NOT_WITH_A_BACKLOG = "window_hours", "upkeep", "clocks", "wear", "ground", "settings", "lost_blocks"
+_NOT_WITH_OWN_BASINS = "window_hours", "upkeep", "clocks", "wear", "ground", "settings", "lost_blocks"
 _FAILURES_SHOWN_MAX = 4  # of one seed; `frostline check` on its folder shows all
 
 
@@ -68,6 +68,9 @@ def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> N
 @click.option("--clocks", is_flag=True, help="With --aimed: add clocks that go wrong and come right again.")
 @click.option(
     "--backlog", is_flag=True, help="With --aimed: stop all sealing, and aim at held readings and late seals."
+)
+@click.option(
+    "--rounds", is_flag=True, help="With --aimed: aim at scouts, and at quiet, urgent and busy rounds."
 )
 @click.option(
     "--wear",
@@ -115,6 +118,7 @@ def torture(
     upkeep: bool,
     clocks: bool,
     backlog: bool,
+    rounds: bool,
     wear: bool,
     gateways: bool,
     changes: bool,
@@ -141,6 +145,7 @@ def torture(
     from frostline.audit.torture import campaign, draw, play
     from frostline.audit.torture.aimed import backlog as backlog_draw
     from frostline.audit.torture.aimed import draw as aimed_draw
+    from frostline.audit.torture.aimed import rounds as rounds_draw
     from frostline.audit.torture.branches import never_taken
     from frostline.audit.torture.changes import with_changes
     from frostline.audit.torture.gateways import with_gateways
@@ -151,8 +156,11 @@ def torture(
     if processes:
         playing = partial(play.on_processes, protocol=protocol, hour_seconds=hour_seconds)
     shadowed = ground == "shadowed"
-    if aimed and backlog:
-        refuse_options(_NOT_WITH_A_BACKLOG, "with --backlog")
+    if aimed and rounds:
+        refuse_options((*_NOT_WITH_OWN_BASINS, "backlog"), "with --rounds")
+        drawing, options = partial(rounds_draw.draw, protocol=protocol), " --aimed --rounds"
+    elif aimed and backlog:
+        refuse_options(_NOT_WITH_OWN_BASINS, "with --backlog")
         drawing, options = partial(backlog_draw.draw, protocol=protocol), " --aimed --backlog"
     elif aimed:
         drawing = partial(aimed_draw.draw, protocol=protocol, window_hours=window_hours, shadowed=shadowed)
@@ -163,8 +171,8 @@ def torture(
         if clocks:
             drawing = partial(drawing, with_clocks=True)
             options += " --clocks"
-    elif upkeep or clocks or backlog:
-        given = "upkeep" if upkeep else "clocks" if clocks else "backlog"
+    elif upkeep or clocks or backlog or rounds:
+        given = "upkeep" if upkeep else "clocks" if clocks else "backlog" if backlog else "rounds"
         raise UserError(f"--{given} belongs to the aimed torture; add --aimed")
     else:
         drawing = partial(draw.draw, fewest_motes=motes, shadowed=shadowed, protocol=protocol)
@@ -174,7 +182,7 @@ def torture(
         drawing = partial(drawing, link_layer=link_layer, board=Board() if radio == "board" else None)
         options += f" --link-layer {link_layer}" + (" --radio board" if radio == "board" else "")
     is_monitored = aimed and not processes
-    if not backlog:
+    if not (backlog or rounds):
         drawing = partial(drawing, draws_settings=settings, loses_blocks=lost_blocks, wears=wear)
     if changes:
         drawing = partial(with_changes, drawing)
@@ -185,7 +193,7 @@ def torture(
         branches,
         needs_a_decode=not is_monitored,
     )
-    options += f" --ground {ground}" * (not backlog) + f" --protocol {protocol}"
+    options += f" --ground {ground}" * (not (backlog or rounds)) + f" --protocol {protocol}"
     options += " --settings" if settings else ""
     options += " --wear" if wear else ""
     options += " --gateways" if gateways else ""

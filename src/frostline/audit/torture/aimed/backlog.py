@@ -12,10 +12,9 @@ from typing import NamedTuple
 import numpy as np
 
 from frostline.audit.subsets import distances_m
-from frostline.audit.torture.aimed.assumptions import keeps_the_assumptions
+from frostline.audit.torture.aimed.blows import Blows
 from frostline.audit.torture.aimed.steps import hour_of_a_step
 from frostline.audit.torture.draw import DrawnScenario, write_terrain
-from frostline.audit.torture.fault_schedule import Table
 from frostline.audit.torture.radio import radio_table
 from frostline.audit.torture.terrain import Terrain, draw_terrain
 from frostline.audit.torture.traffic import draw_traffic
@@ -43,7 +42,6 @@ _BASINS = (
 _FULL_SOURCE = _Basin(20, 96, 7, 4, (32, 38), 0.9)
 _FULL_SOURCE_EVERY = 5  # seeds
 _SILENT_SHARE = 0.4
-_MOMENT_HOURS = 0.005
 _AFTER_HOURS = 8  # from the healing to the end, in which a backlog falls due
 
 
@@ -83,7 +81,7 @@ def draw(
         "fault": [silence],
         "flight": [{"at": healed}] * (kind != "partition") + [{"at": hours - 0.001}],
     }
-    faults = _Faults(table, living, busy, folder, rng)
+    faults = Blows(table, living, busy, folder, rng)
     for _ in range(rng.randint(0, 3)):
         faults.hit(rng.uniform(began, healed))
     for _ in range(rng.randint(0, 2)):
@@ -105,48 +103,3 @@ def _draw_ground(basin: _Basin, rng: random.Random) -> tuple[Terrain, list[int]]
         silent = sorted(np.argsort(away_m)[: int(_SILENT_SHARE * basin.motes)].tolist())
         if not terrain.stranded(set()) and not terrain.stranded(set(silent)):
             return terrain, silent
-
-
-class _Faults:
-    """Adds faults and flights to a scenario's `table`, but none that breaks an assumption of safety."""
-
-    def __init__(self, table: Table, living: list[int], busy: int, folder: Path, rng: random.Random) -> None:
-        self.table = table
-        self._living, self._busy, self._folder, self._rng = living, busy, folder, rng
-
-    def hit(self, at: float) -> None:
-        """Add a random fault at that hour, to the busy source, a few motes or many.
-
-        A rollback may go back within the same round, or by hours.
-        """
-        rng = self._rng
-        many = self._some(rng.uniform(0.2, 0.6))
-        kind = rng.choice(
-            ("crash", "crash", "freeze", "partition", "wipe", "rollback", "rollback", "corrupt")
-        )
-        fault = {"at": round(at, 6), "kind": kind, "motes": rng.choice(([self._busy], self._some(0.1), many))}
-        if kind == "corrupt":
-            fault |= rng.choice(({"bits": 60}, {"bits": 2_000}, {"blocks": 1}))
-        else:
-            fault["until"] = round(at + rng.choice((_MOMENT_HOURS, _MOMENT_HOURS, 0.5)), 6)
-        if kind == "rollback":
-            fault["to"] = round(max(at - rng.choice((0.0003, 0.02, 1.2, 5)), 0), 6)
-        self._add("fault", fault)
-
-    def fly(self, at: float) -> None:
-        self._add("flight", {"at": round(at, 6), "motes": self._some(self._rng.choice((0.3, 0.7, 1)))})
-
-    def call_roll(self, at: float) -> None:
-        """Add a roll call at that hour. One mote is frozen through it, so that the roster changes."""
-        at = round(at, 6)
-        until = round(at + _MOMENT_HOURS, 6)
-        self._add("fault", {"at": at, "kind": "freeze", "until": until, "motes": self._some(0)})
-        self._add("flight", {"at": at})
-
-    def _some(self, share: float) -> list[int]:
-        return sorted(self._rng.sample(self._living, max(round(share * len(self._living)), 1)))
-
-    def _add(self, key: str, one: Table) -> None:
-        table = self.table | {key: sorted([*self.table[key], one], key=lambda each: each["at"])}
-        if keeps_the_assumptions(table, self._folder):
-            self.table = table
