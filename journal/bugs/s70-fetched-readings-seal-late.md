@@ -1,0 +1,26 @@
+# S70: readings that a flight has fetched seal late near the highest rate
+
+## How it showed
+In `frostline torture --aimed --rounds --seeds 4`, 160 motes log 3,000 records an hour, all at one instant. A roll call came 13 minutes after one such instant, and fetched the 2,180 readings that were still pending. Of those, 475 sealed after over 90 minutes, and the last after 113. No reading that was not fetched was late.
+
+## The cause
+A reading that the drone has fetched must never delay a fresh one, so `Stakes._ranked` ranks it with the old ones. Old readings take only half of the frames that fresh ones leave (`affordable`).
+In that seed the next five pages had 200 to 480 readings, where pages of fresh ones had up to 820. The next hour's readings then went first. Promise 7 makes no exception for a fetched reading.
+
+The table has one run of each on a rough reference basin, with no fault. The flight comes just after the first hour's readings, and the run ends 156 minutes after them.
+
+| motes | k | with no flight, minutes for 99% | with the flight, readings that took over 90 minutes |
+| --: | --: | --: | --: |
+| 25 | 1,500 | 52 | 0 |
+| 60 | 2,000 | 61 | 471 |
+| 100 | 3,000 | 49 | 577 |
+
+In the last two, over 1% had not sealed by the end.
+
+## Why it is open
+These readings are in the archive and on their sources, so the delay costs the least that a late seal can. Two mends are possible, and neither has been tried.
+
+- A fetched reading that is still young could take all the frames that fresh ones leave. But frames come back only after an hour, so that may make the next fresh readings late.
+- Promise 7 could give fetched readings the wait of a backlog.
+
+The test is in `tests/known/test_sealing.py`.
