@@ -61,6 +61,7 @@ _SETTINGS = [
     ("landslides", "", f"How each of a series ends: {','.join(landslide.ENDS)}."),
     ("buried", 4, "So many motes fall silent in each. At a quorum, nothing seals."),
     ("wait-hours", 12.0, "For which they stay so."),
+    ("shifts", 0, "So many times, newcomers replace some of the few motes that a landslide has left."),
     ("spared", 2, "No landslide takes the first so many motes: the busiest, and then the gateways."),
     ("kept", 0, "The first so many are killed in place of a wipe or a rollback, so their flashes fill."),
     ("urgent", 0.0, "The share of readings that is marked as urgent."),
@@ -84,6 +85,7 @@ def parse():
     )
     parser.add_argument("--by-restart", action="store_true", help="Motes get --later-k from new folders.")
     parser.add_argument("--tend", action="store_true", help="Check the archive and renew one export, often.")
+    parser.add_argument("--witness", action="store_true", help="Count the mechanisms that motes reach.")
     parser.add_argument("--control", action="store_true", help="No faults, and plain flights.")
     parser.add_argument("--out", help="A new folder for the record. By default one is made in runs/.")
     parser.add_argument("--judge", metavar="DIR", help="Play nothing, and judge this record again.")

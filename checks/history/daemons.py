@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 from checks.daemon_rig import DaemonRig
-from checks.program import wait_until
+from checks.program import PROGRAM, wait_until
 
 _PATIENCE_S = 60
 _CHECKOUT = Path(__file__).parents[2]
@@ -41,7 +41,13 @@ class BoardDaemons(DaemonRig):
     def process_options(self, mote):
         if self._is_micro(mote):
             return {"cwd": _CHECKOUT}
-        return {"cwd": self._bench.root, "env": self._bench.shimmed(self._boards[mote], self._is_twin)}
+        environment = self._bench.shimmed(self._boards[mote], self._is_twin)
+        if self._is_witnessed():
+            environment |= {"PYTHONPATH": str(_CHECKOUT)}
+        return {"cwd": self._bench.root, "env": environment}
+
+    def _is_witnessed(self):
+        return self._bench.options.witness and self._bench.program == PROGRAM
 
     def _is_micro(self, mote):
         return mote < self._bench.options.micro and self._radio_of == self._bench.radio
@@ -52,4 +58,5 @@ class BoardDaemons(DaemonRig):
             line = bench.root / f"line{mote}.sock"
             return sys.executable, "-m", "checks.history.micro_mote", board.folder, line
         radio = bench.with_eui64(self._radio_of(mote), board)
-        return bench.program, "mote", board.folder, "--radio", radio, *board.options
+        program = (sys.executable, "-m", "checks.witness") if self._is_witnessed() else (bench.program,)
+        return *program, "mote", board.folder, "--radio", radio, *board.options

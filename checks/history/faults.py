@@ -6,6 +6,7 @@ import threading
 import time
 from collections import defaultdict
 from contextlib import contextmanager
+from itertools import combinations
 from math import inf
 
 from checks.history.board import NOISE, READS, SYNCS, WRITES
@@ -18,14 +19,18 @@ _OF_A_ROLE = [
 ]
 _OF_A_VOTER = "kill", "pause", "wipe", "rollback"
 _OF_A_BOARD = "copy", "move", "twin"
-MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, *_OF_A_ROLE, *_OF_A_BOARD, "slide", "outage", "misread"))
-_WIDE = "blackout", "rolling", "emulator", "split", "lossy", *_OF_ALL, *_IN_TURN  # these take every board
+_OTHERS = "slide", "outage", "misread", "flicker"
+MORE_KINDS = ",".join((*_OF_ALL, *_IN_TURN, *_OF_A_ROLE, *_OF_A_BOARD, *_OTHERS))
+_OF_LINKS = "split", "lossy", "flicker"
+_WIDE = "blackout", "rolling", "emulator", *_OF_LINKS, *_OF_ALL, *_IN_TURN  # these take every board
 _WIDE_HOURS = 3  # at most
 _LOSE_NOTHING = "kill", "term", "pause", "cut", "disk"
 _LOSE_FLASH = "wipe", "rollback"
 _TURN_HOURS = 1.3  # in which a round seals
 _SLIDE_HOURS = 9  # for which too few motes are left to seal
 _LATE_ROUNDS = 2
+_FLICKER_HOURS = 1.5 / 60  # for which a link stays as it is
+_FLICKER_SHARE = 0.3  # of the links, which are down at any time
 _STRANGER_S = 10  # real, that a daemon on another radio is left to run
 _RECONNECT_S = 3  # a daemon tries its line every two real seconds
 
@@ -58,7 +63,7 @@ class Faults:
     def strike_until(self, end, series="faults", kinds=""):
         bench, options = self._bench, self._options
         rng = random.Random(f"{options.seed} {series}")
-        unfit = ("split", "lossy", "clock", "outage", *_OF_A_BOARD) if options.coprocessor else ("emulator",)
+        unfit = (*_OF_LINKS, "clock", "outage", *_OF_A_BOARD) if options.coprocessor else ("emulator",)
         kinds = [kind for kind in (kinds or options.faults).split(",") if kind and kind not in unfit]
         drawn = bench.draw(kinds, rng)
         while bench.hour() < end:
@@ -238,6 +243,14 @@ class Faults:
     def lossy(self, boards, hours, rng):
         share = rng.uniform(0.3, 0.8)
         self._spoil_links(hours, lambda a, b: share)
+
+    def flicker(self, boards, hours, rng):
+        """Links come and go, for at least an hour."""
+        end = self._bench.hour() + max(hours, 1)
+        pairs = [frozenset(pair) for pair in combinations(self._bench.boards, 2)]
+        while self._bench.hour() < end:
+            down = {pair for pair in pairs if rng.random() < _FLICKER_SHARE}
+            self._spoil_links(_FLICKER_HOURS, lambda a, b, down=down: frozenset((a, b)) not in down)
 
     def _spoil_links(self, hours, delivery):
         with self._spoiling(delivery):

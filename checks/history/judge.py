@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from math import inf
 
 from checks.history.history import History
+from checks.history.record import WITNESSED
 from checks.history.rules import RULES
 
 _BREACHES_SHOWN = 4  # of each name
@@ -34,6 +35,9 @@ def report(record):
         print(f"A daemon that woke waited {waited_s / wakings:.2f} survey seconds for a core, on average.")
     if lag_s := sum(end.get("air_lag_s", 0) for end in history.of["end"]):
         print(f"A frame waited up to {lag_s * history.survey.speed:.0f} survey seconds for the air.")
+    lines = (line for log in record.logs.values() for line in log.splitlines())
+    for line, count in sorted(Counter(line for line in lines if line.startswith(WITNESSED)).items()):
+        print(f"Reached {count:,} times: {line.removeprefix(WITNESSED)}.")
     for name, count in sorted(tested.items()):
         print(f"{count:>9,}  {name}")
     for name, cases in breaches.items():

@@ -12,6 +12,7 @@ from checks.history.flights import Flights
 from checks.history.landslide import Landslides
 from checks.history.office import Office
 from checks.history.sensors import Sensors
+from checks.history.shifts import Shifts
 from checks.program import wait_until
 
 _CALM_BEFORE_HOURS = 2.5
@@ -44,6 +45,7 @@ def play(root, options):
         for thread in (
             *([bench.go(change_the_settings, bench, faults, drone, changes_at, end)] if changes else []),
             *([bench.go(Landslides(bench, drone, faults).play)] if options.landslides else []),
+            *([bench.go(Shifts(bench, faults).play)] if options.shifts else []),
             *([bench.go(office.fail_until, end)] if office else []),
             bench.go(faults.strike_until, end),
             bench.go(Flights(bench, drone, faults, sensors).fly_until, end),

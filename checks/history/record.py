@@ -15,6 +15,7 @@ EVENTS_FILE = "record.jsonl"
 FRAMES_FILE = "frames.bin"
 FRAME = struct.Struct("<dH")  # its real time, and the mote that sent it
 OF_A_TWIN = 1 << 15  # is added to that
+WITNESSED = "WITNESSED: "  # begins a line that checks/witness.py adds to a log
 FLASH_BYTES = 262_144
 DEPTHS_M = 0, 1.5  # of a survey that has gateways
 

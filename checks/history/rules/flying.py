@@ -3,7 +3,7 @@
 from math import floor
 
 _TENTH = 0.1  # of an hour, to which a deadline is rounded
-_HARMLESS = {"pause", "cut", "split", "lossy"}
+_HARMLESS = {"pause", "cut", "split", "lossy", "flicker"}
 _RESTARTS = {"kill", "term"}
 _CALL_THE_ROLL = {"--roll-call", "--new-key"}
 

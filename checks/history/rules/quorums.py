@@ -1,5 +1,6 @@
 """Promise 2: any quorum decodes; and which motes count towards one."""
 
+from collections import defaultdict
 from math import inf
 
 _CALL_THE_ROLL = {"--roll-call", "--new-key", "--recover"}
@@ -24,24 +25,31 @@ def any_quorum_decodes(history):
 
 def pending_readings_outlive_their_source(history):
     """To a probe of other motes, the source has just died."""
-    survey, owed, lost = history.survey, 0, []
-    for probe in history.of["probe"] if not history.is_overloaded() and not survey.columns else ():
-        found, motes = {row["reading"] for row in probe["readings"]}, probe["visited"]
-        taken_h = probe["taken"][1]
-        for one in history.readings.values() if len(motes) >= survey.quorum else ():
-            is_due = taken_h - history.window_at(taken_h) < one.h0 and one.h1 + 3 < probe["h0"]
-            is_due &= one.sealed_t > probe["t1"] and one.mote not in motes
-            if is_due and not any(
-                history.at("fault", mote, one.t0, probe["t1"]) for mote in (one.mote, *motes)
-            ):
-                owed += 1
-                lost += [f"{one.id}@{one.h0:.1f} at {probe['h0']:.1f}"] * (one.id not in found)
-    if owed:
-        yield (
-            "C34 pending readings outlive their source",
-            len(lost) <= 0.01 * owed,
-            f"{len(lost)} of {owed}: {lost[:9]}",
-        )
+    owed = defaultdict(list)
+    for probe in history.of["probe"] if not history.is_overloaded() and not history.survey.columns else ():
+        found = {row["reading"] for row in probe["readings"]}
+        for name, one in _pending_readings_owed(history, probe):
+            owed[name].append((one.id in found, f"{one.id}@{one.h0:.1f} at {probe['h0']:.1f}"))
+    for name, cases in owed.items():
+        lost = [text for is_found, text in cases if not is_found]
+        yield name, len(lost) <= 0.01 * len(cases), f"{len(lost)} of {len(cases)}: {lost[:9]}"
+
+
+def _pending_readings_owed(history, probe):
+    """Each with the name of its case. A newcomer must have been there for three hours."""
+    motes, taken_h = probe["visited"], probe["taken"][1]
+    for one in history.readings.values() if len(motes) >= history.survey.quorum else ():
+        is_due = taken_h - history.window_at(taken_h) < one.h0 and one.h1 + 3 < probe["h0"]
+        if is_due and one.sealed_t > probe["t1"] and one.mote not in motes:
+            faults = [
+                fault
+                for mote in (one.mote, *motes)
+                for fault in history.at("fault", mote, one.t0, probe["t1"])
+            ]
+            if not faults:
+                yield "C34 pending readings outlive their source", one
+            elif all(fault["fault"] == "slide" and fault["h1"] + 3 < probe["h0"] for fault in faults):
+                yield "C39 newcomers get the pending readings", one
 
 
 def a_current_quorum_gives_the_window(history):

@@ -167,7 +167,7 @@ def _was_sound(history, mote, before, flight):
     hours = (float(hour) - lead for hour in stalls)
     has_stalled = any(before.h0 <= hour <= flight.h1 and _touches(seen, hour, hour) for hour in hours)
     return (
-        troubles <= {"cut", "split", "lossy", "copy"}
+        troubles <= {"cut", "split", "lossy", "flicker", "copy"}
         and not {"flip", "blocks", "misread"} & {*losses}
         and not has_stalled
     )

@@ -4,7 +4,7 @@ from math import inf
 
 _MINUTE = 1 / 60
 _DRIFT = 100e-6  # of a sound clock
-_KEEP_THE_CLOCK = {"cut", "split", "lossy", "copy"}
+_KEEP_THE_CLOCK = {"cut", "split", "lossy", "flicker", "copy"}
 _HIDE_A_VISIT = "wipe rollback flip blocks misread disk flaky twin"
 
 
