@@ -12,6 +12,9 @@ weather.py    what the sums of a branch say of the weather
 backlog.py    admitting one page of readings to each turn of a busy survey
 resends.py    offering readings once more, if their page reached no gateway
 lifted.py     leaving out of a batch what the child has already
+
+A *turn* is one round, and its *owner* is its leader. A *wave* is one flood from the leader, and a *branch* is
+a mote's state in that flood's tree. __init__.py has the other words.
 """
 
 from contextlib import suppress
