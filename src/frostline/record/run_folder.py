@@ -220,7 +220,7 @@ def refresh_views(run: Path) -> Started:
 
 
 def flights_by_recovery(run: Path) -> int | None:
-    """The run's `RunState.flights_by_recovery`, or None if its drone never made a recovery.
+    """How many flights the run had had by its last `fly --recover`, or None if it has had no recovery.
 
     Only a live mesh can have had one. It is read from the log, since no CSV file tells of it.
     """
