@@ -29,7 +29,12 @@ def with_kills(_, new, site):
     return steps.with_kills(new, site)
 
 
-WAYS = {"all-at-once": all_at_once, "in-turn": in_turn, "with-kills": with_kills}
+def while_mixed(old, new, site):
+    site.kill(site.motes)
+    return steps.while_mixed(old, new, site)
+
+
+WAYS = {"all-at-once": all_at_once, "in-turn": in_turn, "with-kills": with_kills, "while-mixed": while_mixed}
 
 
 def main():

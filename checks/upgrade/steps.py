@@ -9,6 +9,7 @@ from checks.record import MINUTE
 from checks.upgrade.site import SPEED, run
 
 _STEPS_MAX = 6  # in which the motes are upgraded in turn
+_MIXED_HOURS = 4  # in which a side that can seal elects its leader and has a few rounds
 _KILLS_AFTER_S = 0, 0.001, 0.003, 0.01, 0.03, 0.1  # real, from a program's first write
 
 
@@ -76,6 +77,30 @@ def in_turn(new, site):
         site.start(new, site.motes[step::_STEPS_MAX])
         site.offer(site.motes)
         site.follow_fates(hours=1.25)
+    yield from the_survey_goes_on(new, site)
+
+
+def while_mixed(old, new, site):
+    """From daemons that are down. A few, half, and all but a few are upgraded.
+
+    Each mixture's seals must decode from the flashes just as it left them, since a mesh that is whole again
+    could repair a false one.
+    """
+    few = len(site.motes) // _STEPS_MAX
+    for upgraded in few, len(site.motes) // 2, len(site.motes) - few:
+        site.start(new, site.motes[:upgraded])
+        site.start(old, site.motes[upgraded:])
+        site.offer(site.motes)
+        site.follow_fates(hours=_MIXED_HOURS)
+        site.kill(site.motes)
+        sealed = sum(reading.fate == "sealed" for reading in site.readings[-len(site.motes) :])
+        print(
+            f"with {upgraded} of {len(site.motes)} motes upgraded, {sealed} sealed a new reading", flush=True
+        )
+        if not sealed and upgraded != len(site.motes) // 2:
+            yield f"nothing sealed with {upgraded} motes upgraded"
+        yield from bare_quorums_decode(new, site, f"mixed-{upgraded}")
+    site.start(new, site.motes)
     yield from the_survey_goes_on(new, site)
 
 
