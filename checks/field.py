@@ -40,7 +40,10 @@ def _eliminate(rows, pivot):
     """The rows modulo the pivot, one column shorter."""
     column = pivot.nonzero()[0][0]
     unit = TIMES[INVERSE[pivot[column]], pivot]
-    return np.delete(rows ^ TIMES[:, unit][rows[:, column]], column, axis=1)
+    reduced = np.ascontiguousarray(TIMES[unit].T).take(rows[:, column], axis=0)
+    reduced ^= rows
+    reduced[:, column] = reduced[:, -1]
+    return reduced[:, :-1]
 
 
 def has_full_rank(rows_of, motes):
@@ -64,15 +67,28 @@ def blind_set(rows_of, motes, places, centre, wanders):
 
 
 def _left_outside(rows, owners, places, centre, wanders):
-    while rows.any():
-        owners = owners[rows.any(axis=1)]
-        rows = rows[rows.any(axis=1)]
+    while (is_left := rows.any(axis=1)).any():
+        if not is_left.all():
+            owners, rows = owners[is_left], rows[is_left]
         if rows.shape[1] == 1:
             return set(owners.tolist())
-        leads = rows[np.arange(len(rows)), (rows != 0).argmax(axis=1)]
-        units = np.ascontiguousarray(TIMES[INVERSE[leads][:, None], rows])
-        _, kind, counts = np.unique(units.view(f"V{rows.shape[1]}").ravel(), False, True, True)
-        best = np.lexsort((np.hypot(*(places[owners] - centre).T), -counts[kind]))[0]
+        counts = _parallel_counts(rows)
+        commonest = np.flatnonzero(counts == counts.max())
+        best = commonest[np.hypot(*(places[owners[commonest]] - centre).T).argmin()]
         centre = places[owners[best]] if wanders else centre
         rows = _eliminate(rows, rows[best])
     return set()
+
+
+def _parallel_counts(rows):
+    """For each row, how many have its direction. A few columns tell most rows apart, and cost far less."""
+    scales = INVERSE[rows[np.arange(len(rows)), (rows != 0).argmax(axis=1)]][:, None]
+    counts = _equal_counts(TIMES[scales, rows[:, np.linspace(0, rows.shape[1] - 1, 8, dtype=int)]], np.uint64)
+    if (alike := counts > 1).any():
+        counts[alike] = _equal_counts(TIMES[scales[alike], rows[alike]], f"V{rows.shape[1]}")
+    return counts
+
+
+def _equal_counts(rows, row_type):
+    _, kind, counts = np.unique(np.ascontiguousarray(rows).view(row_type).ravel(), False, True, True)
+    return counts[kind]
