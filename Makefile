@@ -87,10 +87,10 @@ torture-aimed: setup
 	$(BIN)/frostline torture --aimed --backlog --seeds 1..300
 	$(BIN)/frostline torture --aimed --rounds --seeds 1..200
 	$(BIN)/frostline torture --aimed --seeds 1..100 --branches
-	$(BIN)/python -m tests.audit.tiny_surveys 1 500
+	$(BIN)/python -m tests.support.audit.tiny_surveys 1 500
 	$(BIN)/python -m tests.drone.aimed_overflight 1 60
-	$(BIN)/python -m tests.mote.relay_storm 1 30
-	$(BIN)/python -m tests.mote.relay_storm 1 6 csl --fade 0.2 --impatient
+	$(BIN)/python -m tests.support.mote.relay_storm 1 30
+	$(BIN)/python -m tests.support.mote.relay_storm 1 6 csl --fade 0.2 --impatient
 
 # WITH="--small --seeds 1..3" passes options on. Runs that build/weathers.jsonl has are not played again.
 weathers: setup

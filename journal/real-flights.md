@@ -53,7 +53,7 @@ In the simulator, with time running, a fifth of the drone's frames lost each way
 
 | run | flights that landed | heard a current quorum | a reading sealed beneath it | a sealed batch was left short | other |
 | --- | --: | --: | --: | --: | --- |
-| `python -m tests.drone.overflight 1 60`: the torture's faults on about 100 motes, flights of 10 to 40 minutes. Before upkeep was merged | 640 | 585 | 288 | 3 | 231 roll calls stood, and 67 more flights were killed |
+| `python -m tests.support.drone.overflight 1 60`: the torture's faults on about 100 motes, flights of 10 to 40 minutes. Before upkeep was merged | 640 | 585 | 288 | 3 | 231 roll calls stood, and 67 more flights were killed |
 | by hand, once: 64 motes for 450 hours with a window of 6, flights of two hours, and none from hour 7 to 337 | 26 | 26 | 26 | 9 | motes evicted beneath 25. Hours 0 to 39 were named as a gap |
 
 On real daemons over UDP, `tests/device/test_guide.py` and `test_flying.py` ran side by side six times, on two cores shared with six busy loops. They passed each time, in 87 to 94 s.

@@ -237,9 +237,9 @@ Two limits were only written down. A boot from a flash that has been taking no w
 
 | check | commit | result |
 | --- | --- | --- |
-| `python -m tests.mote.relay_storm`, seeds 1 to 60, and 12 on `rendezvous` | f732c61 | clean: 2,606 faults, 2,473 grafts, 12,243 readings sealed |
+| `python -m tests.support.mote.relay_storm`, seeds 1 to 60, and 12 on `rendezvous` | f732c61 | clean: 2,606 faults, 2,473 grafts, 12,243 readings sealed |
 | the same, 1 to 30 | dd3add0 | clean: 1,055 grafts |
-| `python -m tests.audit.tiny_surveys`: its first form, 60 seeds | f732c61 | **14 failed**, by the second breach. One of them, with two motes, also sealed late |
+| `python -m tests.support.audit.tiny_surveys`: its first form, 60 seeds | f732c61 | **14 failed**, by the second breach. One of them, with two motes, also sealed late |
 | the same, 388 seeds, with that mended | | **9 failed**, by the third |
 | the same, 1 to 1,000 | 43b2cac | clean: 78,776 readings sealed. It does not judge promise 7 |
 | `python -m tests.drone.aimed_overflight`, 1 to 72, and 1 to 40 again | before and at 43b2cac | clean. The first had 375 flights, 214 pauses and 15 kills |

@@ -86,3 +86,20 @@ def test_no_test_takes_a_helper_from_another_test() -> None:
     files = [path for path in ROOT.glob("tests/**/*.py") if not path.name.startswith("make_")]
     imports_a_test = re.compile(r"^\s*(from|import) tests\.\S*(\.| import )test_", re.MULTILINE)
     assert [str(path) for path in files if imports_a_test.search(path.read_text())] == []
+
+
+def test_tests_import_nothing_of_tests_but_support_and_their_subject() -> None:
+    """The fuzzers and the tally are programs, which their own tests must import."""
+    subjects = {"tests/fuzz/test_fuzzers.py": "fuzz", "tests/test_targets.py": "tally"}
+    strays = []
+    for path in [
+        *ROOT.glob("tests/**/test_*.py"),
+        *ROOT.glob("tests/**/conftest.py"),
+        *ROOT.glob("tests/support/**/*.py"),
+    ]:
+        name = path.relative_to(ROOT).as_posix()
+        imported = re.findall(
+            r"^\s*(?:from|import) tests(?:\.| import )(\w+)", path.read_text(), re.MULTILINE
+        )
+        strays += [(name, part) for part in imported if part not in ("support", subjects.get(name))]
+    assert strays == []

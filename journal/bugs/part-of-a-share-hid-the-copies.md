@@ -1,6 +1,6 @@
 # Part of a share hid the copies of the rest
 
-**Who found it.** The checker, on seed 51006 of `tests.audit.tiny_surveys`.
+**Who found it.** The checker, on seed 51006 of `tests.support.audit.tiny_surveys`.
 
 **How it showed.** Three answers gave four old readings that all nine did not, which breaks promise 5.
 

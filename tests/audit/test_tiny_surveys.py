@@ -1,10 +1,10 @@
-"""Seeds of tiny_surveys.py that once failed."""
+"""Seeds of support/audit/tiny_surveys.py that once failed."""
 
 from pathlib import Path
 
 import pytest
 
-from tests.audit.tiny_surveys import play_tiny
+from tests.support.audit.tiny_surveys import play_tiny
 
 
 @pytest.mark.long

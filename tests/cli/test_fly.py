@@ -16,8 +16,8 @@ from frostline.csv_files import rows_of
 from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight
 from frostline.sim.replayed_motes import fly_all_again
-from tests.drone.overflight import Killed
 from tests.support.commands import assert_one_line, frostline, program, shown_on_a_terminal
+from tests.support.drone.overflight import Killed
 from tests.support.small_mesh import breaches, play_mesh
 
 pytestmark = pytest.mark.slow

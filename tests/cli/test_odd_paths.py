@@ -9,7 +9,7 @@ from frostline.analysis import load
 from frostline.audit.torture import campaign
 from frostline.audit.torture.draw import DrawnScenario
 from frostline.mote.mote import Mote
-from tests.cluster.local_cluster import OBSERVER, LocalCluster
+from tests.support.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.support.commands import frostline
 from tests.support.plan.made_up_terrain import ridge, write_model
 from tests.support.plan.terrain import HERE, QUICKLY, two_rows

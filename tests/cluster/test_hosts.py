@@ -24,7 +24,7 @@ from frostline.record.events import Drained, Finalised
 from frostline.record.log import read_events
 from frostline.testbed.cluster.config import make_secret
 from frostline.testbed.cluster.events import AnswersStored, Incarnation, Landed, Metered, OutboxEntry
-from tests.cluster.local_cluster import OBSERVER, LocalCluster
+from tests.support.cluster.local_cluster import OBSERVER, LocalCluster
 from tests.support.commands import assert_one_line, frostline, program
 from tests.support.process_rig import GIVE_UP_S, descendants, wait_until
 from tests.support.stub_motes import RECORD_BYTES, Beacon, Doomed, rows, write_toy

@@ -16,9 +16,9 @@ from frostline.drone.coverage import Cover
 from frostline.drone.flight import Flight
 from frostline.errors import writing
 from frostline.formats.survey import HOUR_S
-from tests.drone.overflight import Killed
 from tests.support.bench import SIX
 from tests.support.desk import Desk
+from tests.support.drone.overflight import Killed
 from tests.support.seasons_on_a_desk import started
 from tests.support.watch.watching import Watched
 

@@ -11,8 +11,8 @@ from frostline.drone.archive import open_archive
 from frostline.drone.flight import Flight
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S
-from tests.drone.overflight import Killed
 from tests.support.desk import Desk
+from tests.support.drone.overflight import Killed
 from tests.support.stages import stage_of
 
 pytestmark = pytest.mark.slow

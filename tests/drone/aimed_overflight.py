@@ -16,7 +16,7 @@ from frostline.formats.survey import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.simulator import Simulator
-from tests.drone.overflight import Killed, Overflight, judge
+from tests.support.drone.overflight import Killed, Overflight, judge
 
 _KILL_CHANCE = 5e-5  # at each request, and likewise:
 _PAUSE_CHANCE = 5e-4

@@ -10,8 +10,14 @@ from frostline.drone.archive import open_archive
 from frostline.formats.frames import RosterPart
 from frostline.formats.survey import HOUR_S
 from frostline.formats.visit import TimeSync
-from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger, fly_through_torture, judge
 from tests.support.drone.flights import kind_of_request
+from tests.support.drone.overflight import (
+    Killed,
+    Overflight,
+    assert_true_to_ledger,
+    fly_through_torture,
+    judge,
+)
 from tests.support.small_mesh import MOTES, small_mesh
 
 pytestmark = pytest.mark.slow

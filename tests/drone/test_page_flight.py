@@ -24,9 +24,9 @@ from frostline.formats.visit import REQUESTS, ArchivedNotice
 from frostline.mote.view import MoteView
 from frostline.sim.drone_link import DroneLink
 from frostline.sim.replayed_motes import ReplayedMotes
-from tests.drone.overflight import Killed, Overflight, assert_true_to_ledger
 from tests.support.commands import frostline
 from tests.support.drone.flights import Basin, fly, real
+from tests.support.drone.overflight import Killed, Overflight, assert_true_to_ledger
 from tests.support.drone.page_flight import CAMP, EVERYONE, as_of, fly_at, ids, play, sealed
 
 pytestmark = pytest.mark.slow

@@ -10,7 +10,7 @@ from frostline.drone.archive import open_for_flight
 from frostline.drone.encounters import Encounters
 from frostline.drone.flight import Flight, FlightSetup, PausedFlight
 from frostline.drone.state import SurveyState
-from tests.drone import overflight
+from tests.support.drone import overflight
 
 _SORTIES = 3
 _ON_THE_GROUND_S = 400

@@ -10,7 +10,7 @@ from frostline.formats.frames import KINDS, Hello, open_frame, pack_frame
 from frostline.formats.records import RECORDS, FlashRecord, KeyRecord
 from frostline.formats.survey import FRAME_BYTES
 from frostline.sim.eavesdropping import kind_of
-from tests.fuzz.hostile import invent
+from tests.support.hostile import invent
 from tests.support.mote_host import blank
 
 KEY = bytes(32)

@@ -17,7 +17,6 @@ from frostline.formats.answer import (
 )
 from frostline.formats.batch import NAME_BYTES, BatchName
 from frostline.formats.reading import READING_BYTES
-from tests.fuzz.hostile import mutate
 from tests.support.drone.synthetic import (
     SURVEY,
     Batch,
@@ -28,6 +27,7 @@ from tests.support.drone.synthetic import (
     honest_files,
     scramble,
 )
+from tests.support.hostile import mutate
 from tests.support.stored import MANY_BATCHES
 
 _HOUR = 3.5

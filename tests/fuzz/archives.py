@@ -26,10 +26,10 @@ from frostline.drone.merging.merge import merge_archives
 from frostline.errors import UserError
 from frostline.formats.survey import HOUR_S, Survey
 from frostline.sim.drone_link import DroneLink
-from tests.fuzz.hostile import mutate, run_cases
 from tests.support.commands import frostline
 from tests.support.drone.archives import close_early, told
 from tests.support.drone.flights import EARLIER, real
+from tests.support.hostile import mutate, run_cases
 from tests.support.small_mesh import small_mesh
 
 _BENCH = {"motes": 15, "quorum": 6, "holders": 3, "k": 24, "hours": 16}

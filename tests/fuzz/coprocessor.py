@@ -32,7 +32,7 @@ from frostline.device.radio import DRONE, RadioDown
 from frostline.mote.link.orders import FOREVER, Sampling
 from frostline.mote.link.timed_orders import ANYONE, Receive, TimedOrder, Transmit
 from frostline.testbed.emulator import server
-from tests.fuzz import hostile
+from tests.support import hostile
 from tests.support.emulated_radios import HandHost, Rig, emulated_radios
 
 _CASES_PER_BENCH = 250

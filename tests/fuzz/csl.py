@@ -33,7 +33,7 @@ from frostline.mote.ports import Refused
 from frostline.sim.air import Radio
 from frostline.sim.crystal import Crystal
 from frostline.sim.timed_radio import checked_copy
-from tests.fuzz.hostile import integer, invent, mutate, run_cases
+from tests.support.hostile import integer, invent, mutate, run_cases
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.small_mesh import SURVEY

@@ -23,7 +23,15 @@ from frostline.mote.store import registers
 from frostline.mote.store.entry import RECORD_BYTES_MAX
 from frostline.mote.store.store import Store
 from frostline.sim.flash import BLANK, BLOCKS, MemoryFlash, Snapshot
-from tests.fuzz.hostile import assert_no_wrong_value, bend, integers_in, invent, mutate, recording, run_cases
+from tests.support.hostile import (
+    assert_no_wrong_value,
+    bend,
+    integers_in,
+    invent,
+    mutate,
+    recording,
+    run_cases,
+)
 from tests.support.mote_host import MoteHost
 from tests.support.ram_tables import assert_within_caps
 from tests.support.small_mesh import SURVEY

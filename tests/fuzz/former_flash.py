@@ -17,7 +17,7 @@ from frostline.formats.limits import BLOCK_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.upgrade.former_mote import PENDING, FormerMote
 from tests.fuzz.flash import _lost_blocks, _mutated, _truncated
-from tests.fuzz.hostile import run_cases
+from tests.support.hostile import run_cases
 from tests.support.mote_host import MoteHost
 from tests.support.upgrade.flashes import host_on
 from tests.support.upgrade.seasons import unpack

@@ -22,7 +22,7 @@ from frostline.formats.survey import FRAME_BYTES, HOUR_S
 from frostline.mote.ports import Refused
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.eavesdropping import kind_of
-from tests.fuzz.hostile import (
+from tests.support.hostile import (
     assert_no_wrong_value,
     bend,
     field,

@@ -43,7 +43,7 @@ from frostline.mote.store.store import NoRoom, Store
 from frostline.sim.eavesdropping import kind_of
 from frostline.sim.flash import BLANK, MemoryFlash, Snapshot
 from tests.fuzz.flash import _lost_blocks, _mutated, _random, _truncated
-from tests.fuzz.hostile import bend, integer, integers_in, invent, mutate, run_cases
+from tests.support.hostile import bend, integer, integers_in, invent, mutate, run_cases
 from tests.support.mote_host import MoteHost, fetch_from
 from tests.support.store.thin_mote import files_of, played
 

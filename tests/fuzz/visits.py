@@ -23,9 +23,17 @@ from frostline.mote.protocols import protocol_names
 from frostline.mote.time.clock import LAST_S
 from frostline.mote.visit import VisitServer
 from frostline.sim.replayed_motes import AnswerView
-from tests.fuzz import hostile
-from tests.fuzz.hostile import Recording, assert_no_wrong_value, bend, integers_in, invent, mutate, recording
+from tests.support import hostile
 from tests.support.drone.flights import fly, served_by
+from tests.support.hostile import (
+    Recording,
+    assert_no_wrong_value,
+    bend,
+    integers_in,
+    invent,
+    mutate,
+    recording,
+)
 from tests.support.ram_tables import assert_small_tables_are_small, assert_within_caps
 from tests.support.states import state_of
 

@@ -8,7 +8,7 @@ import pytest
 from frostline.testbed.traces import records
 from frostline.testbed.traces.recorder import Recorder
 from micro.interpreter import REPLAY, under_cpython, under_micropython
-from tests.micro.store_mote import StoreMote
+from tests.support.micro import store_mote
 from tests.support.micro.replay import records_of
 from tests.support.stub_motes import simulator
 
@@ -26,7 +26,7 @@ def test_the_store_does_the_same_with_a_full_flash_power_cuts_damage_and_visits(
         {"at": 18.5, "kind": "corrupt", "fraction": 1, "bits": 5},
         {"at": 19.5, "kind": "corrupt", "fraction": 1, "blocks": 1},
     ]
-    with Recorder(StoreMote, [0], tmp_path) as recorder:
+    with Recorder(store_mote.StoreMote, [0], tmp_path) as recorder:
         run = simulator(tmp_path, recorder, hours=25, fault=faults)
         for hour in range(18, 24):
             run.run_until(hour)
@@ -39,6 +39,6 @@ def test_the_store_does_the_same_with_a_full_flash_power_cuts_damage_and_visits(
     flash = records_of(trace, records.FLASH)
     assert {record[-1] for record in flash} == {None, "OSError", "PowerCut"}
     assert sum(record[1] == "erase" for record in flash) > 64
-    factory = "store_mote", "StoreMote", Path(__file__).parent
+    factory = "store_mote", "StoreMote", Path(store_mote.__file__).parent
     summary = under_micropython(REPLAY, trace, *factory, heap_kb=HEAP_KB)
     assert summary == under_cpython(REPLAY, trace, *factory) and summary.startswith("7 boots")

@@ -1,11 +1,11 @@
-"""One seed of relay_storm.py, and a planted bug that it must see."""
+"""One seed of support/mote/relay_storm.py, and a planted bug that it must see."""
 
 from pathlib import Path
 
 import pytest
 
 from frostline.mote.pages.tally import Tally
-from tests.mote.relay_storm import play_storm
+from tests.support.mote.relay_storm import play_storm
 
 SEED = 4
 

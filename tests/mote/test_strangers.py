@@ -15,7 +15,7 @@ from frostline.formats.waves import Report, Wave
 from frostline.mote.link.neighbours import NeighbourTable
 from frostline.mote.protocols import protocol_names
 from frostline.mote.roster import parts_of
-from tests.fuzz.hostile import recording
+from tests.support.hostile import recording
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
     frames_of,

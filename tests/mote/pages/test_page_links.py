@@ -11,7 +11,7 @@ from frostline.formats.malformed import Malformed
 from frostline.mote.events import RoundDecided, TwinFound
 from frostline.mote.pages.courier import Transfer
 from frostline.mote.pages.rounds import PageRounds
-from tests.fuzz.hostile import mutate
+from tests.support.hostile import mutate
 from tests.support.mote.page_links import Seven
 from tests.support.ram_tables import assert_within_caps
 

@@ -16,7 +16,7 @@ from frostline.mote.pages.context import PERIOD_MAX_S
 from frostline.mote.pages.courier import Transfer
 from frostline.mote.pages.lifted import abridged, key_of, restored
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from tests.fuzz.hostile import mutate
+from tests.support.hostile import mutate
 from tests.support.known import known_bug, promised
 from tests.support.mote.page_links import Seven
 from tests.support.mote_host import MoteHost

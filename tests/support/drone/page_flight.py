@@ -5,8 +5,8 @@ from frostline.formats.limits import HOUR_S
 from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.sim.scenario.resolve import resolve_scenario
 from frostline.sim.simulator import Simulator
-from tests.drone.overflight import assert_true_to_ledger
 from tests.support.drone.flights import fly, real
+from tests.support.drone.overflight import assert_true_to_ledger
 from tests.support.stub_motes import scenario
 
 BENCH = {"motes": 15, "neighbours": 14, "loss": 0.05, "quorum": 6, "holders": 3, "k": 15, "hours": 400}

@@ -3,7 +3,8 @@
 `frostline check` sees a count that is too high only once it makes a quorum blind. This sees one vote too
 many, and any seal of a reading that was in no sealed batch.
 
-`python -m tests.mote.relay_storm FIRST LAST [LINK_LAYER]` plays those seeds. It needs the plain source.
+`python -m tests.support.mote.relay_storm FIRST LAST [LINK_LAYER]` plays those seeds.
+It needs the plain source.
 """
 
 import argparse

@@ -68,7 +68,9 @@ class LocalCluster(ExitStack):
 
     def observe_until_power_cut(self, function: str, call: int) -> None:
         """Run the observer until it is about to call this function for that time."""
-        self.launch(OBSERVER, f"import tests.cluster.power_cut as cut; cut.before({function!r}, {call})")
+        self.launch(
+            OBSERVER, f"import tests.support.cluster.power_cut as cut; cut.before({function!r}, {call})"
+        )
         assert self.running[OBSERVER].wait(GIVE_UP_S) == -9
 
     def kill(self, *indices: int) -> None:

@@ -1,6 +1,6 @@
 """A flight as over real radios, in the simulator: time runs on, frames are lost, and motes pass out of reach.
 
-`python -m tests.drone.overflight FIRST LAST` flies so through those seeds of the torture, faults and all.
+`python -m tests.support.drone.overflight FIRST LAST` flies so through those seeds of the torture.
 """
 
 import random

@@ -1,7 +1,7 @@
 """A torture of surveys of 2 to 16 motes, under any settings that are not refused. It judges safety alone.
 
 The other tortures begin at 90 motes, where no batch is narrow and no quorum is of one or two.
-`python -m tests.audit.tiny_surveys FIRST LAST` plays those seeds.
+`python -m tests.support.audit.tiny_surveys FIRST LAST` plays those seeds.
 """
 
 import random
