@@ -416,9 +416,10 @@ class SurveyData:
         return table, values_c.reshape(-1, len(depths_m)), depths_m
 
     def _least_sure(self, measurement: Measurement) -> Recovered:
-        """The reading whose state and hour stand for a profile that may have been merged from several.
+        """Of the readings from which one profile was merged, pick the one whose state and hour are least
+        sure.
 
-        Such a profile counts as sealed, or as in a complete hour, only if all its readings are.
+        A profile counts as sealed, or as in a complete hour, only if all its readings are.
         """
         if not measurement.merged:
             return measurement.reading
@@ -460,7 +461,10 @@ class SurveyData:
         return _in_utc(np.asarray(ats_s, float) + (start.timestamp() if start else np.nan))
 
     def _bounds(self, bounds_s: Any) -> tuple[pd.DatetimeIndex, pd.DatetimeIndex]:
-        """Turn pairs of survey seconds into the earliest and the latest dates, rounded outwards."""
+        """Turn pairs of times, in seconds since the survey began, into the earliest and the latest dates.
+
+        The dates are rounded outwards.
+        """
         earliest_s, latest_s = np.where(np.isinf(bounds_s), np.nan, bounds_s).T
         return self._times(earliest_s), self._times(np.ceil(latest_s))
 
@@ -482,10 +486,7 @@ def _by_column(rows: Sequence[Sequence[Any]], names: Sequence[str]) -> pd.DataFr
 
 
 def _compact(readings: Readings) -> Readings:
-    """The same readings in less memory, with an object only for each id and each payload.
-
-    Their batches are left out, since no table names one.
-    """
+    """A copy of the readings that takes less memory. It leaves out their batches, which no table shows."""
     count = len(readings.state)
     states: Any = list(map(sys.intern, readings.state)) if "pending" in readings.state else ["sealed"] * count
     return Readings(

@@ -142,7 +142,7 @@ class ArchiveView:
 
     @property
     def known_at(self) -> float | None:
-        """The hour of the latest news that has a date."""
+        """The survey hour of the last landing whose date can be trusted, or None."""
         return max((at_s / HOUR_S for at_s in self.landings_s.values() if at_s < inf), default=None)
 
     def waiting(self, survey: Survey | None) -> list[Waiting]:
@@ -204,10 +204,10 @@ def newly_met(archive: Archive, accounts: Mapping[int, Account]) -> set[int]:
 def _latest_and_pending(
     archive: Archive, mote: int, metadata: SurveyMetadata, landings_s: dict[int, float]
 ) -> Readings:
-    """Enough of the mote's readings to find its latest and its pending ones.
+    """Load just enough of the mote's readings to find its latest one and all its pending ones.
 
-    That is all of them, unless its last reading is plainly later, by every clock, than any in its closed
-    blocks.
+    The older readings are packed in blocks. Those are skipped if the last reading is plainly later, by every
+    clock.
     """
     summary, probe = archive.summaries()[mote], metadata.probe
     measured_s = at_s = summary.last_s

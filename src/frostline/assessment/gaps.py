@@ -1,4 +1,8 @@
-"""The hours of which a run's flights, taken together, cannot say that they lack no sealed reading."""
+"""Finding the hours of a simulated run that may lack a sealed reading, even after all its flights.
+
+A flight's *cover* is the span of time for which it fetched all that sealed. A *gap* is a run of hours that no
+cover includes.
+"""
 
 from collections.abc import Iterator
 from functools import lru_cache
@@ -32,10 +36,10 @@ def gaps_of_flights(record: Record) -> list[tuple[int, int]]:
 
 
 def chain_of(record: Record) -> CoverChain:
-    """The times for which the run's flights, taken together, have fetched all that sealed.
+    """Join the covers of all the run's flights.
 
-    Only an archive works out whether the flights' covers join. Making one means decoding every flight, so
-    that is done only if some cover does not reach the survey's start by itself.
+    Only an archive can tell whether two covers join, and making one means decoding every flight. So that is
+    done only if some cover does not reach back to the survey's start by itself.
     """
     covers = [_cover_of(record, flight) for flight in record.flights]
     chain = CoverChain(covers)
@@ -61,9 +65,8 @@ def _gaps_in(chain: CoverChain) -> list[tuple[int, int]]:
 
 
 def _cover_of(record: Record, flight: FlightRow) -> Cover:
-    """The span of time for which one of the run's flights fetched all that sealed (its *cover*).
-
-    It takes all, so the motes' horizons are enough to tell.
+    """Work out the cover of one flight, from the time since which each mote that answered it has lost
+    nothing.
     """
     path = record.path / "flights" / str(flight.number) / "answers.csv"
     horizons_s = dict(read_table(path, lambda row: (int(row["mote"]), _seconds(row["horizon"]))))

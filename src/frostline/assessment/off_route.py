@@ -1,9 +1,9 @@
-"""Which of the motes that a flight did not meet were only off its route.
+"""Telling the motes that a flight merely passed by from those that are really silent.
 
-A routine flight passes a quorum and a few more, and the drone does not know its route. So a mote that it has
-not met counts as silent only if something else speaks against it. A shorter visit shows little of the mesh,
-so its links are followed from the motes of the flights before it too, as far back as makes a quorum.
-Until a quorum has reported, no flight is routine, and none is spared.
+A routine flight meets only a quorum and a few more, and the drone does not know its own route. So a mote that
+it did not meet counts as silent only if there is other evidence against it. That evidence includes the links
+that motes reported to the latest flights, as far back as makes a quorum of reports. Until a quorum has
+reported, every mote that was not met counts as silent.
 """
 
 from collections import defaultdict
@@ -23,9 +23,9 @@ def motes_as_shown(archive: Archive) -> list[MoteRow]:
 
 
 def unused_ids(archive: Archive) -> set[int]:
-    """The ids added after deployment from which nothing has ever come home.
+    """The ids that were added after deployment, and from which nothing has ever come home.
 
-    They are spares', or were skipped.
+    They belong to spare motes, or were skipped.
     """
     rosters, sources = archive.rosters(), set(archive.sources())
     later = archive.motes()[rosters.facts.deployed :] if rosters and rosters.facts.deployed else ()

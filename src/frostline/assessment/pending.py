@@ -27,9 +27,9 @@ def why_pending(
     stated: Mapping[int, StatedReason],
     made_good: Container[str] = (),
 ) -> list[Waiting]:
-    """A line for each cause that holds readings up, the largest first.
+    """Group the pending readings by the cause that holds them up, the largest group first.
 
-    Readings in `made_good` are left out.
+    The readings whose ids are in `made_good` are left out.
     """
     record = history.record
     judge = _Judge(history, necks)

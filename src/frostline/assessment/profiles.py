@@ -125,7 +125,9 @@ def mote_readings(
 
 
 def _lost_s(archived: Readings, account: Account | None, metadata: SurveyMetadata) -> list[Span]:
-    """The intervals in which a mote's series may lack profiles, as its readings' serial numbers prove."""
+    """The intervals in which a mote's series may lack profiles, found from gaps in its readings' serial
+    numbers.
+    """
     if not (account and (account.holes or account.refusals) and (probe := metadata.probe)):
         return []
     are_profiles = _are_profiles(archived.payload, probe)
@@ -199,9 +201,10 @@ def latest_of(readings: Sequence[ShownReading]) -> ShownReading:
 def may_be_latest(
     readings: Sequence[Recovered], metadata: SurveyMetadata, fetched_s: Mapping[str, float]
 ) -> list[Recovered]:
-    """The few of one mote's readings from which `latest_of` gives the same as from all, in order of stamp.
+    """Pick the few of one mote's readings that could be its latest, in order of the mote's times for them.
 
-    An archive may hold years of readings, which are too many to unpack at each look.
+    `latest_of` gives the same answer from these as from all. An archive may hold years of readings, which are
+    too many to unpack at each look.
     """
     probe = metadata.probe
     profiles = (
@@ -228,14 +231,18 @@ def _are_profiles(payloads: Sequence[bytes], probe: ProbeLayout) -> NDArray[np.b
 
 
 def _in_order(readings: list[ShownReading]) -> list[ShownReading]:
-    """The readings in order of their times of measurement, or of the motes' stamps if some have no date."""
+    """Sort the readings by their times of measurement, or by the times that their motes gave if some have no
+    date.
+    """
     if all(one.time for one in readings):
         return sorted(readings, key=lambda one: (one.time, one.at))
     return sorted(readings, key=lambda one: (one.at, one.time.timestamp() if one.time else 0))
 
 
 def is_ahead(at_s: float, fetched_s: float) -> bool:
-    """Whether a mote's clock was ahead, since its stamp is well after the flight that fetched the reading."""
+    """Whether a mote's clock was ahead: it dated a reading `at_s`, well after a flight fetched it at
+    `fetched_s`.
+    """
     return at_s > fetched_s + _DRIFT_MAX_S
 
 
@@ -289,9 +296,9 @@ class Series(NamedTuple):
 
 
 def series_of(readings: MoteReadings, where: Whereabouts = "home") -> Series:
-    """The series of the mote's profiles that are `where`.
+    """Build the chart's series from those of the mote's profiles whose whereabouts are `where`, such as home.
 
-    Others leave holes, and equal times merge by depth.
+    The other profiles leave holes in it. Profiles with equal times are merged by depth.
     """
     measured = [one for one in readings.singled_out if one.profile and not one.is_undated]
     is_dated = all(one.time for one in measured)

@@ -256,9 +256,9 @@ def _of_the_site(view: View) -> Iterator[Risk]:
 
 
 def _name_lacking(gaps: Mapping[str, Sequence[Gap]]) -> str:
-    """A headline that names the stations which lack records. `gaps` is by station.
+    """A headline that names the stations (boreholes or other sensors) which lack records.
 
-    A station whose gaps have no count may have lost nothing, so it is named apart.
+    `gaps` is by station. A station whose gaps have no count may have lost nothing, so it is named apart.
     """
     sure = [name for name, its_own in gaps.items() if any(gap.records for gap in its_own)]
     unsure = [name for name in gaps if name not in sure]
@@ -271,9 +271,9 @@ def _name_lacking(gaps: Mapping[str, Sequence[Gap]]) -> str:
 
 
 def _advice_on(gaps: Mapping[str, Sequence[Gap]]) -> Iterator[str]:
-    """Yield advice on how to close these gaps.
+    """Yield advice to the user on how to fill these gaps in the stations' records.
 
-    A gap of no length stands for the time before a first record, and no submission closes it.
+    A gap of no length stands for the time before a station's first record, which cannot be filled.
     """
     if dated := [gap for its_own in gaps.values() for gap in its_own if gap.from_s < gap.until_s]:
         latest = minute_of(datetime.fromtimestamp(max(gap.from_s for gap in dated), UTC))

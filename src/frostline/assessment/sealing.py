@@ -20,9 +20,9 @@ def has_sealed_lately(archive: Archive) -> bool:
 
 
 def stalled_motes(archive: Archive, late: Collection[int]) -> list[int]:
-    """The motes whose readings were waiting while nothing sealed. `late` are those that had waited too long.
+    """The motes whose readings are overdue (`late`) because the whole mesh has stopped sealing.
 
-    A mote is left out if the roster has changed since it reported, since that roll call may be the cure.
+    A mote is left out if a roll call has changed the roster since it reported, since that may have cured it.
     """
     if not late or has_sealed_lately(archive):
         return []

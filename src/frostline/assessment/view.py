@@ -401,9 +401,9 @@ class View:
 
     @cached_property
     def steps(self) -> list[Hour]:
-        """The hours as the steps of a chart.
+        """Group the hours into the steps of a chart.
 
-        Older hours are added together if their verdicts and doubts are alike.
+        Each recent hour is a step. Older hours share a step if their verdicts and doubts are alike.
         """
         older, latest = self.hours[:-_STEPS], self.hours[-_STEPS:]
         size, steps = max(ceil(len(older) / _STEPS), 1), []

@@ -292,7 +292,10 @@ class Watcher:
         )
 
     def _unopened(self, record: "Record") -> list[float]:
-        """The hours of a scenario's flights that the archive lacks. Only `fly` puts them there."""
+        """The hours of the run's simulated flights whose readings are not in the archive.
+
+        Only `frostline fly` puts them there.
+        """
         flights = self._archive.flights if self._archive else []
         flown_s = [flight.at_s for flight in flights if flight.finished]
         return [one.at for one in record.flights if all(abs(one.at * HOUR_S - at_s) >= 1 for at_s in flown_s)]

@@ -23,13 +23,16 @@ def are_whole(
     flown_s: float,
     hour_0: datetime | None,
 ) -> NDArray[np.bool_]:
-    """For each period, whether no gap, refusal or silence may hide one of the mote's profiles.
+    """For each period, whether the mote's profiles of that period are known to be all there.
 
     The periods are in seconds since 1970, `verdicts` are by survey hour, and `flown_s` is the last take-off.
-    Gaps, refusals and silences go by the time at which the mote took a reading. A logger with its own clock
-    may hand a row over at any later time, so for such a logger they count up to the last take-off. They
-    also count from as long before the period as the mote's stamps have been seen to lag the logger's times.
-    An hour that is not complete does not count where the mote's numbers leave no hole.
+
+    A period is not whole if the mote had a gap, a refusal or a silence in it. Those are timed by when the
+    mote took a reading, which may be later than the logger measured it. So:
+
+    - For a logger with its own clock, they count from the period up to the last take-off.
+    - They also count from before the period, by as much as the mote's times have lagged the logger's.
+    - An hour that is not `complete` does no harm if the mote's serial numbers show no gap in it.
     """
     start_s = hour_0.timestamp() if hour_0 else 0
     # With no date for hour 0, nothing relates the periods to the survey's hours.

@@ -58,8 +58,9 @@ class Clocks:
         return Jumps(last.back - first.back, last.forward - first.forward)
 
     def gained(self, mote: int, after: float, by: float) -> float:
-        """The hours by which the mote's clock jumped forward from `after` to `by`. Small steps to and fro
-        count as 0.
+        """The hours by which the mote's clock jumped forward between the hours `after` and `by`.
+
+        Small steps to and fro count as 0.
         """
         skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
         lead = most = 0.0
@@ -72,7 +73,8 @@ class Clocks:
     def error(self, mote: int, at: float, is_marked: bool = True) -> Jumps:
         """How far the mote's clock may be behind at hour `at`, and how far ahead.
 
-        Damage excuses only a time that `is_marked` as in doubt.
+        `is_marked` says that the reading's time is marked as in doubt. Only then may damage to the flash have
+        undone the drone's setting of the clock.
         """
         set_at = self.set_at(mote, at, is_marked)
         back, forward = self.jumps(mote, set_at, at)
@@ -104,11 +106,11 @@ class Clocks:
         return next((at for at in self._settings[mote] if at >= since + self._lag_hours), math.inf)
 
     def _may_be_undone(self, mote: int, setting: float, by: float, is_marked: bool) -> bool:
-        """Whether a fault up to hour `by` may have undone the drone's `setting` of the mote's clock.
+        """Whether a fault up to hour `by` may have undone the drone's setting of the mote's clock at hour
+        `setting`.
 
-        Damage undoes a setting only with a boot, since it is in RAM too, and only by taking both its copies,
-        which are in two blocks. One flipped bit may take a copy, if another had flipped there before the
-        setting.
+        The setting is kept in RAM and in two blocks of flash. So it is lost only if the mote reboots and both
+        blocks are damaged. One flipped bit may spoil a block, if another had flipped there before.
         """
         timeline = self._timeline
         if not (boots := timeline.faults_of(mote, BOOTS, by + self._lag_hours)):
@@ -133,10 +135,10 @@ class Clocks:
         )
 
     def _may_be_rollback(self, mote: int, setting: float, losses: list[FaultRow]) -> bool:
-        """Whether faults may have reverted every block written since the `setting`, so that the mote cannot
-        notice.
+        """Whether faults may have undone every write since the drone set the mote's clock at hour `setting`.
 
-        They are at least its two copies, and as many as the meter shows the flash to have grown by.
+        The mote could not notice that. Those writes are the setting's own two blocks, and as many more as the
+        meter shows.
         """
         reversions = [one for one in losses if one.reverts and one.to <= setting + self._lag_hours]
         if not reversions:

@@ -1,7 +1,8 @@
-"""What one flight brought back, set beside what the ledger says that it owed.
+"""Comparing what one flight brought back with the readings that it was due to bring, for the checkers.
 
-Codewords are read as `frostline inspect` shows them. A reading may lie in several batches, and any one of
-them is enough, so owed readings are sorted into groups by the set of batches that hold them.
+Readings are coded together in *batches*, and a *codeword* is one weighted sum of a batch. A reading may lie
+in several batches, and any one of them is enough. So the due readings are grouped by the set of batches that
+hold them.
 """
 
 import random
@@ -49,7 +50,11 @@ class DecodeAttempt(NamedTuple):
 def symbols_of(
     survey: Survey, name: BatchName, content: bytes, coding: Coding
 ) -> Iterator[tuple[str, range]]:
-    """Yield each reading of a batch, with the slices (unknowns) in which it lies. May raise `Malformed`."""
+    """Yield each reading of a batch, with the range of the batch's slices that it occupies. May raise
+    `Malformed`.
+
+    A batch is cut into equal slices, which are the unknowns of its equations.
+    """
     size, slices = len(content) // (coding.generation_size * coding.degree), coding.slices // coding.degree
     width = -(-size // slices)
     for raw, place in zip(unpack_batch(survey, name, content), places_in(content), strict=True):
@@ -103,7 +108,9 @@ class FlightEvidence:
 
     @cached_property
     def first_seals(self) -> dict[int, float]:
-        """For each batch that decoded, the hour at which the first of its readings was sealed or held."""
+        """For each batch that decoded, the hour at which one of its readings was first sealed or stored by a
+        quorum.
+        """
         latest_first = sorted(self.stored, key=lambda row: -row.stored_by)
         return {number: row.stored_by for row in latest_first for number in self.symbols.get(row.reading, ())}
 
@@ -157,9 +164,10 @@ class FlightEvidence:
             self.batches.append(matrix)
 
     def _place_the_rest(self) -> None:
-        """Find the batches of readings that only the public decoder could recover.
+        """Find the batches of readings that only `frostline decode` could recover.
 
-        A batch with a polluted codeword does not solve plainly, but that decoder may still know it.
+        The checker's plain solver fails on a batch with a false codeword, but that decoder may still rebuild
+        it.
         """
         by_holders = sorted(enumerate(self.batches), key=lambda entry: len(entry[1].holders))
         numbers = {batch.name: number for number, batch in by_holders}

@@ -105,7 +105,9 @@ class Gateways:
         return not is_cut and history.stays(history.running, gateway, start, end)
 
     def back_for(self, gateway: int, since: float, hours: float) -> float:
-        """When, after `since`, the gateway has first had its uplink for `hours` on end, or else infinity."""
+        """The first hour after `since` at which the gateway's uplink has worked for `hours` on end, or else
+        infinity.
+        """
         record = self._history.record
         ends = [fault.until for fault in record.faults if gateway in fault.motes and fault.until > since]
         for start in sorted([since, *ends]):

@@ -29,8 +29,8 @@ class Reach:
         return up & ~(1 << row.mote)
 
     def _find_within_reach(self, first: int, stop: int) -> tuple[int, list[int]]:
-        """The motes that were up in any of these intervals, and one side of each partition that lasted
-        through all.
+        """For a run of the timeline's intervals: the motes that were ever up, and one side of each lasting
+        partition.
         """
         history, record = self._history, self._history.record
         start, end = history.starts[first], min(history.end_of(stop - 1), record.hours)

@@ -93,7 +93,7 @@ class FlightRow(NamedTuple):
 
     @property
     def briefed(self) -> set[int]:
-        """The motes that were handed the outcome of its roll call."""
+        """The motes to which this flight gave the result of its roll call."""
         return set(self.current) if self.briefs is None else set(self.current).intersection(self.briefs)
 
 
@@ -146,12 +146,14 @@ class Record:
         return self.mask([mote for fault in during for mote in fault.motes])
 
     def unread_by(self, flight: FlightRow) -> Mask:
-        """The motes that may give this flight less than they hold, being unreadable and also `behind`."""
+        """The motes that may give this flight less than they hold: their flash fails to read, and they are
+        `behind`.
+        """
         behind = [mote for mote, current in flight.current.items() if not current]
         return self.unreadable_at(flight.at) & self.mask(behind)
 
     def covered(self, flight: FlightRow) -> list[int]:
-        """The motes that a flight went over, or none if that is not on record."""
+        """The motes that a flight passed over, or an empty list if that was not recorded."""
         if flight.roll_call:
             return list(range(self.survey.motes))
         path = self.path / "flights" / str(flight.number) / COVERED

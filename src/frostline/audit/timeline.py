@@ -1,7 +1,8 @@
-"""The basin through time, worked out from links, faults, roll calls and keys: who was up, who was in the
-largest well-joined part, who was on the roster, and so how many were silent.
+"""The state of the site through a run, for the checkers: which motes were up, connected and on the roster.
 
-Time is cut into *intervals*, at every instant when any of that can change.
+It is worked out from the links, faults, roll calls and keys. Time is cut into *intervals*, at every instant
+when any of that can change. The *largest part* is the largest group of motes that good links join, and the
+rest of the roster is *silent*.
 """
 
 import math
@@ -136,7 +137,9 @@ class Timeline:
         return bool(state[self.intervals(start, end), mote].all())
 
     def stretches(self, holds: Mask) -> list[tuple[float, float]]:
-        """The longest spans of time in which something holds, given whether it does in each interval."""
+        """The maximal spans of time in which a condition is true, given its value (`holds`) in
+        each interval.
+        """
         edges = np.flatnonzero(np.diff(holds, prepend=False, append=False)).tolist()
         return [
             (self.starts[first], self.end_of(last - 1))
@@ -161,7 +164,9 @@ class Timeline:
         ]
 
     def makes_a_roster(self, answered: Mask, roster: Mask) -> bool:
-        """Whether a roll call with these answers, as the run ends, would write the rest of `roster` off."""
+        """Whether a roll call at the run's end, answered by these motes, would strike the rest of `roster`
+        off.
+        """
         retired = self.rosters.retired(math.inf)
         return stands(self.record.survey, answered & ~retired, roster & ~retired)
 
@@ -212,7 +217,9 @@ class Timeline:
         return [np.flatnonzero(living & (labels == label)) for label in largest if sizes[label]]
 
     def least_in_a_stripe(self, motes: Mask | Motes) -> int:
-        """How many of these motes are in the stripe that has fewest of them."""
+        """The fewest of these motes that any one stripe has. A *stripe* is one of the groups of a very large
+        survey.
+        """
         return int(np.bincount(self.stripes[motes], minlength=self.record.survey.stripes).min())
 
     def _up_for(self, outages: list[tuple[FaultRow, float]], hours: float) -> Mask:
@@ -233,9 +240,9 @@ class Timeline:
 
 
 def _stoppages(record: Record) -> Iterator[FaultRow]:
-    """Yield a fault for the motes whose clocks are set back so often that they all but stand still.
+    """Yield an outage for the motes whose clocks are set back so often that they all but stand still.
 
-    The clock is a mote's only timer, so promise 7 takes this for an outage.
+    A mote's clock is its only timer, so such a mote can do nothing, and promise 7 treats it as down.
     """
     lost_hours = np.zeros(record.survey.motes)
     recent = deque[FaultRow]()

@@ -1,4 +1,4 @@
-"""Work shared among cores. Workers are forked, so a flight's coefficients need no copying."""
+"""Sharing the checkers' work among cores. Workers are forked, so their large inputs need no copying."""
 
 import multiprocessing
 from collections.abc import Callable, Sequence

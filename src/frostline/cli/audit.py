@@ -44,7 +44,7 @@ _FAILURES_SHOWN_MAX = 4  # of one seed; `frostline check` on its folder shows al
 @json_option
 @jobs_option
 def check(run: Path, archive: Path | None, as_json: bool, jobs: int | None) -> None:
-    """Hold a run's record against each promise. Exits 1 on a breach.
+    """Check a run's record against each promise. Exits 1 on a breach.
 
     For example: frostline check runs/small
     """

@@ -166,9 +166,7 @@ def _seconds(text: str | None, option: str, metadata: SurveyMetadata, default_s:
 
 
 def _mote_named(text: str, archive: Archive, metadata: SurveyMetadata) -> int:
-    """The id of the mote that `text` names. A mote's name wins over an id, since teams call boreholes by
-    name.
-    """
+    """The id of the mote that `text` names. If `text` is one mote's name and another's id, the name wins."""
     for names in metadata.names, [str(row.mote) for row in archive.motes()]:
         if text and text in names:
             return names.index(text)

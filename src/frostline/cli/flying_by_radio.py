@@ -194,7 +194,8 @@ def _clock_facts(flight: Flight, orders: Orders) -> dict[str, Any]:
 def _unvisited(sortie: RealSortie, silent: Iterable[int]) -> dict[str, list[int]]:
     """The motes that answered the drone's call but were not visited, in three lists by the reason.
 
-    Only the first list may rest on forged answers.
+    The lists are of members, of retired motes and of unknown ids. Only the members' answers are not
+    authenticated.
     """
     answered, verified = sortie.encounters.answered, sortie.encounters.verified
     return {
@@ -205,8 +206,8 @@ def _unvisited(sortie: RealSortie, silent: Iterable[int]) -> dict[str, list[int]
 
 
 def _unfiled(sortie: RealSortie, filed: int) -> list[int]:
-    """The motes that the flight heard and the survey's file does not know, unless the operator has named
-    them.
+    """The ids that the flight heard but the survey's file lacks, apart from those that the operator has
+    named.
     """
     heard = (sortie.flight.answered | sortie.encounters.verified).difference(sortie.orders.named or ())
     return sorted(mote for mote in heard if mote >= filed)

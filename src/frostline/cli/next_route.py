@@ -44,9 +44,9 @@ def _digest_of(path: Path) -> bytes:
 def write_next_route(
     folder: Path, setup: FlightSetup, flight: Flight, outcome: FlightResult, passed: Collection[int]
 ) -> dict[str, Any]:
-    """Write the route that would fill the archive's gaps, and return its facts for the flight's report.
+    """Write a route that would fill the archive's gaps, and return its facts for the flight's report.
 
-    It leads to members that are not among `passed`, and whose positions are known.
+    It leads to the roster's motes that this flight has not `passed`, if their positions are known.
     """
     placed = setup.placed
     heard = [mote for mote, visit in flight.visits.items() if visit.state != "silent" and mote in placed]

@@ -105,7 +105,8 @@ class Words(NamedTuple):
         return window_for(self.visited) if self.visited else given
 
     def require_a_length(self, mean_bytes: int) -> None:
-        """Raise `UserError` if the options must also give a record's length, and do not.
+        """Raise `UserError` if the options give a rate but no record length, and the survey cannot supply
+        one.
 
         A survey keeps its readings' mean length, but not how many readings make one long profile.
         """

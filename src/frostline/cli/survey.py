@@ -315,7 +315,9 @@ def _as_flown(path: Path, filed: Survey) -> Survey:
 
 
 def _sampling_for(survey: Survey, words: Words, k: int | None, has_a_window: bool) -> "Sampling":
-    """What the survey is to log. If only the window is given, that is what it is sized for."""
+    """What the survey is to log after the change. If the options give only a new window, that
+    stays as it is.
+    """
     if not (k or words.every or words.site_file):
         if not (has_a_window or words.thermistors or words.record_bytes or words.boreholes):
             raise UserError("say what is to change, with --site, --every, --readings-per-hour or --visited")

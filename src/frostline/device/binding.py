@@ -81,8 +81,8 @@ class Binding:
 
     @property
     def wants_visit(self) -> bool:
-        """Whether to answer a drone that has finished with this id, because that drone must have met another
-        board.
+        """Whether to answer a drone that says it has already visited this id, since it may have met a
+        duplicate board.
         """
         return bool(self._state and self._state.is_disowned) or uptime_s() > self._visited_s + _FLIGHT_REAL_S
 
@@ -132,9 +132,9 @@ class Binding:
         return "" if config.link_layer == DIRECT else emulated_eui64(config.mote)
 
     def _give_way_to(self, raw: bytes) -> bool:
-        """Dismiss this board if `raw`, the address at which a drone met this id, is another's.
+        """Dismiss this board if the drone has met the same mote id on another radio. Return whether it did.
 
-        Return whether it did.
+        `raw` is the address of the radio that the drone met first.
         """
         settings = self._settings
         known = name_eui64(raw) if len(raw) == EUI64_BYTES else ""
@@ -178,9 +178,9 @@ def _read_bound(folder: MoteFolder, settings: MoteSettings) -> MoteSettings | No
 
 
 def _bound_as(earlier: MoteSettings | None, settings: MoteSettings) -> MoteSettings:
-    """The settings, with the binding of the `earlier` ones if they had any.
+    """The new `settings`, but with the radio address of the `earlier` ones, if those had any.
 
-    New settings never move a binding.
+    So new settings never move a mote's id to another board.
     """
     if not (earlier and earlier.eui64):
         return settings

@@ -61,7 +61,9 @@ class Pace:
         return has_stepped
 
     def read(self, read_clock: Callable[[], float]) -> tuple[float, bool]:
-        """The time, and whether the clock has kept pace since this last returned False."""
+        """Read the clock. Return its time, and whether it has kept pace with the uptime since its
+        last slip.
+        """
         before_s, clock_s, after_s = uptime_s() * self._speed, read_clock(), uptime_s() * self._speed
         least_s, most_s = clock_s - after_s, clock_s - before_s
         allowed_s, self._read_s = self._drift_max * (after_s - self._read_s), after_s

@@ -1,11 +1,12 @@
-"""How far a daemon's clock has lately gained on the system's uptime, which makes its pages that much younger.
+"""Measuring how far a mote's clock has run fast, so that the mote does not erase shares too soon.
 
-A page is erased only when the mote's clock and the count of readings both show it to be old. A fast clock
-and a load over k make both wrong at once. The uptime cannot make a page old, since it may share the clock's
-crystal, but it can show that the clock has run fast (journal/what-may-free-room.md).
+A mote erases a page only when both its clock and its count of readings show the page to be older than the
+window. A fast clock and a load over k make both wrong at once. So the daemon compares the clock with the
+system's uptime, and the store takes any gain off the pages' ages. The uptime never makes a page older, since
+it may share the clock's crystal (journal/what-may-free-room.md).
 
-The gain is kept for two spans, of which the earlier lasted a window by the uptime. So their sum has all that
-the clock has gained in the life of any page of the window.
+The gain is kept for two spans of time, of which the earlier lasted a whole window. So their sum covers the
+life of every page of the window.
 """
 
 from collections.abc import Callable

@@ -143,9 +143,10 @@ def _opener_for(settings: MoteSettings, spec: str) -> Callable[[], Radio] | Call
 
 
 def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
-    """The reply to a sensor that asks for a reading's fate.
+    """The reply to a sensor that asks what has become of a reading.
 
-    A fetched or held reading is pending, even after it was erased. Only one that was held can then seal.
+    A reading that a drone has fetched, or that a quorum holds unsealed, counts as pending even after the mote
+    has erased it. Only the second kind can then still seal.
     """
     if fate not in ("fetched", "held"):
         return {"state": fate}
@@ -230,7 +231,9 @@ class Daemon:
         return open_radio()
 
     def _note_fates(self) -> None:
-        """Take every fate that the mote has yet to tell, before any call can erase those readings."""
+        """Record in the file of fates which readings have sealed or become safe, before the mote can erase
+        them.
+        """
         has_more = self._mote.source.late.has_untold or bool(self._mote.notices)
         with suppress(OSError):
             while has_more:
@@ -239,10 +242,11 @@ class Daemon:
                 self._mote.notices.clear()
 
     def _has_lost_time(self) -> bool:
-        """Whether the system's clock has lost its time since the drone set the mote. Ask at the boot.
+        """Whether the system's clock has been reset since the drone last set the mote's time. Call this at
+        the boot.
 
         A clock with no battery starts again from 1970, or from a time that was saved. The drone's correction
-        is then of a clock that is no longer there.
+        then no longer fits it.
         """
         clock = self._mote.clock
         has_gone_back = self._mote.state.down_s < -_SET_BACK_REAL_S_MAX * self._settings.clock.speed
@@ -279,10 +283,11 @@ class Daemon:
             _log.log(level, "hour %.3f: %s: %s", self._clock.now_s() / HOUR_S, type(event).__name__, fields)
 
     def note_timer(self) -> None:
-        """Before each of the mote's timers, measure the clock's gain, and save the state if that is due.
+        """Before each of the mote's timers, measure how fast the clock runs, and save the mote's state if
+        that is due.
 
-        A quiet mote seldom saves its state by itself, and a restart makes all that it holds younger by the
-        unsaved time.
+        A quiet mote seldom saves by itself. After a restart it would then take its data to be younger than it
+        is.
         """
         state = self._mote.state
         if self._keeps_pace:
@@ -417,9 +422,10 @@ class Daemon:
         return {"state": "unknown"}
 
     def _kind_of_pending(self, reading: str) -> str:
-        """Whether a pending reading is `fetched`, `held` or just `pending`.
+        """Whether a pending reading is `fetched` (archived by a drone), `held` (stored by a quorum) or just
+        `pending`.
 
-        The file of fates is searched only if the fates in RAM may have dropped the reading.
+        The file of fates is searched only if the list in RAM may have dropped the reading.
         """
         source, state = self._mote.source, self._fates.states.get(reading)
         if not state and len(self._fates.states) >= KEPT and (source.fetched_count or source.held_count):

@@ -1,7 +1,8 @@
-"""The *fates* of readings (sealed, held or fetched), packed small to wait on the flash while the disk fails.
+"""Packing the fates of readings into ranges, small enough to wait on the flash while the disk fails.
 
-A boot numbers its readings, and they mostly meet their fates in that order. So a boot needs about one *run*,
-which is a range of numbers with one fate.
+A reading's *fate* is that it has sealed, is held unsealed by a quorum, or was fetched by a drone. A mote
+numbers its readings from each boot, and they mostly meet their fates in that order. So each boot needs about
+one *run*, which is a range of numbers with one fate.
 """
 
 from collections.abc import Iterable
@@ -24,9 +25,9 @@ RUNS_MAX = (RECORD_BYTES_MAX - 1) // RUN_BYTES
 
 
 class Run(NamedTuple):
-    """Consecutive readings with one fate.
+    """A range of consecutively numbered readings that have one fate.
 
-    The times tell them from another boot's that drew the same numbers.
+    It also has their times, since another boot may have used the same numbers.
     """
 
     state: str

@@ -92,9 +92,9 @@ class Fates:
                 self._has_runs_on_flash = bool(self._runs)
 
     def _by_id(self, notices: list[ReadingEvent]) -> list[tuple[str, str]]:
-        """The notices as pairs of an id and a fate.
+        """Turn the mote's notices into pairs of a reading's id and its fate.
 
-        A range of serials gives a pair for each held reading in it.
+        A notice for a range of serial numbers gives a pair for each held reading in that range.
         """
         fates: list[tuple[str, str]] = [
             (reading, state) for reading, state in notices if not range_in(reading)
@@ -185,7 +185,7 @@ def _tail_of(file: BinaryIO, most_bytes: int) -> tuple[int, bytes]:
 
 
 def _news(known: dict[str, str], fates: Iterable[tuple[str, str]]) -> dict[str, str]:
-    """Those of `fates` that outrank what is `known` of the same readings."""
+    """Those of `fates` that are a step further than what is `known` of the same readings."""
     news: dict[str, str] = {}
     for reading, state in fates:
         if _best(state, old := news.get(reading) or known.get(reading)) != old:

@@ -25,9 +25,9 @@ def newest_format(image: bytes) -> int:
 
 
 def owner_of(image: bytes) -> OwnerRecord | None:
-    """The record of which mote the image belongs to, or None.
+    """The record of which mote the flash image belongs to, or None.
 
-    Its `life`, the flash's random id, is set to 0.
+    The flash's random id in that record (`life`) is set to 0.
     """
     chip = _by_blocks(ImageFlash(image))
     for index in range(len(image) // BLOCK_BYTES):

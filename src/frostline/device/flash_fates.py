@@ -1,7 +1,9 @@
-"""Where runs of fates wait on the flash while the daemon's disk takes no writes.
+"""Keeping the fates of readings (sealed, held or fetched) on the flash while the daemon's disk takes no
+writes.
 
-A register has the last few. The others overflow into private records of the pages stream, and are written
-again when their segment is erased. So only the flash's room limits their number.
+They are packed as *runs*, which are ranges of readings with one fate (fate_runs.py). The last few runs are
+among the mote's small saved values. The others are written among its shares, and are written again when that
+part of the flash is erased. So only the flash's room limits their number.
 """
 
 from contextlib import suppress
@@ -32,9 +34,9 @@ class FlashFates:
         self.found = last + b"".join(self._segments)
 
     def put(self, packed: bytes) -> None:
-        """Keep these runs, which are all that must be kept.
+        """Make the flash hold these packed runs, which must be all that are still needed.
 
-        Only new ones are written. May raise `OSError`.
+        Only the new ones are written. May raise `OSError`.
         """
         state, runs = self._state, _split(packed)
         kept = {one.number for one in state.store.pages.segments}

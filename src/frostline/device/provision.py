@@ -1,4 +1,8 @@
-"""Making a survey for real devices, and each of its motes' folders. This runs on the engineer's computer."""
+"""Making a survey for real devices, and each of its motes' folders. This runs on the engineer's computer.
+
+The survey's *ledger* is its record of which mote ids have been given out. An *EUI-64* is a radio's hardware
+address.
+"""
 
 import secrets
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -120,10 +124,11 @@ def provision_motes(
 ) -> Provisioned:
     """Make a folder in `out` for each of these motes, or for all that are deployed.
 
-    With `again`, "all" includes those that have been added.
-    `again` is the operator's word that no other device will ever run under one of these ids.
-    `eui64s` are those of the motes' radios, to which their ids are then bound. An id that is bound already
-    keeps its radio. Those that the drone has `met` were given, even if the ledger was rolled back.
+    - `again` is the operator's assurance that no other device will ever run under one of these ids. With it,
+      "all" includes the motes that were added later.
+    - `eui64s` are the addresses of the motes' radios, to which their ids are bound. An id that is bound
+      already keeps its radio.
+    - `met` are the ids that the drone has met. They count as given out, even if the ledger was rolled back.
     """
     with sole_provisioner(home := path.resolve().parent):
         survey = read_survey(path)
@@ -190,7 +195,7 @@ def add_motes(
 ) -> Provisioned:
     """Add `count` new ids to the survey's file, and make their folders.
 
-    `first` is the operator's word that no id from there on has been given.
+    With `first`, the ids begin there, on the operator's assurance that none from there on has been given out.
     """
     path = path.resolve()
     with sole_provisioner(path.parent):
@@ -265,9 +270,9 @@ def _draft_folders(
 
 
 def _finish_folders(motes: Sequence[int], new: Collection[int], out: Path) -> None:
-    """Stamp the `new` motes' folders, and sync all.
+    """Mark each `new` mote's folder as the original (stamp.py), and sync all the folders to the disk.
 
-    Only the first folder of an id is stamped, so that no two can pass for the original.
+    Only the first folder of an id is marked, so that no two can pass for the original.
     """
     for mote in motes:
         if mote in new:

@@ -49,7 +49,9 @@ class Unread(NamedTuple):
     taken: frozenset[int] = frozenset()  # of those: read whole and taken in, so only their erasure is left
 
     def hidden_in(self, image: bytes) -> bytes:
-        """`image`, with the kept blocks replaced by what the upgrade saw of them."""
+        """A copy of the flash `image`, in which each kept block has the contents that the upgrade read from
+        it.
+        """
         for block in self.blocks:
             image = _with_block(image, block, _block_of(self.image, block))
         return image
@@ -76,7 +78,10 @@ def recall_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash) ->
 
 
 def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, former: bytes) -> bytes:
-    """Test each block of a flash that has read as `former`. Return that image with what the tests showed."""
+    """Test whether each block of an old flash was read whole, and record those that were not in `unread.img`.
+
+    `former` is the image that was read. Returns that image, updated with what the tests read.
+    """
     blocks = set(flash.bad_blocks)
     for block in sorted(set(range(BLOCKS)) - blocks):
         contents, is_whole = _test(flash, block, _block_of(former, block))
@@ -123,9 +128,9 @@ def take_in_unread(
 ) -> bool:
     """Try the kept blocks again, move their readings into today's store, and erase those that read whole.
 
-    This runs at each start, before the mote boots, and what fails is tried again with the running mote's
-    `state`. Returns whether a sensor should wait for a block. It need not for damage that has outlasted a
-    window.
+    This runs at each start, before the mote boots. Whatever fails is tried again later, with the running
+    mote's `state`. Returns whether a block is still unread, so that a sensor should wait for its fates.
+    Damage that has lasted over a window is not waited for.
     """
     unread, unchanged = recall_unread(folder, config, flash), set()
     for block in sorted(unread.blocks.difference(flash.bad_blocks)):

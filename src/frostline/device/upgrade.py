@@ -119,9 +119,9 @@ def _is_own(raw: bytes, config: MoteConfig) -> bool:
 
 
 def _is_outrun(old: bytes, held: bytes, seen: bytes) -> bool:
-    """Whether the former release has run again since the image `old` was saved.
+    """Whether the former release has written to the flash since the upgrade saved its image as `old`.
 
-    More records in a kept block count only if nothing has been erased yet.
+    `held` is the flash now. `seen` is the same, with any unreadable blocks as the upgrade first saw them.
     """
     saved, now, unkept = ({*read_ring(image).records} - {LOSS} for image in (old, held, seen))
     return saved < now or not unkept <= saved
@@ -168,7 +168,10 @@ def _mac_of(images: bytes, config: MoteConfig) -> bytes:
 
 
 def _has_more(held: bytes, new: bytes) -> bool:
-    """Whether the mote has run on the new image, so that the file came back from a backup."""
+    """Whether the flash (`held`) has records that the upgraded image `new` lacks.
+
+    The mote has then run since its upgrade, so the saved images must have come back from a backup.
+    """
     return any(
         records_in(held[at : at + BLOCK_BYTES], index) - records_in(new[at : at + BLOCK_BYTES], index)
         for index, at in enumerate(range(0, FLASH_BYTES, BLOCK_BYTES))

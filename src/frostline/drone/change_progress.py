@@ -1,4 +1,6 @@
-"""How far a change of the survey has got, for `fly` and `status` to tell (docs/drone.md)."""
+"""How far a change of the survey's settings has got among the motes, for `fly` and `status`
+(docs/drone.md).
+"""
 
 from collections.abc import Callable, Iterator, Sequence
 from math import inf

@@ -1,7 +1,9 @@
 """What visits have seen of the errors of one mote's clock. archive/true_times.py draws the conclusions.
 
-These are observations, so two teams' are simply pooled. A visit that finds the clock sound leaves none. A
-reading is known here by its *salt*, a number in its id that counts up within a boot.
+These are observations, so two teams' are simply pooled. A visit that finds the clock sound leaves none.
+
+A reading's *stamp* is the time that its mote gave it, and its *salt* is a number in its id that counts up
+within a boot. A *run* is a mote's latest readings since its clock last jumped.
 """
 
 from collections.abc import Callable, Sequence
@@ -20,7 +22,7 @@ _LATER_SALTS = 1 << 12  # of a `Doubt`
 
 
 class Correction(NamedTuple):
-    """A visit's measurement of one run of stamps (mote/time/stamps.py)."""
+    """A visit's measurement of how wrong the times of one run of readings are (mote/time/stamps.py)."""
 
     first_salt: int
     readings: int  # how many salts the run has
@@ -30,9 +32,9 @@ class Correction(NamedTuple):
 
     @classmethod
     def of(cls, told: FreshnessReport, earliest_s: int, latest_s: int) -> "Correction":
-        """The correction from a visit that opened between the two times.
+        """Work out the correction from what the mote `told` a visit, which began between the two given times.
 
-        If they are far apart, it measures none.
+        If those are far apart, the measurement is too rough, and corrects no reading.
         """
         step_s = (earliest_s + latest_s) // 2 - told.run_stamp_s
         readings = told.run_readings if latest_s - earliest_s <= _OPENING_S_MAX else 0
@@ -45,16 +47,18 @@ class Correction(NamedTuple):
         return is_of_the_run and is_possible and not is_clamped(stamp_s)
 
     def repeats(self, earlier: "Correction") -> bool:
-        """Whether this correction adds nothing to `earlier`.
+        """Whether this correction says the same of the same readings as `earlier`.
 
-        A mote reports a run for a window after its end.
+        That is common, since a mote goes on reporting a run for a window after its end.
         """
         is_alike = abs(self.step_s - earlier.step_s) <= allowed_s(self.made_s - earlier.made_s)
         return is_alike and self[:2] == earlier[:2]
 
 
 class Doubt(NamedTuple):
-    """Stamps that a release up to 0.5.0 put in doubt, since their mote may have lost the drone's setting."""
+    """Readings whose times a release up to 0.5.0 put in doubt, since their mote may have lost its clock's
+    setting.
+    """
 
     from_s: int
     until_s: int
@@ -93,9 +97,9 @@ class ClockErrors(NamedTuple):
     def correction_of(
         self, salt: int, stamp_s: float, may_be_wrong: Callable[[float], bool]
     ) -> Correction | None:
-        """The first correction of this reading by a drone with a sound clock, or None.
+        """The first correction of this reading's time by a drone with a sound clock, or None.
 
-        The first has least drift.
+        The first is the most accurate, since the mote's clock had had least time to drift.
         """
         some = [one for one in self.corrections if one.covers(salt, stamp_s) and not may_be_wrong(one.made_s)]
         return min(some, key=lambda one: one.made_s, default=None)

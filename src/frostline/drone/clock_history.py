@@ -1,16 +1,17 @@
-"""What the drones' clocks have shown of each other, and which of them were wrong (docs/drone.md).
+"""Deciding which of the drone's past sorties had a wrong clock (docs/drone.md).
 
-A sortie's clock is *proved* if most motes agree with it of their own accord, and nothing takes that back. One
-that overruled the motes has only its operator's word. So has one that is upheld by the motes which that one
-set, and the two count as one clock. Motes keep the time that they were given. So a later sortie that finds
-them out, all by the same amount, *disputes* the clock that set them.
+A sortie's clock is *proved*, for good, if most motes agree with it of their own accord. It is *unproved* if
+the operator made it overrule the motes, or if it only agrees with motes that an unproved clock had set. In
+that last case the two count as one clock.
+
+Motes keep the time that they were given. So a later sortie that finds them all wrong by the same amount
+*disputes* the clock that set them. The later sortie is believed, until it proves wrong in its turn, or the
+motes show that the two clocks were the same. A sortie that visits only one mote disputes nothing. But among
+several motes one is enough, if it is wrong by just the amount by which its clock was overruled.
 
 Only these observations are kept, so two teams' histories are simply pooled. `findings` is the one place that
-concludes from them. The later word stands, until it proves wrong in its turn, or until the motes show that
-the two clocks were the same. A visit to one mote shows nothing. Among others, one is enough if it is out by
-just what the clock had overruled, for then all those motes bear it out.
-
-A sortie is named by the time at which it began, by its own clock, and a clock by its earliest sortie.
+draws conclusions. A sortie is named by the time at which it began, by its own clock, and a clock by its
+earliest sortie.
 """
 
 from collections import defaultdict
@@ -44,7 +45,7 @@ class Unproved(NamedTuple):
 
 
 class Dispute(NamedTuple):
-    """A sortie has found that most of the motes which one clock had set are out."""
+    """A sortie's finding that most of the motes which one earlier clock had set show the wrong time."""
 
     set_s: int  # when that clock set one of them
     sortie: int
@@ -74,10 +75,8 @@ class ClockHistory:
 
     @classmethod
     def pooled(cls, histories: Sequence["ClockHistory"], in_the_air: InTheAir) -> "ClockHistory":
-        """Combine several teams' histories into one.
-
-        A sortie's own disputes are put before the disputes from motes that it has set, or that its clock has
-        set since.
+        """Combine several teams' histories into one, with the disputes in the order in which they must have
+        happened.
         """
         unproved = {sortie: one for history in histories for sortie, one in history.unproved.items()}
         for sortie in [sortie for sortie, one in sorted(unproved.items()) if one.upheld_s]:
@@ -95,10 +94,10 @@ class ClockHistory:
         return cls(dict(sorted(unproved.items())), disputes)
 
     def _with_its_setter(self, sortie: int, in_the_air: InTheAir) -> dict[int, Unproved]:
-        """The `unproved` sorties, with `sortie` counted as one clock with the other team's sortie that it
-        agreed with.
+        """The `unproved` sorties, updated for the case that `sortie` agreed with motes that another team had
+        set.
 
-        If that clock is proved, so is this sortie's.
+        The two sorties then count as one clock. If the other team's is proved, so is this one.
         """
         one = self.unproved.get(sortie)
         if not one or not (setter := self.setter_of(in_the_air, one.upheld_s or 0, sortie, None)):
@@ -113,9 +112,9 @@ class ClockHistory:
     def of_earlier_release(
         cls, kept: SlowClocks, jumps: Mapping[int, Sequence[Jump]], in_the_air: InTheAir
     ) -> "ClockHistory":
-        """Rebuild a history from an earlier release's conclusions.
+        """Rebuild a history from an earlier release's archive, which kept only its conclusions about clocks.
 
-        The motes' jumps show what those rested on.
+        The observations behind those are worked out from the recorded `jumps` of the motes' clocks.
         """
 
         def leads_s(sortie: int, since_s: int = 0) -> dict[int, int]:
@@ -145,7 +144,9 @@ class ClockHistory:
         return cls(dict(sorted(unproved.items())), tuple(disputes))
 
     def after(self, check: ClockCheck, sortie: int, flight_s: int, in_the_air: InTheAir) -> "ClockHistory":
-        """This history, with the motes' votes so far on the trusted clock of `sortie` added."""
+        """A copy of this history, with what `sortie` has so far found by comparing its clock with
+        the motes'.
+        """
         if not check.leads_s:
             return self
         keeping = defaultdict[int, list[int]](list)  # by clock that is unproved, or below 0 if it is unknown
@@ -183,8 +184,9 @@ class ClockHistory:
     def setter_of(self, in_the_air: InTheAir, set_s: int, witness: int, lead_s: float | None) -> int | None:
         """The sortie that set a mote's clock at `set_s`, or None.
 
-        The later sortie `witness` leads that mote by `lead_s`, which is None if they agree. Two clocks may
-        have shown `set_s`. The result is then the likelier to be so far out, or else 0 for neither.
+        If two different clocks have shown that time, it picks the one that better explains `lead_s`, or
+        returns 0 if neither does. `lead_s` is how far the later sortie `witness` is ahead of the mote, and is
+        None if they agree.
         """
         some = [
             at_s for at_s, last_s in in_the_air.items() if at_s - 1 <= set_s <= last_s and at_s != witness
@@ -216,7 +218,8 @@ class ClockHistory:
     def _disputed_by(self, one: Dispute, in_the_air: InTheAir) -> int | None:
         """The clock that this dispute is against, or None if that clock is proved.
 
-        A clock that the survey state lacks is named by the time at which its sortie may have begun.
+        If this archive has no record of the clock's sortie, it returns the earliest time at which that may
+        have begun.
         """
         if (sortie := self._setter_in(one, in_the_air)) is None:
             return one.set_s if one.set_s in self.unproved else one.set_s - _SORTIE_S

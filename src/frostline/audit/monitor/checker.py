@@ -1,7 +1,8 @@
-"""The monitor, which stops the simulator to look at the motes' flash, and changes nothing by it.
+"""The monitor, which pauses the simulator to check the promises against the motes' flash. It changes nothing.
 
-It looks whenever a reading is held or seals, as each fault begins and ends, round each flight, and every 72
-seconds between. An erasure or a change of freshness is undone only by a refill or a round, which take longer.
+It looks whenever a reading seals or is *held* (stored unsealed by a quorum), as each fault begins and ends,
+before and after each flight, and every 72 seconds between. That is often enough, since nothing that it looks
+for can be undone more quickly.
 """
 
 import math
@@ -170,11 +171,11 @@ class Monitor:
             self._try_stale_quorums()
 
     def _try_stale_quorums(self) -> None:
-        """Check that no quorum of running motes, even with some behind, would vouch for a reading that it
-        lacks.
+        """Check that no quorum of running motes would make a flight call an hour `complete` that lacks a
+        reading.
 
-        A flight counts a mote that is behind too, for each stretch of time that its log covers without a
-        break.
+        Motes that are `behind` are tried too, since a flight counts them for the times in which they have
+        lost nothing.
         """
         running = self._record.mask(list(filter(self._simulator.mesh.is_running, range(self._survey.motes))))
         for group in self._blind_sets.open.values() if (running & ~self._counted()).any() else ():
@@ -237,9 +238,10 @@ class Monitor:
         return motes & self._record.mask(self._foresight.current()) if motes.any() else motes
 
     def _search(self, group: WatchedReadings, counted: Mask) -> None:
-        """Search for a quorum that cannot decode this group of readings, and record any breach.
+        """Search for a quorum that cannot decode this group of readings, and record any that is found as a
+        breach.
 
-        Promise 2 is owed for the window, and `complete` for all of the window's oldest hour.
+        The readings must be decodable for the window, and for all of the window's oldest hour.
         """
         blind_sets = self._blind_sets
         quorum = self._survey.stripe_quorum

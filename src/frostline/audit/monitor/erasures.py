@@ -1,7 +1,7 @@
-"""A mote gives up the shares of sealed and held readings only to make room, and the oldest first.
+"""The monitor's check that a mote erases shares only when it needs the room, and erases the oldest first.
 
-The order binds only what a mote has held since the reading was first sealed or held. It cannot know the
-age of a copy from a neighbour, whose word is a lower bound.
+The rule covers the shares of sealed readings, and of *held* ones, which a quorum has stored unsealed. The
+order is not checked for a share that the mote copied from a neighbour, since the mote cannot know its age.
 """
 
 import math
@@ -26,9 +26,9 @@ class Erasures:
         self._held_since: dict[StoredBatch, int] = {}  # the motes that have held it ever since its seal
 
     def note_seal(self, row: LedgerRow) -> None:
-        """Begin to watch the batch of a reading that has sealed or is held.
+        """Begin to watch the batch of a reading that has just sealed or become held.
 
-        A reading in several batches is passed over, since nobody outside can tell which of them sealed.
+        A reading that lies in several batches is skipped, since the monitor cannot tell which of them sealed.
         """
         batches = list(self._holdings.symbols[row.reading])
         if len(batches) == 1 and batches[0] not in self._sealed:

@@ -1,6 +1,8 @@
-"""What the drone would make of the motes if it came now, by its own rules. Nothing is changed by asking.
+"""Predicting, during a simulation, what the drone would conclude about the motes if it came now.
 
-A mote is judged by the pages of all, so each one's are kept, and read again only when they may have changed.
+It uses the drone's own rules, and changes nothing. The drone judges each mote by comparing its pages with
+those of all the others. So every mote's list of pages is kept here, and is read again only when it may have
+changed.
 """
 
 from collections.abc import Iterable
@@ -17,7 +19,8 @@ from frostline.sim.simulator import Simulator
 class Foresight:
     """Judges a simulation's motes as a flight would at this instant.
 
-    Whatever only that flight could date is dated `LAST_S`, so a judgement holds until something is written.
+    A loss that the flight would date by its own visit is given the latest possible time, `LAST_S`. So a
+    judgement stays true until some mote writes to its flash.
     """
 
     def __init__(self, simulator: Simulator) -> None:
@@ -40,12 +43,14 @@ class Foresight:
         return {mote for mote, horizon_s in self._horizons_s.items() if horizon_s <= start_s}
 
     def horizon_s(self, motes: Iterable[int]) -> float:
-        """The time since which a flight over just these motes would claim to have all that sealed."""
+        """The time since which a flight over just these motes would claim to have every sealed reading."""
         stripes = coverages(self._simulator.survey, *self._shown_by(motes), LAST_S)
         return max(one.horizon_s for one in stripes)
 
     def _shown_by(self, motes: Iterable[int]) -> tuple[dict[int, MoteLog], dict[int, float]]:
-        """The logs of those of `motes` that would answer, and since when the rosters let each count."""
+        """The logs of those of `motes` that would answer the drone, and the time from which each counts as a
+        member.
+        """
         mesh, rosters = self._simulator.mesh, self._simulator.drone.rosters
         cores = {mote: mesh.cores[mote] for mote in motes if mesh.is_running(mote)}
         logs = {mote: self._log_of(mote, core) for mote, core in cores.items() if isinstance(core, Mote)}

@@ -1,6 +1,9 @@
 """Which mote has which shares safely on its flash, and which readings each batch holds.
 
 Only the segments that have changed are read again.
+
+Readings are coded together in *batches*, and a *codeword* is one weighted sum of a batch. A *late vote* is a
+mote's vote, in a later round, for shares that it stored in a round which could not seal.
 """
 
 import math
@@ -57,7 +60,8 @@ class _FlashView:
 class Holdings:
     """Which motes hold shares of which batches, as their flashes show.
 
-    `symbols` is by reading, then batch. `weakened` has the batches given up since it was last cleared.
+    `symbols` says where each reading lies in each of its batches. `weakened` has the batches of which some
+    mote has lost a share since the caller last cleared it.
     """
 
     def __init__(self, survey: Survey) -> None:
@@ -96,9 +100,9 @@ class Holdings:
         return [stored for stored in self._given_up if not stored.holders >> mote & 1]
 
     def note_struck(self, mote: int, last_vote: int, at: float) -> None:
-        """Remember the shares for which this mote has voted, since a fault is about to take its flash.
+        """Remember the shares for which this mote has voted, since a fault is about to destroy its flash.
 
-        `last_vote` is the nonce of the last round in which it voted.
+        `last_vote` is the random number (nonce) that names the last round in which it voted.
         """
         for stored in self._stored.values():
             if stored.holders >> mote & 1:
@@ -108,7 +112,7 @@ class Holdings:
                     stored.struck[mote] = at, list(stored.rows[mote])
 
     def late_voters(self, stored: StoredBatch) -> int:
-        """The holders that have a late vote record which reaches back to the batch."""
+        """The motes that hold a share of this batch, and have a late vote for it on their flash."""
         holders = (mote for mote in stored.rows if stored.holders >> mote & 1)
         return sum(1 << mote for mote in holders if self._has_voted_late(mote, stored))
 
@@ -124,10 +128,11 @@ class Holdings:
         )
 
     def mixers(self, reading: str, sealing_round: int, at: float) -> int:
-        """The motes with a codeword in which one of the reading's symbols has some weight.
+        """The motes that hold a weighted sum to which this reading contributes, as an integer with a bit for
+        each.
 
-        In the round that seals the reading, a mote also counts if it had such a codeword and had voted when a
-        fault lately took it. No seal can know of that fault, any more than of one just after the seal.
+        In the round that seals the reading, a mote also counts if it voted with such a sum and a fault has
+        just destroyed that. The round could not know of the fault.
         """
         motes = 0
         for stored, symbols in self.symbols[reading].items():
@@ -143,7 +148,9 @@ class Holdings:
         return motes
 
     def batch(self, stored: StoredBatch) -> ShareMatrix:
-        """The batch's shares as a matrix, which the adversary can search."""
+        """The batch's shares as a matrix, in which the monitor searches for a quorum that cannot
+        decode it.
+        """
         entries = [(mote, row) for mote, rows in stored.rows.items() for row in rows]
         page = stored.name.pack()[: page_log.PAGE_NAME_BYTES]
         sums = sums_of_page(stored.coding, entries, partial(weights_of, self._survey.mesh_key, page))
@@ -201,13 +208,13 @@ class Holdings:
 
 
 def _weighed(mesh_key: bytes, page: tuple[int, int], coding: Coding, mote: int, row: int) -> bytes:
-    """A byte for each unknown, which is 0 if that unknown has no weight in the mote's share."""
+    """A byte for each unknown of the batch's equations, which is 0 if the mote's share gives it no weight."""
     weights = weights_of(mesh_key, RoundName(*page).pack(), mote, coding)
     return bytes(map(any, zip(*(coefficients_of(coding, row, one) for one in weights), strict=True)))
 
 
 def _shares_in(chip: Chip, place: int) -> list[bytes]:
-    """The records of shares and late votes in that segment, as a boot would find them."""
+    """The records of shares and late votes in one segment of a flash, as a booting mote would find them."""
     header = chip.header_in(place)
     if not header or header.stream != PAGES_STREAM:
         return []

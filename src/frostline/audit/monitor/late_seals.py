@@ -48,7 +48,9 @@ class LateSeals:
             self._held.setdefault(batches[0], row)
 
     def see_seal(self, batches: Sequence[StoredBatch], counted: int) -> Iterator[tuple[str, str]]:
-        """Check a late seal of these open batches: any quorum of `counted` must have a late vote record."""
+        """Check a late seal of these batches: the `counted` motes with no record of a late vote must be under
+        a quorum.
+        """
         without = min((counted & ~self._holdings.late_voters(one)).bit_count() for one in batches)
         if without >= self._survey.quorum and self._survey.stripes == 1:
             yield UNRECORDED, f"has {without} motes with no late vote record"

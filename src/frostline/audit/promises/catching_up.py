@@ -1,11 +1,12 @@
-"""Checking the motes' standing: `behind` must have a reason and an end, and `current` must be earned.
+"""Checking the labels `current` and `behind` that flights give to motes, and that motes refill their gaps.
 
-A *disruption* is any time outside the largest part, any boot, a corruption or a skew. Without one a mote is
-current. After one it refills within 3 hours if it is alone in that. A mote that booted is not current while
-it lacks what was sealed in the lost hours.
-
-No mote's clock dates a loss. So a mote is current again once the drone's first visit after the loss has left
-the window. A round that it has erased for room is dated in the same way, by the first visit after that round.
+- A mote may be `behind` only after a *disruption*: a boot, damage to its flash, a jump of its clock, or time
+  cut off from the largest part of the mesh.
+- After one, it must copy what it missed from its neighbours (*refill*) within 3 hours, if they had no
+  disruption too.
+- A mote that has booted is not `current` while it lacks what sealed in the hours that it lost.
+- It must be `current` again one window after the drone's first visit since the loss, or since a round that it
+  has erased for room. A mote's own clock never dates a loss.
 """
 
 import math
@@ -27,7 +28,9 @@ _FULL = 0.85  # of the flash
 
 
 class _Disruption(NamedTuple):
-    """A fault or silence of one mote, which may then lack what was sealed from `lost_from` to `until`."""
+    """A fault or silence of one mote, after which it may lack what sealed from hour `lost_from` to hour
+    `until`.
+    """
 
     kind: str
     at: float
@@ -36,7 +39,9 @@ class _Disruption(NamedTuple):
 
 
 class CatchingUp(Checker):
-    """Checks that each `behind` has a reason and an end, and that each `current` is earned."""
+    """Checks that every mote called `behind` had a reason and recovers in time, and that none is wrongly
+    `current`.
+    """
 
     promise = "+"
     title = "Stale motes catch up"
@@ -114,9 +119,10 @@ class CatchingUp(Checker):
         return min(self.history.clocks.next_setting(mote, loss), at) + self.record.lag_hours
 
     def _erased_until(self, evidence: FlightEvidence, mote: int) -> float:
-        """The hour up to which a full mote has erased pages, or -inf if it shows no such erasure.
+        """The hour up to which a full mote has erased pages to make room, or -inf if it shows no such
+        erasure.
 
-        That is when the oldest batch that it still holds was stored, if some reading was stored before that.
+        It is the hour at which the oldest batch that the mote still holds was stored.
         """
         held = [number for number, batch in enumerate(evidence.batches) if mote in batch.holders]
         is_full = self._full_from.get(mote, math.inf) <= evidence.flight.at
@@ -193,10 +199,11 @@ class CatchingUp(Checker):
         )
 
     def _owing(self, evidence: FlightEvidence) -> Mask:
-        """Which motes must copy each group of readings, as a mask by group and then mote.
+        """Which motes must copy each group of readings when they refill, as a mask by group and then mote.
 
-        A stripe need not copy a failed batch whose readings sealed in another stripe. Outcomes are the motes'
-        own word, so that other batch must also be on some mote of every quorum of its stripe.
+        A very large survey is divided into *stripes* of motes, which store different pages. A stripe need not
+        copy an unsealed batch if its readings sealed in another stripe, and every quorum of that stripe has a
+        share of them.
         """
         stripes = self.history.stripes
         survey = self.record.survey

@@ -1,8 +1,11 @@
-"""The order in which a source erases its own readings (promise 3): sealed, then held, then only fetched.
+"""Checking the order in which a source erases its own readings (promise 3).
 
-Among held readings the oldest goes first. A flight shows what is gone, but not when it went. So a breach is a
-reading that is gone, and others that stay although they should have gone first by the earliest time at which
-it can have. Flash is erased by segments, so two segments of those may stay.
+Sealed readings must go first. Then go the *held* ones, which a quorum has stored unsealed, the oldest first.
+Last go those that a drone has merely *fetched*.
+
+A flight shows which readings are gone, but not when they went. So a breach is a reading that is gone, while
+others remain that should have gone before it at any time when it can have been erased. Flash is erased in
+large segments, so two segments' worth of those others may remain.
 """
 
 from collections.abc import Iterator, Mapping

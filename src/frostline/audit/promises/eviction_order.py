@@ -1,10 +1,11 @@
-"""The last part of promise 2: a mote that erases shares of sealed or held readings erases the oldest first.
+"""Checking that a mote erases its oldest shares first (the last part of promise 2).
 
-A breach is a mote that gave a batch to one flight, and at a later one lacks it but gives an older one. Only
-the ledger dates a batch: its round came after the offer of each of its readings, and before each was held
-or sealed.
+The rule covers the shares of sealed readings, and of *held* ones, which a quorum has stored unsealed. A
+breach is a mote that gave a batch of readings to one flight, and at a later flight lacks it but gives an
+older batch.
 
-The batch that is gone must be of a round for which the mote was there, or the ledger could not date it.
+The age of a batch comes from the run's ledger of readings: its round came after each of its readings was
+offered, and before each was held or sealed. So only batches for whose round the mote was present are judged.
 """
 
 import math
@@ -21,7 +22,9 @@ from frostline.formats.answer import BatchState
 
 
 class _Held(NamedTuple):
-    """A sealed or held batch, the hours between which its round came, and who gave it when last asked."""
+    """One sealed or held batch: the hours between which its round came, and the motes that last gave a share
+    of it.
+    """
 
     earliest: float
     latest: float
@@ -62,9 +65,10 @@ class EvictionOrder:
         return flaws
 
     def _date_new_batches(self, evidence: FlightEvidence) -> None:
-        """Date each new sealed or held batch by the ledger's times for its readings.
+        """Work out, from the ledger, when the round of each new sealed or held batch took place.
 
-        A source that has lost flash may send a reading again after its seal, so its readings date nothing.
+        The readings of a source that has lost flash are ignored, since it may have sent them again after
+        their seal.
         """
         history = self._history
         readings: dict[int, list[LedgerRow]] = defaultdict(list)

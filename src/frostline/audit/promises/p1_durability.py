@@ -1,9 +1,11 @@
-"""Promise 1: a sealed reading is mixed into codewords on the survey's `holders` other motes, half that
-number outside any quarter of the basin, and its source never takes the seal back.
+"""Checking promise 1: each sealed reading is stored by enough other motes, and stays sealed.
 
-A mote that no flight has seen with its flash whole since the seal may have been a holder, if it was up and
-not cut off from the source while the reading waited. Only what fails with all of those counted is a breach.
-Sets of motes are integers here, a bit a mote.
+The reading must be part of the weighted sums on at least `holders` other motes, a setting of the survey. Half
+that number must stand outside any quarter of the site.
+
+A mote that no flight has seen with a whole flash since the seal gets the benefit of the doubt. It counts as a
+holder if it was up, and not cut off from the source, while the reading waited. A set of motes is an integer
+here, with a bit for each.
 """
 
 import random
@@ -22,9 +24,9 @@ from frostline.audit.workers import share_out
 
 
 def _legible(evidence: FlightEvidence) -> Mask:
-    """The motes whose answers show all that they hold.
+    """The motes whose answers to the flight show all the readings that they hold.
 
-    Short of a quorum, a batch may not decode and so not show.
+    If the flight met less than a quorum, a mote with a share that could not be decoded is left out.
     """
     motes = evidence.record.mask(evidence.flight.current) & ~evidence.record.unread_by(evidence.flight)
     if not evidence.record.survey.is_quorum(evidence.counted):
@@ -35,7 +37,7 @@ def _legible(evidence: FlightEvidence) -> Mask:
 
 
 class Quarters:
-    """The contiguous quarters of the basin's motes, without the retired, for testing how widely holders
+    """The contiguous quarters of the site's motes, apart from retired ones, to test how widely shares are
     spread.
     """
 

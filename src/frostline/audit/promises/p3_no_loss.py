@@ -71,7 +71,9 @@ class NoLoss(Checker):
         self._held.examine(evidence)
 
     def _check_erasures(self, evidence: FlightEvidence, at_hand: list[LedgerRow]) -> None:
-        """Check that sources erased readings only on proof and in order, also those that came home."""
+        """Check that each source erased only readings that it knew to be safe, and erased them in the
+        promised order.
+        """
         at, lag_hours = evidence.drone_at, self.record.lag_hours
         kept, gone_after = defaultdict(list), defaultdict[int, dict[LedgerRow, float]](dict)
         unproven = []
@@ -104,23 +106,27 @@ class NoLoss(Checker):
                 self._fetched_at.setdefault(row.reading, evidence.flight.at)
 
     def _may_be_unreturned(self, evidence: FlightEvidence, row: LedgerRow) -> bool:
-        """Whether a flight that met the source of this pending reading may lack the reading.
+        """Whether a flight that met the source of this pending reading is excused for not returning the
+        reading.
 
-        The source must have had the right to erase it. If no drone has fetched it, the flight's shares must
-        also be too few for the checker's own decoder.
+        It is if the source had the right to erase the reading. Unless an earlier flight had fetched it, this
+        flight must also have too few shares to decode it.
         """
         is_owed = row.reading not in self._fetched_at and bool(evidence.symbols[row.reading])
         return not is_owed and self._may_have_given_way(row, evidence.drone_at)
 
     def _may_have_given_way(self, row: LedgerRow, by: float) -> bool:
-        """Whether the pending reading was held or fetched, and its source then needed room for another."""
+        """Whether the source had the right to erase this pending reading by hour `by`.
+
+        It had if the reading was held or fetched, and the source then needed room for another.
+        """
         lag_hours, offers = self.record.lag_hours, self._offers[row.mote]
         since = max(self._proven_at(row), self._full_from[row.mote]) - lag_hours
         first = bisect_left(offers, since, key=lambda one: one.at)
         return first < len(offers) and offers[first].at <= by + lag_hours
 
     def _proven_at(self, row: LedgerRow) -> float:
-        """When its source can first have had proof that the reading is held or fetched."""
+        """The earliest hour at which the source can have known that this reading was held or fetched."""
         return min(row.held_at, self._fetched_at.get(row.reading, math.inf))
 
     def conclude(self) -> None:

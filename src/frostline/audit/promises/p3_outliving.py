@@ -1,7 +1,8 @@
-"""The part of promise 3 that says which pending readings outlive their source while nothing seals.
+"""Checking the part of promise 3 by which pending readings outlive their source, even while nothing seals.
 
-99% of those that it accepted three hours before it died come home. In a steady mesh so do 99% of those that
-it was offered 90 minutes before, and a refusal then counts as lost.
+It has two *tiers*. Of the readings that a source accepted three hours before it died, 99% must come home. If
+no mote near it was lately down, so must 99% of those that it was offered 90 minutes before, and a refusal
+then counts as lost.
 """
 
 import math
@@ -57,7 +58,8 @@ class Outliving:
         """Check that enough of the dead sources' pending readings can be decoded, for one `tier` of the
         promise.
 
-        Each source's readings are sought in that quorum of its `_company` which holds least of them.
+        For each source it tries the worst case: of the survivors that the source could reach, the quorum that
+        holds least of its readings.
         """
         survey, owed, lost = self._record.survey, 0, list[LedgerRow]()
         for company, rows in self._owed_by_company(tier, evidence).items():
@@ -111,7 +113,9 @@ class Outliving:
     def _company(
         self, tier: _Tier, source: int, first_at: float, died: float, evidence: FlightEvidence
     ) -> tuple[int, ...]:
-        """The motes that good links joined to the source in its last hours, and that have lost no share."""
+        """The surviving motes that `source` could reach by good links in its last hours, and that have lost
+        no share.
+        """
         history, flight = self._history, evidence.flight
         joined = self._record.mask(flight.current) & ~self._record.unread_by(flight)
         for part in self._parts(

@@ -1,6 +1,7 @@
-"""Promise 4 for the drone's archive, as its export shows it.
+"""Checking promise 4, that no value or verdict is wrong, on the drone's archive as its export shows it.
 
-Each of the run's flights is flown again, in frames, into one scratch archive, which is judged after each.
+Each of the run's flights is replayed through the real drone's code into one scratch archive, which is checked
+after each flight.
 """
 
 import math
@@ -148,9 +149,10 @@ class ArchiveIntegrity(Checker):
             self.finding.breach(f"{label}: no longer complete, after a timely flight with a quorum", lapsed)
 
     def _check_lasting(self, export: _Export, label: str) -> None:
-        """Check that no lasting verdict was replaced without cause.
+        """Check that no hour has lost a `complete` that should have been final.
 
-        This archive is not damaged, and its clock is true, so only a later seal can replace a verdict.
+        A verdict is final once given three hours after the hour's end. Here only a reading that sealed later
+        may undo it, since this archive has no damage and no wrong clock.
         """
         kept = {found.reading for found in export.readings}
         sealed = (row for row in self.history.safely_sealed if row.sealed_at <= export.at + _ROUNDING)

@@ -42,9 +42,10 @@ def misdated_in(
 
 
 def _must_have_found_it_wrong(history: History, row: LedgerRow, visit: float) -> bool:
-    """Whether the source's clock had jumped, in sum, by more than a sound clock can be out at that visit.
+    """Whether the visit at hour `visit` must have noticed that the source's clock was wrong.
 
-    A loss of flash may undo a setting, and the sum is then unknown.
+    It must if the clock's jumps add up to more than drift can explain. After a loss of flash that sum is
+    unknown, and the answer is no.
     """
     if history.may_have_lost(row.mote, -math.inf, visit):
         return False

@@ -1,7 +1,11 @@
-"""Promise 7: sealing goes on, at a pace that depends on how many motes of the roster are silent.
+"""Checking promise 7: 99% of the readings seal in time.
 
-Two tiers each ask that 99% seal in time. A reading that fits neither, because too many were silent or its
-source was cut off, joins a backlog, which has a deadline of its own once the way is clear.
+The deadline depends on how many motes of the roster are silent, in two *tiers*: 90 minutes and 3 hours. A
+reading that fits neither tier, because too many were silent or its source was cut off, joins the *backlog*.
+That has a deadline of its own once sealing is possible again.
+
+A *neck* is a bottleneck of the mesh. It *binds* in an hour in which its load is too high, and then excuses a
+delay.
 """
 
 import math
@@ -94,10 +98,11 @@ class Liveness(Checker):
         )
 
     def _tally(self, deadlines: list[tuple[LedgerRow, float]]) -> tuple[int, int, list[LedgerRow]]:
-        """Count the readings owed by these deadlines and those that missed them, and list the late, worst
-        hour first.
+        """Count the readings that were due by these deadlines and those that missed them, and list the late
+        ones.
 
-        Of an hour with more than k, the vault may choose which k. A delay at a binding neck is left out.
+        The list begins with the worst hour. Of an hour with more than k readings, only k are due. A delay
+        that a bottleneck excuses is left out.
         """
         offered: Counter[int] = Counter()
         late: dict[int, list[LedgerRow]] = defaultdict(list)
@@ -180,15 +185,18 @@ class Liveness(Checker):
         return summary
 
     def _cause_of(self, late: list[LedgerRow]) -> str:
-        """Words that say how many of the late readings waited for a majority, or "" if none did.
+        """A phrase on how many of the late readings waited because most of the roster was out of reach, or
+        "".
 
-        That excuses none of them, but tells a miss that safety demands from any other.
+        That is no excuse, but it tells the delays that safety demands from the others.
         """
         waited = sum(map(self._has_waited_for_a_majority, late))
         return f", and {waited:,} of the {len(late):,} late ones had no majority (S8)" if waited else ""
 
     def _has_waited_for_a_majority(self, row: LedgerRow) -> bool:
-        """Whether the reading waited for a majority, and was then no later than a backlog may be."""
+        """Whether the reading was late only because most of the roster was out of reach, and sealed in time
+        after that.
+        """
         due, has_waited = row.at + SLOW_TIER.hours, False
         for since, until in self.history.without_a_majority:
             if since < due and row.at < until:
@@ -257,9 +265,8 @@ class Liveness(Checker):
         return f"{in_time:.2%} of {len(rows):,} within 3 hours, though no pace is promised at this size"
 
     def _check_no_stop(self, rows: list[LedgerRow]) -> None:
-        """Check that sealing did not stop for good.
-
-        The last seal must not leave more readings waiting than even a paced survey may have late.
+        """Check that sealing did not stop for good: hardly any readings may be left waiting after the run's
+        last seal.
         """
         last_seal = max(row.sealed_at for row in self.record.ledger if row.sealed_at < math.inf)
         tier = SLOW_TIER if self.record.survey.protocol == DEFAULT_PROTOCOL else FAST_TIER

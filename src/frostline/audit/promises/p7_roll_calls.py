@@ -1,7 +1,7 @@
-"""Promise 7 for the backlog of a landslide: 99% of it seals within two hours of the roll call.
+"""Checking that 99% of a landslide's backlog seals within two hours of the roll call (promise 7).
 
-That is owed for the readings whose pages nearly all of the new roster can have stored and kept, since those
-seal by votes alone. The others have only the deadline of any backlog.
+That deadline covers the readings whose shares nearly all of the new roster can have stored and kept, since
+those need only a new vote. The other readings have the longer deadline of any backlog.
 """
 
 import math

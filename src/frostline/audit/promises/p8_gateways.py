@@ -106,7 +106,9 @@ class GatewayService(Checker):
         return self._gateways.limits[gateway] >= bytes_that_suffice(self.record.survey, readings)
 
     def _takers(self, row: LedgerRow) -> list[int]:
-        """The gateways that were joined to the reading's source for the hour after it."""
+        """The gateways that could take this reading: those that good links joined to its source for the next
+        hour.
+        """
         end = row.at + _HOME_HOURS
         is_owed = row.outcome == "accepted" and end <= self.record.hours
         if not is_owed or self.history.may_have_lost(row.mote, row.at, end):
@@ -141,9 +143,10 @@ class GatewayService(Checker):
         return self._tally(due, "after_an_outage", "home after an outage of the uplink")
 
     def _tally(self, due: list[tuple[LedgerRow, float]], figure: str, words: str) -> str:
-        """Check that 99% of the readings in `due` came home by their deadlines, and return a summary.
+        """Check that 99% of the readings in `due` reached the office by their deadlines, and return a
+        summary.
 
-        As in promise 7, only k readings of an hour are owed, and none while a bottleneck binds.
+        As in promise 7, only k readings of an hour count, and none while a bottleneck is overloaded.
         """
         survey, lag = self.record.survey, self.record.lag_hours
         late = {row for row, deadline in due if self._home_at.get(row.reading, math.inf) > deadline + lag}

@@ -1,7 +1,8 @@
-"""Adding changes of the survey to any seed's scenario, from a random stream of their own.
+"""Adding changes of a running survey's settings, such as a longer window, to a random test scenario.
 
-Each is handed to only some motes at first, so that motes with different settings live through the seed's
-faults together. The checks hold the run to the promises of its first settings, which no change may cost.
+Each change is handed to only some motes at first, so that motes with different settings live through the
+faults together. The run is still checked against the promises of its first settings. The changes use a random
+stream of their own, so the rest of the scenario stays the same.
 """
 
 import random
@@ -24,7 +25,9 @@ _SHARE_OF_THE_FLASH = 3  # that a changed window takes at most, since the faults
 
 
 def with_changes(draw: Callable[[int, Path], DrawnScenario], seed: int, folder: Path) -> DrawnScenario:
-    """The scenario that `draw` makes of the seed, with one or two flights added that each change it."""
+    """The scenario that `draw` makes of the seed, with one or two more flights, each of which changes the
+    settings.
+    """
     drawn, rng = draw(seed, folder), stream(seed, "changes")
     survey = resolve_scenario(drawn.table, folder / "scenario.toml").survey(DEFAULT_PROTOCOL, bytes(32))
     flights: list[Table] = []

@@ -1,7 +1,8 @@
-"""The first fault-injection test's faults: one of each kind, a few large ones, and flights at bad moments.
+"""Drawing the faults and flights of the basic fault-injection test (`frostline torture`) from a seed.
 
-Most faults are small, so that sealing has to go on through them. Faults and flights are tables of a scenario
-file. Every fault that ends does so within the period for which it was drawn.
+A scenario gets one fault of each kind, a few large ones, and flights at bad moments. Most faults are small,
+so that sealing has to go on through them. Faults and flights are tables of a scenario file. Every fault that
+ends does so within the period for which it was drawn.
 """
 
 import random
@@ -67,7 +68,7 @@ class FaultSchedule:
             self.fly(self._instant())
 
     def add_long_partition(self) -> None:
-        """Cut a patch off for longer than the window, so that its readings outwait it."""
+        """Add a partition that cuts a patch of motes off for longer than the window."""
         at = self._instant()
         self._fault(
             "partition", at, self._some(0.03, together=True), until=round(at + DEFAULT_WINDOW_HOURS + 4, 5)

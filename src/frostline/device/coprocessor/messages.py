@@ -1,6 +1,8 @@
-"""What a host and its co-processor say to each other (docs/porting.md), and the timing of a visit.
+"""The messages between a mote's computer (the *host*) and its radio co-processor (docs/porting.md).
 
-They take turns. The co-processor sends a `Report`, and repeats it until it has the host's `Reply`.
+The two speak alternately. The co-processor sends a `Report` of what has happened, and repeats it until it has
+the host's `Reply`. That may carry an *order*, which tells the radio what to send or listen for, and when. A
+*session* lasts until either side restarts. The module also has the timing of a drone's visit.
 """
 
 from typing import Annotated
@@ -41,20 +43,24 @@ class Hello(Fields, frozen=True, tag=1):
 
 
 class Ask(Fields, frozen=True, tag=2):
-    """The host's request for a report now, which it wants for the time in it."""
+    """The host's request that the co-processor send a report now, so that the host learns the time."""
 
     session: Number
 
 
 class Burst(Fields, frozen=True):
-    """Frames to send now: a mote's for the drone, or the drone's for a mote or for anyone."""
+    """Frames of a drone's visit for the co-processor to send at once, from a mote to the drone or the other
+    way.
+    """
 
     to: Address
     frames: Frames
 
 
 class Reply(Fields, frozen=True, tag=3):
-    """The host's answer to the report with this serial number. Any order in it takes that number too."""
+    """The host's answer to the report with this serial number. If it carries an order, that gets the same
+    number.
+    """
 
     session: Number
     serial: Number

@@ -1,6 +1,8 @@
-"""Timed orders and their outcomes (mote/link/timed_orders.py) as data that can leave the process.
+"""Packing orders for the radio, and their outcomes, into messages for the serial line to a co-processor.
 
-Each struct has the fields of its class, under the same names. An outcome names its order by a number.
+An *order* tells the radio what to send or listen for, and when (mote/link/timed_orders.py). Its *outcome*
+says what happened. Each struct here has the fields of its class there, under the same names. An outcome names
+its order by a number.
 """
 
 from collections import deque
@@ -148,9 +150,10 @@ def unpack_outcome(fields: OutcomeFields, order: timed.TimedOrder) -> timed.Outc
 
 
 def _is_possible(fields: OutcomeFields, order: timed.TimedOrder) -> bool:
-    """Whether the order can have had this outcome.
+    """Whether an outcome is plausible for its order: not too many frames sent or heard, nor too long on the
+    air.
 
-    A faulty co-processor must not spend its mote's budget for good, or overfill its tables.
+    A faulty co-processor must not be able to use up its mote's budget for good, or overfill its tables.
     """
     action = order.action
     heard_max = action.count + action.hops if isinstance(action, timed.Receive) else FRAMES_MAX

@@ -1,11 +1,12 @@
-"""Which of an archive's times can be trusted. Verdicts, silences and the deadline take their dates from here.
+"""Deciding which of an archive's times can be trusted. Verdicts and the next flight's deadline use only
+those.
 
-The tables keep what the drone's clock showed. Such a time is a *date* if its sortie's clock was trusted and
-has not since proved wrong (clock_history.py). The survey state notes that trust before any mote is told the
-time. A flight with no date is *filed* just after the flight before it, and covers nothing.
+The archive's tables keep whatever the drone's clock showed. Such a time is a *date* if the motes or the
+operator confirmed that clock, and it has not since proved wrong (clock_history.py). A flight with no date is
+*filed*: it gets a time just after the flight before it, and confirms no hour.
 
-A flight that is dated after a later flight is *displaced*. It has no date while the later flight's clock
-stands.
+A flight is *displaced* if its time is after that of a flight which flew later. It has no date while the later
+flight's clock is trusted.
 
 A flight's *cover* is the span of time for which it fetched all that sealed. The *survey state* is what the
 drone remembers of rosters, keys, clocks and devices (drone/state/).
@@ -41,7 +42,7 @@ class StoredFlight(NamedTuple):
 
 
 class Dates:
-    """The date and the cover of each flight, or else where it is filed.
+    """Works out each flight's date and cover, or, for a flight with no date, the time at which it is filed.
 
     Lists and keys are by flight number.
     """
@@ -139,7 +140,8 @@ class Dates:
         return is_trusted and not _is_within(self._void, heard_s)
 
     def flights_at(self, clock_s: float) -> list[int]:
-        """The flights whose clocks may have told a mote this time, or else -1 for a time before them all.
+        """The flights during which a drone's clock may have shown `clock_s`, or [-1] if that is before them
+        all.
 
         There are several only if a wrong clock has shown the time of another flight.
         """
@@ -159,8 +161,9 @@ class Dates:
 
     @cached_property
     def _undated_sorties(self) -> dict[int, tuple[int, list[int]]]:
-        """The sorties that set clocks but have no date, by start: each one's end, and its
-        possible flights.
+        """The sorties that set motes' clocks but have no date.
+
+        It maps each one's start to its end, and to the flights that it may belong to.
         """
         flights = {first_s: flight for flight, some in self._sorties.items() for first_s in some}
         flights |= {date_of(self._stored[one].began_s or 0): one for one in self.undated}
@@ -173,10 +176,11 @@ class Dates:
 
     @cached_property
     def misleading(self) -> list[int]:
-        """The flights whose clocks only the operator vouched for, and whose setting of a mote a later visit
-        undid.
+        """The flights that may have set a mote's clock wrongly.
 
-        Either that mote's clock stepped there and back, or the drone's was wrong. One mote cannot show which.
+        Only the operator confirmed such a flight's clock, and a later visit had to undo its correction of a
+        mote. Either the drone's clock was wrong, or that mote's jumped there and back. One mote cannot show
+        which.
         """
         clocks = self._rosters.clocks
         unproved = {first_s: clocks.in_the_air_s.get(first_s, first_s) for first_s in clocks.history.unproved}
@@ -190,12 +194,14 @@ class Dates:
         return sorted(flights.intersection(self._dated))
 
     def set_clocks_until_s(self, flight: int) -> float:
-        """When a dated flight's last sortie was last known to be in the air."""
+        """The last time at which a dated flight is known to have been in the air, and so able to
+        set clocks.
+        """
         return 0 if flight in self.undated else max(self._sorties.get(flight, {}).values(), default=0)
 
     def latest_s(self, dated_s: float) -> float:
-        """The latest true time that a date may stand for, since a clock that only seems slow
-        keeps its dates.
+        """The latest true time that the date `dated_s` may stand for, if the drone's clock may have been
+        slow.
         """
         return self._rosters.clocks.slow_clocks.latest_s(dated_s)
 
@@ -205,15 +211,17 @@ class Dates:
         return is_undated or self._rosters.clocks.slow_clocks.may_be_wrong(dated_s)
 
     def filed_if_wrong_s(self, clock_s: float) -> list[float]:
-        """The times at which those flights are filed whose wrong clocks showed `clock_s`."""
+        """For the flights whose wrong clocks showed `clock_s`, the times at which the archive files them
+        instead.
+        """
         wrong = self.misdated & self._sorties.keys()
         return [self.undated[flight] for flight in wrong if _is_within(self._sorties[flight], clock_s)]
 
     def fetched_s(self, in_doubt_from_s: float = inf, has_emptied_all: bool = False) -> float:
-        """The latest time at which the motes are known to have held nothing that the archive lacks, or 0.
+        """The latest time at which the archive is known to have had all that the motes held, or 0.
 
-        A time in which a wrong clock had a part does not count. After a missed flight any mote may have
-        sealed, so it is then no use to have emptied only some.
+        Times that depend on a wrong clock are ignored. So are times from `in_doubt_from_s` on, when a flight
+        that this archive lacks may have flown, unless the drone then emptied every mote (`has_emptied_all`).
         """
         unshown = {sortie: one.shown_s - 2 for sortie, one in self._wrong.items()}
         claimed_s, emptied_s = self._rosters.deadline.claimed_s, self._rosters.deadline.emptied_s
@@ -241,9 +249,11 @@ def _is_within(sorties: dict[int, int], at_s: float) -> bool:
 
 
 def _displacing_in_vain(stored: Sequence[StoredFlight], rosters: SurveyState, wrong_s: set[int]) -> set[int]:
-    """The take-offs of the flights whose clocks must be slow, to judge by the order in which they were flown.
+    """The take-off times of the flights that displaced another, but whose own clocks must have been the slow
+    ones.
 
-    Each has displaced another clock. Then its motes were found to lag, or others upheld that clock again.
+    That shows when the motes that such a flight set are later found to lag, or other motes agree with the
+    displaced clock.
     """
     standing_s = rosters.clocks.in_the_air_s.keys() - wrong_s
     take_offs_s = [at_s for one in stored if (at_s := date_of(one.began_s or 0)) in standing_s]
@@ -264,7 +274,8 @@ def _displacing_in_vain(stored: Sequence[StoredFlight], rosters: SurveyState, wr
 
 
 def _put_back(stored: Sequence[StoredFlight], standing_s: Container[int]) -> list[StoredFlight]:
-    """The flights, with the dates restored of those that only wrong clocks have displaced.
+    """The flights, with the date given back to each that was displaced only by a clock which has proved
+    wrong.
 
     `standing_s` has the take-offs of the flights whose clocks have not proved wrong.
     """

@@ -181,9 +181,9 @@ def passes_without_checksums(image: Path) -> bool:
 
 
 def _as_of_today(contents: Contents) -> Contents:
-    """An earlier archive's contents, with today's columns.
+    """Convert an earlier archive's contents to today's columns.
 
-    Its open rounds and its paused flight are dropped, since no mote speaks their protocol after the upgrade.
+    Its half-decoded pages and any paused flight are dropped, since upgraded motes could not complete them.
     """
     tables, flights, before_s = contents.tables, [], 0.0
     for row in sorted(tables["flights"]):
@@ -230,7 +230,10 @@ def _unchecked_rows(old: sqlite3.Connection, table: str) -> Iterable[Row]:
 
 
 def _part_of_unchecked(table: str, row: Row) -> Part:
-    """The part that a damaged row belongs to. A reading whose id and time disagree may be of any hour."""
+    """The table and the hour that a damaged row belongs to, so that the loss can be recorded there.
+
+    A reading whose id and time disagree may be of any hour.
+    """
     if table != "readings":
         return table, 0
     return (table, int(row[2] / HOUR_S)) if _is_plausible(table, row, None) else EVERY_HOUR

@@ -232,7 +232,9 @@ def _updating(path: Path, survey: Survey | None, is_durable: bool, progress: Pro
 
 
 def _is_fit_to_fly(path: Path) -> bool:
-    """Whether the archive is sound in all that a flight changes, and in all that motes could still give
+    """Whether a flight can use the archive without a repair.
+
+    It checks the tables that a flight changes, and the recent readings, which the motes could still give
     again.
     """
     if not path.exists() or any(size_of(beside(path, log)) for log in (LOG, "-journal")):

@@ -236,7 +236,7 @@ def give_todays_number(image: Path) -> None:
 
 
 def require_sound_start(tables: Tables) -> None:
-    """Check what every command reads. Raises `Damaged`."""
+    """Check the archive's header, its layout and the tables that every command reads. Raises `Damaged`."""
     with suppress(TypeError, *UNREADABLE):
         tables.run("PRAGMA writable_schema = OFF")
         heads = [tuple(map(type, row)) for row in tables.run("SELECT * FROM head")]

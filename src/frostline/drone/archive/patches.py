@@ -1,7 +1,8 @@
-"""The survey state as rows of text, so that a save writes only what has changed.
+"""Storing the *survey state* (what the drone remembers of rosters, keys, clocks and devices) as small
+changes.
 
 The state of a long survey is large, and a flight saves it at every visit. So the table has one row with the
-whole record, and one more for each later save: a numbered JSON merge patch (RFC 7386). Closing the archive
+whole state, and one more for each later save: a numbered JSON merge patch (RFC 7386). Closing the archive
 makes one row of them again.
 """
 
@@ -35,7 +36,7 @@ def as_one_row(rows: list[Row]) -> list[Row]:
 
 
 def are_in_turn(texts: Iterable[str]) -> bool:
-    """Whether these are one whole record and its first so many patches, with none left out."""
+    """Whether these rows are one whole state and an unbroken sequence of its patches, numbered from 1."""
     numbers = sorted(row.get("number", 0) for row in map(_DECODER.decode, texts))
     return bool(numbers) and numbers == list(range(len(numbers)))
 

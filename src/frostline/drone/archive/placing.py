@@ -1,8 +1,9 @@
-"""Which times between two of a source's reports the numbers of its readings prove whole (docs/data.md).
+"""Finding the spans of time in which a source surely lacks no reading, by its serial numbers (docs/data.md).
 
-Numbers prove that nothing lies between two readings, but only their times say when that was. A reading whose
-time is in doubt bounds nothing (archive/true_times.py). A clock may also have been wrong in a boot that no
-visit has seen, so a boot counts only as far as its stamps fit the reports and the other boots.
+Consecutive numbers prove that no reading lies between two readings, but only their times say which span that
+covers. So a reading whose time is in doubt proves nothing (archive/true_times.py). A clock may also have been
+wrong in a boot that no visit has seen, so a boot counts only as far as its stamps fit the reports and the
+other boots.
 
 A *boot* is one run of a mote, from a start to the next restart. A *report* is its health report to a flight,
 and a *stamp* is the time that it signed into a reading.
@@ -39,7 +40,9 @@ class Interval(NamedTuple):
         return bool(self.before and self.report and self.report.continues(self.before))
 
     def new(self, *events: str) -> int:
-        """How many of these events the mote's last boot has counted in the interval."""
+        """By how much these counters of the mote's health report grew in the interval, within its
+        last boot.
+        """
         now, then = (
             sum(getattr(row.vitals, event) for event in events) if row else 0
             for row in (self.report, self.before)
@@ -48,8 +51,8 @@ class Interval(NamedTuple):
 
     @property
     def gain_s(self) -> float:
-        """How much later the last boot may have been than it seems, since an uptime includes a crystal's
-        drift.
+        """How many seconds later the mote's last boot may have been than its uptime suggests, given a
+        crystal's drift.
         """
         gain_s = DRIFT_MAX * self.report.vitals.up_s if self.report and not self.is_one_boot else 0
         return gain_s if gain_s > RIGHT_TO_S / 2 else 0
@@ -88,10 +91,10 @@ def intervals_of(reports: Sequence[HealthRow]) -> Iterator[Interval]:
 
 
 def _placed(boot: Boot, flight: int) -> list[Span]:
-    """The spans of time in which one boot of a mote is known to lack no reading, and whose stamps can be
-    trusted.
+    """The spans of time in which one boot of a mote is known to lack no reading.
 
-    Later stamps are too early. That does no harm if the boot has been whole ever since the flight.
+    If the mote's clock was set back, its later stamps are too early, so the spans end there. They need not if
+    the boot has lacked nothing ever since `flight`.
     """
     spans = boot.until_set_back(flight)
     whole_from_s = spans[-1][0] if spans else -inf

@@ -193,7 +193,11 @@ class Queries(Record):
         return checksum("hours", [stamped, redated & SUM_MASK, self.undated_flights()])
 
     def office_extent(self) -> tuple[int, ...]:
-        """How far the office's readings go, if they are included (with_office.py)."""
+        """A few numbers that identify how much of the office's file is included. Here none is, so it is
+        empty.
+
+        with_office.py overrides this.
+        """
         return ()
 
     def has_office_extent(self, extent: Sequence[int]) -> bool:
@@ -324,9 +328,9 @@ class Queries(Record):
         return sorted({flight for flight, *_ in self.damaged_times_s()})
 
     def _after_sightings(self, mote: int) -> list[int]:
-        """The flights that saw another board under the mote's id, and the flight after each.
+        """The flights that saw a duplicate board under this mote's id, and the flight after each of those.
 
-        A flight may meet the other board before it has the mote's report, or after.
+        The next flight counts too, since a flight may meet the duplicate after it has the real mote's report.
         """
         seen = (
             one.at.flight for one in self._rosters().devices.sightings.get(mote, ()) if one.kind != "later"

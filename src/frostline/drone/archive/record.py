@@ -99,8 +99,9 @@ class Record:
         return "".join(name for (name,) in self._run("SELECT name FROM survey"))
 
     def damage(self) -> list[str]:
-        """A warning for the user of what damage has cost, unless a flight before the last has
-        landed since.
+        """Warnings for the user that say what damage to the archive has lost.
+
+        Damage is no longer mentioned once two flights have followed it.
         """
         query = """
             SELECT flight, what, first_hour, last_hour FROM damage
@@ -143,9 +144,7 @@ class Record:
         return bool(was_damaged) and self.rosters() is None
 
     def rosters_lost_s(self) -> float:
-        """The time before which damage has taken all that the survey state knew, or 0 if it has taken
-        nothing.
-        """
+        """The time before which damage to the archive has erased the survey state, or 0 if it never has."""
         (flight,) = self._run("SELECT max(flight) FROM damage WHERE what = 'rosters'").fetchone()
         return 0 if flight is None else self.landings_s().get(flight, inf)
 
@@ -200,9 +199,10 @@ class Record:
 
     @remembered("flights", "landings", "rosters")
     def numbered_s(self) -> int | None:
-        """The time since which readings have serial numbers, as the survey state has it.
+        """The time since which the motes have given their readings serial numbers, or None if they do not
+        yet.
 
-        If the flight that noted this has no date, the time is just after the flights before it.
+        If the flight that noted this has no date, a time just after the earlier flights is used.
         """
         since_s = self._rosters().facts.numbered_s
         if not since_s or (first := self.dates().undated_at(since_s)) is None:
@@ -285,29 +285,32 @@ class Record:
         return judged
 
     def _is_just_merged(self, flights: int) -> bool:
-        """Whether no flight has followed a merge.
+        """Whether the archive was merged with another team's since its last flight.
 
-        The last flight may then know nothing of the other team's doubts.
+        That flight may then have known nothing of the other team's doubts.
         """
         query = "SELECT 1 FROM damage WHERE what = 'branches' AND flight = ?"
         return bool(self._ask("branches", "1") or self._run(query, (flights,)).fetchone())
 
     def _last_hour_before(self, flight: int) -> int:
-        """The last hour in which a batch may have sealed that this flight was to fetch."""
+        """The last hour in which anything that this flight could fetch may have sealed."""
         landings_s = self.landings_s()
         at_s = max(landings_s.get(one, inf) for one in range(flight + 1))
         return int(at_s // HOUR_S) if at_s < inf else LAST_HOUR
 
     def hours_with_holes(self) -> set[int]:
-        """The hours that surely lack a reading, by the numbers that their sources gave the readings.
+        """The hours that surely lack a reading, as gaps in the sources' serial numbers show.
 
-        A batch that does not decode shows only its span of hours, and a later seal leaves a dated verdict
-        true. So only these hours lose a verdict for such a batch.
+        A batch of readings that fails to decode shows only the span of hours that it may hold. Of that span,
+        only these hours lose their verdicts.
         """
         raise NotImplementedError
 
     def gaps(self) -> list[tuple[int, int]]:
-        """The first and last of each run of hours that are not complete, but for the early ones."""
+        """The first and last hour of each run of hours that are not `complete`.
+
+        The hours before a real survey's first flight are left out (`early_hours`).
+        """
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_gap])
 
     def early_hours(self) -> list[tuple[int, int]]:
@@ -358,9 +361,9 @@ class Record:
 
     @remembered("flights", "rosters")
     def chain_if_upheld(self) -> CoverChain:
-        """The `chain` of covers, assuming that no flight which the archive lacks has changed the roster.
+        """The `chain` of covers, as it would be if no flight that this archive lacks has changed the roster.
 
-        The new flight gets a cover only once it has settled that doubt.
+        A flight may plan by this, since it gets a cover of its own only after it has ruled such a change out.
         """
         rosters, covers = self._rosters(), self.dates().covers
         if rosters.deadline.reopened_s is not None:  # as a merge leaves it, for the next flight to write
@@ -369,13 +372,13 @@ class Record:
         return CoverChain(covers, unwatched_s, dates.fetched_s(), dates.undated, dates.joins_from_s)
 
     def given_up_s(self) -> float:
-        """The time before which gaps are given up, since a flight that called every mote failed to close
-        them.
+        """The time before which flights no longer try to fill gaps, because a flight over every mote has
+        failed to.
         """
         return self.dates().given_up_s
 
     def needed_s(self) -> float:
-        """How far back the next flight must cover to leave no gap, but for those that were given up."""
+        """How far back in time the next flight must fetch, to leave no gap that can still be filled."""
         chain = self.chain_if_upheld()
         from_s = max(self.given_up_s(), chain.unwatched_s)
         needed_s = [chain.covered_until_s(from_s)]
@@ -486,7 +489,7 @@ class Record:
         return self._ask("codewords", "mote, row", "WHERE name = ?", name.pack())
 
     def frontiers(self) -> list[tuple[int, RoundName]]:
-        """For each flight, the last pages that it accounted for, from which the next goes on
+        """For each flight, the last pages that it fetched or ruled out, from which the next goes on
         (page_cover.py).
         """
         rows = self._ask("frontiers", "flight, start_tick, nonce")
@@ -515,9 +518,11 @@ class Record:
 
     @remembered("damage", "rosters")
     def _damaged_spans(self) -> list[tuple[int, int, int]]:
-        """For each damage: the next flight, and the first and last true hour that may have lost readings.
+        """For each time that the archive was damaged: the next flight, and the first and last hour that may
+        have lost readings.
 
-        The table `damage` goes by stamps, so the hours in which a wrong clock gave those stamps are added.
+        The table `damage` has the hours by the motes' clocks. The true hours are added wherever a clock was
+        wrong.
         """
         spans, rosters = set(), self._rosters()
         query = (

@@ -1,12 +1,12 @@
-"""How many readings a source refused, and when (docs/data.md).
+"""Counting the readings that a source refused, and finding when it did (docs/data.md).
 
-Three things report a refusal, which must be counted once:
+A mote reports a refusal in three ways, and it must be counted only once:
 
-- the mote's *spells*, which are intervals of refusals that outlast a boot, but are timed by its own clock;
-- its counter, which is of one boot, and lies between two reports in true time;
-- a mark on the next reading.
+- its *spells*, which are intervals of refusals that it remembers across boots, timed by its own clock;
+- a counter in its health report, which starts again at each boot, and places a refusal between two visits;
+- a mark on the next reading that it accepts.
 
-A spell stands unless the reports show that its times are wrong.
+A spell is believed unless the reports show that its times are wrong.
 """
 
 from collections.abc import Iterator, Sequence
@@ -98,11 +98,10 @@ def refusals_of(
 def _counted(
     reports: Sequence[HealthRow], jumps: Sequence[Lead], may_be_of_two_boards: bool
 ) -> Iterator[tuple[Refusal, list[float]]]:
-    """Yield the refusals that each report has counted, with the leads of the mote's clock if it was wrong.
+    """Yield the refusals that each health report has counted, with how far the mote's clock was then ahead.
 
-    A lead of 0 stands for a step that nobody has measured.
-
-    A report that has no date came at some time before the next that has one.
+    An error of 0 stands for a jump that nobody has measured. A report that has no date came at some time
+    before the next that has one.
     """
     for place, (last, row) in enumerate(with_the_one_before(reports)):
         # Any earlier report may be of the same boot, and what it told is not to be counted again.

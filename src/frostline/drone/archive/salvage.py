@@ -75,7 +75,7 @@ class Heap:
             self.tables[table].append(row)
 
     def rebuild_blocks(self) -> Iterator[Row]:
-        """Add the lost blocks that parities can rebuild, and yield each as a row that ends in its
+        """Rebuild lost blocks of readings from the archive's parity rows, add them, and yield each with its
         checksum.
         """
         for parity in self._rows("name = 'parities'"):
@@ -177,9 +177,11 @@ def gather(images: Sequence[Path], heap: Heap, identify: Identify) -> set[Part] 
 def _record_among(
     tables: Mapping[str, list[Row]], damaged: set[Part], head: Head | None, found: Totals, recorded: Totals
 ) -> tuple[list[Row], bool]:
-    """Pick the stored survey state out of a damaged archive. Return its rows, and whether they are whole.
+    """Pick the drone's record of rosters, keys and clocks out of a damaged archive, which keeps two copies of
+    it.
 
-    Writes that the disk dropped can leave an old copy that looks sound.
+    Returns its rows, and whether they are whole. Writes that the disk dropped can leave an old copy that
+    looks sound.
     """
     copies = [tables[table] for table in TWINS if (table, 0) not in damaged]
     earlier = sorted(tables["flights"], key=lambda row: row[0])[:-1]

@@ -75,11 +75,13 @@ class Saver:
         return VisitName(self._sortie, saves[self._sortie].times, rosters.keys.recovered_epoch)
 
     def note_voiding(self) -> None:
-        """Note that earlier flights' covers are being voided. A save must follow in the same transaction."""
+        """Record that earlier flights are about to lose their covers. A save must follow in the same
+        transaction.
+        """
         self._covers_stand_since = count_of(self._own_saves()) + 1
 
     def has(self, name: VisitName) -> bool:
-        """Whether the archive has the save whose name a visit carries."""
+        """Whether this archive made the save called `name`, which a mote has reported from its last visit."""
         return has_save(self._own_saves(), name.sortie, name.saves)
 
     def compact(self) -> None:
@@ -99,9 +101,9 @@ def count_of(saves: Saves) -> int:
 
 
 def covers_stand_since(tables: Tables) -> int:
-    """How many saves the survey state had when a flight's cover was last voided.
+    """How many saves the survey state had when some flight last lost its cover.
 
-    A backup with at least that many saves has each of its flights' covers as this archive last had it.
+    A backup with at least that many saves agrees with this archive on the covers of its own flights.
     """
     since = msgspec.convert(record_in(tables), _Text, str_keys=True).covers_stand_since
     return count_of(saves_in(tables)) if since is None else since
@@ -127,9 +129,10 @@ def saves_in(tables: Tables) -> Saves:
 
 
 def of_earlier_release(in_the_air_s: Mapping[int, int]) -> Saves:
-    """Saves that stand in for an earlier release's, made from when each of its sorties was in the air.
+    """Make up a record of saves for an earlier release's archive, from the times of its sorties.
 
-    That release noted only the sorties whose clocks were trusted, but no other sortie calls the roll.
+    That release noted only the sorties whose clocks were trusted. That is enough, since no other makes a roll
+    call.
     """
     return {str(from_s): Saved(float(from_s), until_s) for from_s, until_s in in_the_air_s.items()}
 
@@ -139,7 +142,7 @@ def exact_take_offs_s(saves: Saves) -> set[float]:
 
 
 def lacks_last_flight(rows: Iterable[Row], flights: Iterable[Row]) -> bool:
-    """Whether the last flight has saved a survey state, and these rows are of an older state."""
+    """Whether these stored `rows` of the survey state are older than a save that the last flight made."""
     last = dict(zip(COLUMNS["flights"], max(flights, key=lambda row: row[0], default=()), strict=False))
     known_s = exact_take_offs_s(
         msgspec.convert(joined(row[0] for row in rows), _Text, str_keys=True).saves or {}

@@ -1,13 +1,19 @@
-"""What the archive knows of each source's own readings (docs/data.md).
+"""Accounting for each source's own readings: which are missing, refused or unknown (docs/data.md).
 
-A verdict speaks only of sealed readings. One that was refused, or was still pending when its source was lost,
-is in no verdict. A visit takes all that a source keeps, and ends with its health report. So two reports of
-one boot, at most a window apart, account for all that it accepted between them. Any other time is a
-*silence*, unless the readings' numbers say what it held (numbered.py, placing.py). So is a time in which the
-source's clock went wrong, since its uptime then dates no restart. So too is what damage may have taken from
-the archive, until the source has given it again. Only stamps say where a silence lies in a time that no
-report vouches for, and a clock may have jumped unseen, so the rest of that time is *unchecked*.
-Times are survey seconds at which the mote took a reading.
+A verdict speaks only of sealed readings. It says nothing of one that was refused, or was still pending when
+its source was lost. So each source also has an *account*.
+
+A visit takes all that a source keeps, and ends with its health report. So two reports of one boot, at most a
+window apart, *vouch for* all that it accepted between them. Any other time is a *silence*, in which readings
+may have been lost, unless their serial numbers show otherwise (numbered.py, placing.py). These are silences
+too:
+
+- a time in which the source's clock went wrong, since its uptime then dates no restart;
+- a time whose readings damage may have taken from the archive, until the source has given them again.
+
+Where only the source's own clock says when a silence was, the rest of the time between the two reports is
+*unchecked*, since the clock may have jumped unseen. Times are survey seconds at which the mote took a
+reading.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -78,8 +84,8 @@ class Account(NamedTuple):
     def named_silences(self) -> list[Span]:
         """The silences that are shown to users.
 
-        They include the time before `first_s`, when the mote may have run and been wiped, unless that is
-        under a minute.
+        They include the time before the mote is first known to have run, unless that is under a minute, since
+        it may have run then and been wiped.
         """
         return self.silences if self.first_s > RIGHT_TO_S else self.silences_in_service
 
@@ -227,8 +233,8 @@ def _vouched_from_s(interval: Interval, windows: Windows) -> float:
 
 
 def _latest_vouched_from_s(interval: Interval, ground: _Ground) -> float:
-    """The result of `_vouched_from_s`, made later if the flight at the interval's end may have had a slow
-    clock.
+    """The time since which a visit surely fetched all of a mote's readings, allowing for a slow clock on the
+    drone.
     """
     from_s = _vouched_from_s(interval, ground.windows)
     if not (report := interval.report) or (from_s <= interval.from_s and interval.is_one_boot):
@@ -244,10 +250,10 @@ def _lag_s(at_s: float, ground: _Ground) -> float:
 def _lost_to_damage(
     dated: Sequence[HealthRow], whole: Sequence[Span], jumps: Sequence[Lead], ground: _Ground
 ) -> Iterator[Span]:
-    """Yield the spans of which damage may have taken readings that the source has not given again.
+    """Yield the spans of time whose readings damage may have taken from the archive, and no visit has fetched
+    again.
 
-    No report from before the damage vouches for what it touched. The next report counts as the source's
-    first.
+    Reports from before the damage no longer vouch for those spans.
     """
     for flight, *stamps_s in ground.damaged_s:
         report = next((row._replace(is_bridged=False) for row in dated if row.flight >= flight), None)

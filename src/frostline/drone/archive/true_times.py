@@ -12,6 +12,8 @@ This module concludes from that whenever the archive is read, in three steps:
 
 A visit may also measure how far out the newest stamps are, which moves those readings to their likeliest
 time. They stay in doubt, since a crystal that ran fast or slow would have shown the visit the same.
+
+A reading's *salt* is a number in its id, which counts up within one boot of its mote.
 """
 
 from bisect import bisect_left
@@ -47,8 +49,9 @@ class Flights(NamedTuple):
         return max(self.landings_s.get(flight, inf), self.dates.set_clocks_until_s(flight))
 
     def follows_closely(self, flight: int, found_s: float) -> bool:
-        """Whether `flight` came within a window of the time `found_s`, or was the first flight after that
-        window.
+        """Whether `flight` came soon enough after `found_s` to bring readings from before that time.
+
+        That is so within a window of it, and for the first flight after that window.
         """
         return all(one.at_s <= found_s + self.windows.longest_s for one in self.dates.covers[:flight][-1:])
 
@@ -63,11 +66,11 @@ class Visit(NamedTuple):
     next_salt: int | None = None  # of the mote's next reading
 
     def precedes(self, salt: int) -> bool:
-        """Whether the reading with this salt was taken later in the same boot."""
+        """Whether the reading with this salt was taken after this visit, in the same boot of its mote."""
         return self.next_salt is not None and (salt - self.next_salt) % SALTS < _BOOT_SALTS
 
     def follows(self, salt: int) -> bool:
-        """Whether the reading with this salt was taken earlier in the same boot."""
+        """Whether the reading with this salt was taken before this visit, in the same boot of its mote."""
         return self.next_salt is not None and (self.next_salt - 1 - salt) % SALTS < _BOOT_SALTS
 
 
@@ -142,8 +145,10 @@ def periods_of(errors: ClockErrors, reports: Sequence[HealthRow], dates: Dates) 
     periods = [Period(*pair, []) for pair in pairwise([_DEPLOYMENT, *visits, _FUTURE])]
 
     def places_at(clock_s: float) -> Iterator[tuple[int, int]]:
-        """For each visit that may have been at `clock_s`, yield the indexes of the periods before
-        and after.
+        """For each visit at which the drone's clock may have shown `clock_s`, yield the periods before and
+        after it.
+
+        The periods are given by their indexes.
         """
         for flight in dates.flights_at(clock_s):
             if flight in untimed:
@@ -302,10 +307,11 @@ class TrueTimes:
         return found or self._periods
 
     def _may_have_any_stamp(self, period: Period, flight: int) -> bool:
-        """Whether a reading that this later flight brings may be of the period, whatever its stamp.
+        """Whether a reading that this later flight brings may have been taken in `period`, whatever its stamp
+        says.
 
-        A clock that was found wrong may have been further ahead before. The drone keeps salts for a window
-        after that, and those clear the readings of every later boot that a visit has seen.
+        That is possible if the period's clock was found wrong, since it may have been further ahead before.
+        For a window after that, the drone records salts, which rule out the readings of later boots.
         """
         has_salts = period.until.next_salt is not None
         return bool(period.leads_s) and has_salts and self._flights.follows_closely(flight, period.until.at_s)
@@ -333,8 +339,9 @@ class TrueTimes:
 
 
 def _creeping_leads_s(periods: Sequence[Period], measured: Correction | None, is_marked: bool) -> list[float]:
-    """The errors that bound a reading's time, if its mote's clock has only drifted and not jumped. Otherwise
-    [].
+    """The errors of the mote's clock that bound a reading's time, if the clock has only drifted.
+
+    If it may have jumped, the list is empty.
     """
     if measured and abs(measured.step_s) <= max(one.drift_s for one in periods) < inf:
         return [-measured.step_s]

@@ -88,9 +88,10 @@ class Archive(Queries):
             self._run("PRAGMA wal_checkpoint(PASSIVE)")
 
     def keep_rosters(self, rosters: SurveyState, may_stay_in_log: bool = False) -> VisitName:
-        """Save the state, and return the name of the visits that follow.
+        """Save the survey state, and return the name of this save, which the next visits leave with the
+        motes.
 
-        It is on disk when this returns, or when the `saving` around it ends.
+        The state is on disk when this returns, or when the `saving` around it ends.
         """
         with self.saving():
             name = self._saver.save(rosters)
@@ -105,9 +106,10 @@ class Archive(Queries):
     def begin_flight(
         self, survey: Survey, places_m: Sequence[Point | None], at_s: float, is_provisional: bool = False
     ) -> int:
-        """Add a new flight, and return its number.
+        """Add a new flight that takes off at `at_s`, and return its number.
 
-        A provisional time is no date until the clock is trusted.
+        If `is_provisional`, that time is not trusted until the motes or the operator confirm the drone's
+        clock.
         """
         self.require_of(survey)
         if self._flight >= 0:  # a testbed makes many flights before it closes the archive
@@ -137,9 +139,10 @@ class Archive(Queries):
         return int(self._flight)
 
     def date_flight(self, at_s: float) -> list[int]:
-        """Date this flight, and return the earlier flights dated after it.
+        """Give this flight the trusted time `at_s`, and return the earlier flights whose times are later than
+        that.
 
-        They lose their dates and covers.
+        Their clocks must have been wrong, so they lose their dates and covers.
         """
         query = "SELECT flight FROM flights WHERE at_s > ? AND flight < ? ORDER BY 1"
         later, dates = self._run(query, (at_s, self._flight)).fetchall(), self.dates()
@@ -165,7 +168,11 @@ class Archive(Queries):
         return nextafter(self._run(query, (flight,)).fetchone()[0], inf)
 
     def undate_flight(self, flight: int) -> float:
-        """File a flight and the motes' reports to it just after the flight before, and return that time."""
+        """Take away a flight's date, since its clock is not trusted, and return the time that it gets
+        instead.
+
+        The flight, and the motes' reports to it, are put just after the flight before.
+        """
         at_s = self._just_after(flight - 1)
         query = """
             UPDATE flights SET at_s = ?, since_s = ?, in_round_s = ?, given_up_s = 0, is_undated = 1
@@ -183,9 +190,10 @@ class Archive(Queries):
         return self.undated_flights()[flight]
 
     def void_covers(self, from_s: float, rosters: SurveyState) -> None:
-        """Void the covers of the flights since `from_s`.
+        """Cancel the covers of the flights since `from_s`, so that they confirm no hour.
 
-        Those flights may have counted motes that a roster which could still seal had left out.
+        Those flights may have counted motes that were not on some roster under which readings could still
+        seal.
         """
         self._saver.note_voiding()
         covers = list(
@@ -246,7 +254,9 @@ class Archive(Queries):
         counts.add([(*row[:STATE], state, batch)])
 
     def add_batch(self, name: BatchName, readings: Sequence[Recovered]) -> None:
-        """Add a rebuilt batch. Its readings stay pending until `seal_batch`, perhaps in a later flight."""
+        """Add a decoded batch of readings. They stay pending until `seal_batch`, perhaps in a
+        later flight.
+        """
         packed = name.pack()
         self.add_readings(readings)
         self._run(
@@ -328,7 +338,10 @@ class Archive(Queries):
             self.tables.replace(table, rows)
 
     def settle(self) -> None:
-        """Compact the state, close the full blocks, and keep the summaries. Closing the archive does this."""
+        """Tidy the archive: compact the survey state, pack old rows into blocks, and store the summaries.
+
+        Closing the archive does this.
+        """
         self._saver.compact()
         self.summaries()
         kept, closer = self._kept_summaries(), Closer(self.tables)

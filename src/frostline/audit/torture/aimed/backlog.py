@@ -1,8 +1,10 @@
-"""Aimed faults for held readings and late seals (journal/late-seal.md).
+"""Random test scenarios in which a backlog builds up and is sealed later (journal/late-seal.md).
 
-So many motes fall silent that nothing can seal. Readings are then held until a roll call or a healing, after
-which lists seal them. Faults hit the wait, a round that holds its page, a round with a list, and the shares
-that late votes have covered. In some seeds one source is so busy that it must erase held readings.
+So many motes fall silent that nothing can seal. The others still store the readings, which are then *held*.
+After a roll call, or once the silent motes return, a round seals them by a new vote on a list of their pages.
+
+Faults hit the wait, a round that stores a held page, a round that votes on a list, and the shares that were
+voted for. In some seeds one source is so busy that it must erase held readings.
 """
 
 import random

@@ -10,7 +10,7 @@ _MOMENT_HOURS = 0.005
 
 
 class Blows:
-    """Adds faults and flights to a scenario's `table`, but none that breaks an assumption of safety."""
+    """Adds faults and flights to a scenario's `table`, but none that breaks an assumption of the promises."""
 
     def __init__(self, table: Table, living: list[int], busy: int, folder: Path, rng: random.Random) -> None:
         self.table = table
@@ -50,7 +50,9 @@ class Blows:
         return sorted(self._rng.sample(self._living, max(round(share * len(self._living)), 1)))
 
     def add(self, key: str, one: Table) -> None:
-        """`key` is "fault" or "flight"."""
+        """Add `one` to the scenario as a "fault" or a "flight", by `key`, unless it breaks an assumption of
+        the promises.
+        """
         table = self.table | {key: sorted([*self.table[key], one], key=lambda each: each["at"])}
         if keeps_the_assumptions(table, self._folder):
             self.table = table

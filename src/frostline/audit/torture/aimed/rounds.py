@@ -1,12 +1,13 @@
-"""Aimed faults for the kinds of round that the other tortures seldom or never reach.
+"""Random test scenarios with faults in the kinds of round that the other fault tests seldom reach.
 
-Those play light traffic on the ideal radio. These seeds play the board's radio, and take turns at four kinds:
+The other tests play light traffic on the ideal radio. These play the board's radio, and their seeds cycle
+through four kinds:
 
-quiet    calm weather, in which motes listen only for their neighbours in the tree (journal/quiet-turns.md)
-flicker  links come and go, so scouts look for ways round them (journal/scouts.md)
-urgent   most sensors of a small site mark a reading each minute (journal/urgent-readings.md)
-busy     a high rate, with lean shares. In one seed of a hundred the basin is so large that a round may
-         begin before the last has ended (journal/filling-the-round.md)
+- quiet: calm weather, in which motes listen only for their parents and children (journal/quiet-turns.md);
+- flicker: links come and go, so motes look for detours (journal/scouts.md);
+- urgent: most sensors of a small site mark a reading as urgent each minute (journal/urgent-readings.md);
+- busy: a high rate of readings. In one seed of a hundred the site is so large that a round may begin before
+  the last has ended (journal/filling-the-round.md).
 
 Each fault comes just after a frame of such a round, and most hit that frame's sender or those that heard it.
 """
@@ -118,7 +119,7 @@ def _draw_ground(motes: int, rng: random.Random) -> Terrain:
 def _draw_offers(
     basin: _Basin, terrain: Terrain, hours: float, rng: random.Random
 ) -> Iterator[tuple[float, int, str, int]]:
-    """Rows of a readings.csv. A few are urgent in the seeds that are busy or in flicker."""
+    """Yield the rows of a readings.csv. In the busy and flicker scenarios, a few are marked as urgent."""
     urgent_chance = 0 if basin.name == "quiet" else 1 / basin.k
     usual = draw_traffic(rng.choice(("even", "instant")), terrain.positions_m, basin.k, hours, rng)
 

@@ -1,7 +1,6 @@
-"""Timing a fault or a roll call by a step of a round.
+"""Finding the hour of a step of a round, such as its vote, so that a test can put a fault just there.
 
-Nobody knows beforehand when that comes, so the scenario is played up to it once, and the time is written
-down.
+Nobody knows beforehand when a step comes. So the scenario is played up to it once, and the time is noted.
 """
 
 import random
@@ -37,11 +36,14 @@ class Moment(NamedTuple):
 
 
 class _Reached(Exception):
-    """The step has come."""
+    """Raised to stop the simulator as soon as the wanted step has come."""
 
 
 def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng: random.Random) -> float:
-    """When some frame of a step is sent, early or late in that step; `after` itself if no round comes."""
+    """The hour of a frame in a randomly chosen step of the next round after hour `after`.
+
+    If no round comes, it returns `after`.
+    """
     moment = moment_of(rng.choice(STEPS), table, folder, protocol, after, rng)
     return moment.hour if moment else after
 
@@ -49,7 +51,10 @@ def hour_of_a_step(table: Table, folder: Path, protocol: str, after: float, rng:
 def moment_of(
     step: tuple[type, type], table: Table, folder: Path, protocol: str, after: float, rng: random.Random
 ) -> Moment | None:
-    """The first frame of that step after that hour, or a later one. None if it does not come."""
+    """Play the scenario until `step` comes after hour `after`, and return the moment of one of its frames.
+
+    That is the step's first frame or a random later one. Returns None if the step never comes.
+    """
     scenario = resolve_scenario(table, folder / "scenario.toml", protocol)
     opening, counted = step
     has_begun = False
