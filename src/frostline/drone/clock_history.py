@@ -226,20 +226,21 @@ class ClockHistory:
         return self.unproved[sortie].clock if sortie in self.unproved else None
 
     def misdated(self, in_the_air: InTheAir) -> dict[int, Finding]:
-        """The sorties whose clocks were surely wrong, and which have so lost their dates, each with its
+        """The sorties whose clocks were surely wrong, so that their times are not used, each with its
         `Finding`.
         """
         sure = {clock: one for clock, one in self.findings(in_the_air).items() if one.is_sure}
         return {sortie: sure[one.clock] for sortie, one in self.unproved.items() if one.clock in sure}
 
     def misdated_flights_s(self, in_the_air: InTheAir) -> set[int]:
-        """The take-offs of the flights that have a `misdated` sortie."""
+        """The take-off times of the flights that have a sortie whose clock was surely wrong."""
         return {self.unproved[sortie].flight_s for sortie in self.misdated(in_the_air)}
 
     def doubts(self, in_the_air: InTheAir, only_of_the_dated: bool = False) -> SlowClocks:
-        """The spans of time that wrong clocks have shown.
+        """The spans of time that a wrong clock may have shown.
 
-        They are used to judge the dates on motes and in the survey state, which name no flight.
+        They are needed to judge the times that are stored on motes and in the survey state, since those do
+        not say which flight gave them.
         """
         spells, fast_s = [], []
         for clock, (lead_s, shown_s, is_sure) in self.findings(in_the_air).items():
@@ -269,10 +270,10 @@ def _joined(unproved: Mapping[int, Unproved], clocks: set[int]) -> dict[int, Unp
 
 
 def _disputes(check: ClockCheck, sortie: int, motes: Sequence[int]) -> list[Dispute | None]:
-    """The disputes against the one clock that had set `motes`, going by how far `sortie` finds those motes
-    out.
+    """The disputes that `sortie` raises against the earlier clock which had set these `motes`.
 
-    If just two motes are out by different amounts, either may have jumped, so each gets a dispute of its own.
+    Usually that is one, or None if the motes are not wrong alike. If just two motes are wrong by different
+    amounts, either may have jumped, so each gets a dispute of its own.
     """
     if (one := _dispute(check, sortie, motes)) or len(motes) > _WITNESSES or check.agreeing & {*motes}:
         return [one]
@@ -304,10 +305,10 @@ def _dispute(check: ClockCheck, sortie: int, motes: Sequence[int]) -> Dispute | 
 
 
 def _finding(heard: Iterable[tuple[Dispute, float]], overruled_s: Sequence[float]) -> Finding | None:
-    """What the disputes against one clock prove of it, or None.
+    """What the disputes against one clock prove about it, or None.
 
-    Each dispute in `heard` comes with the lead of its own sortie's clock. `overruled_s` has the disputed
-    clock's leads on the motes that it overruled.
+    Each dispute in `heard` comes with how far its own sortie's clock was ahead. `overruled_s` says how far
+    the disputed clock was ahead of the motes that it overruled.
     """
     shown: list[tuple[float, Dispute]] = []
     found = None

@@ -1,12 +1,15 @@
-"""Which hours a series of flights is sure of (docs/data.md).
+"""Working out which hours a series of flights can call `complete` (docs/data.md).
 
-A mote's *horizon* is the time since which it has lost no share. A quorum of motes whose horizons are all at
-or before X decodes every batch that was planned after X and has sealed, or will seal on votes already cast. A
-flight that took all that such a quorum could add *covers* the time from X to its own.
+A mote's *horizon* is the time since which it has lost no share. Take a quorum of motes whose horizons are all
+at or before some time X. Together they can decode every page that was made after X and has sealed, or will
+seal on votes already cast. A flight that fetched all that they could add *covers* the time from X to its own
+take-off.
 
-A reading is in no batch planned before it was taken, but may be in one planned at any time later. So a flight
-*confirms* an hour if flights cover all the time from the hour's start to that take-off. That stays true
-whatever happens afterwards, and is the hour's verdict.
+A reading may be in a page that was made at any time after it was taken. So a flight *confirms* an hour only
+if flights cover all the time from the hour's start to that flight's take-off. That stays true whatever
+happens afterwards, and is the hour's verdict.
+
+A very large survey is divided into *stripes* of motes, each with a quorum of its own.
 """
 
 from bisect import bisect_left
@@ -24,8 +27,11 @@ SURELY_LATER_S = 2  # than a time that is rounded to seconds
 
 
 def date_of(at_s: float) -> int:
-    """True time as a mote is told it: in whole seconds, rounded up. Two visits in one second count as one
-    instant, since in so short a time no round is joined, assigned, voted in, and lost again."""
+    """Round a true time up to whole seconds, as a mote is told it.
+
+    Two visits within one second thus count as one instant. That is safe, since no mote can vote in a round
+    and lose its share in so short a time.
+    """
     return ceil(round(at_s, 3))
 
 
@@ -53,15 +59,16 @@ class Cover(NamedTuple):
 
     @property
     def until_s(self) -> float:
-        """The end of the cover. A round that straddled the flight is left to the next flight.
+        """The end of the cover: the take-off, or earlier if a round was then under way.
 
-        That round's page was planned after its motes joined it.
+        That round's page is left to the next flight.
         """
         return date_of(self.at_s) - self.in_round_s
 
     def doubted_from(self, from_s: float, certain_since_s: float) -> "Cover":
-        """The part of this cover that still holds if, since `from_s`, an unknown roster may have been
-        sealing.
+        """What is left of this cover if an unknown roster may have been sealing readings since `from_s`.
+
+        A later flight then covers only the time since `certain_since_s`, which holds under any roster.
         """
         if self.at_s + 1 - min(self.in_round_s, 0) < from_s:
             return self
@@ -69,7 +76,7 @@ class Cover(NamedTuple):
 
 
 def quorum_horizon_s(survey: Survey, horizons_s: Mapping[int, float]) -> float:
-    """The earliest time by which the horizons of a quorum of these motes have passed."""
+    """The earliest time since which a quorum of these motes has lost nothing. `horizons_s` is by mote."""
     return max(_passed_s(group, count) for group, count in _by_stripe(survey, horizons_s))
 
 
@@ -91,10 +98,10 @@ def _passed_s(horizons_s: Sequence[float], count: int) -> float:
 class CoverChain:
     """The covers of all flights in order of time, and the hours that they confirm together.
 
-    A flight *reaches back* as far as its own cover and those before it are unbroken.
+    A flight *reaches back* as far as its own cover and those before it join without a gap.
 
-    A flight in `joins_from_s` may lack an older page that sealed late. So it joins only the covers that end
-    at that time or later, and not all that end after its own begins.
+    Usually two covers join if they overlap. But a flight in `joins_from_s` may lack an older page that a
+    later round sealed, so it joins only the covers that end at that time or later.
     """
 
     def __init__(
@@ -123,8 +130,8 @@ class CoverChain:
                 ends_s[outdone], reaches_s[outdone] = [cover.until_s], [back_s]
 
     def joins_s(self, flight: int) -> float:
-        """The time after which `flight` has all that sealed in any round, including old pages that sealed
-        late.
+        """The time after which `flight` has everything that sealed, including old pages that a later round
+        sealed.
         """
         return max(self.covers[flight].since_s, self.joins_from_s.get(flight, -inf))
 
@@ -138,7 +145,9 @@ class CoverChain:
         return CoverChain(covers, self.unwatched_s, joins_from_s=self.joins_from_s)
 
     def complete_until(self, hour: int) -> int | None:
-        """The last flight before which every seal of this hour is known to be archived, if there is one."""
+        """The last flight that confirmed this hour, or None. The hour lacks nothing that had sealed by its
+        take-off.
+        """
         return self._confirmed_by.get(hour)
 
     def confirmed_before(self, hour: int, flight: int) -> int | None:
@@ -149,7 +158,9 @@ class CoverChain:
         return None
 
     def lasts(self, hour: int, flight: int | None) -> bool:
-        """Whether that flight took off at least three hours after the hour's end."""
+        """Whether `flight` took off at least three hours after the hour's end, so that its verdict on it is
+        final.
+        """
         return flight is not None and self.covers[flight].at_s >= (hour + 1) * HOUR_S + SETTLES_WITHIN_S
 
     @cached_property
@@ -169,8 +180,8 @@ class CoverChain:
         return self.stands(hour, self.complete_until(hour))
 
     def stands(self, hour: int, flight: int | None) -> bool:
-        """Whether an hour that `flight` confirmed is complete: that flight is the last, or came well after
-        it.
+        """Whether the verdict that `flight` gave this hour still holds: it is the last flight, or the verdict
+        is final.
         """
         return flight == len(self.covers) - 1 or self.lasts(hour, flight)
 

@@ -1,8 +1,11 @@
-"""The decoder: answer files in; readings, a verdict for each hour and suspect motes out.
+"""The decoder of a simulated flight: from the motes' answer files to readings, verdicts and suspect motes.
 
-Files are read one at a time and their shares sorted by page. Each page is then decoded by itself, as in a
-flight. A reading is returned only if its source's tag verifies, and it came in a batch whose digest
-verifies or in its source's own answer. Its stamp does not matter: its source's clock may have been wrong.
+Files are read one at a time, and their shares are sorted by page. Each page is then decoded by itself, as in
+a real flight. A page consists of *batches* of readings, each with a keyed checksum. A page is *polluted* if
+some mote gave a false share of it.
+
+A reading is returned only if its source's signature is right, and it came in a batch whose checksum is right
+or in its source's own answer. Its time does not matter, since its source's clock may have been wrong.
 """
 
 from collections import Counter, defaultdict
@@ -152,7 +155,7 @@ class _Decoder:
         self._copies.take(answer.copies)
 
     def rebuild_all(self) -> dict[BatchName, Failure]:
-        """Recover what can be, and return what was said of each batch that cannot."""
+        """Decode every batch that can be decoded, and return what is known of each one that cannot."""
         current = {report.mote for report in self.answered if report.current}
         self._behind = {report.mote for report in self.answered} - current
         failures, held = {}, defaultdict[bytes, int](int)
@@ -191,8 +194,10 @@ class _Decoder:
             yield from self._blame(outcomes if suspects == len(self._polluted) else self._decode(name)[0])
 
     def _readings_by_copies(self, failed: Iterable[BatchName], held: dict[bytes, int]) -> Iterator[bytes]:
-        """Yield the readings that copied shares give, for the `failed` batches and those that only copies
-        have.
+        """Yield the readings that can be decoded from the copies which motes keep of their neighbours'
+        shares.
+
+        It tries the `failed` batches, and those of which there are only copies.
         """
         short = {name.pack()[:PAGE_NAME_BYTES] for name in failed}
         for name in sorted(self._copies.pages):

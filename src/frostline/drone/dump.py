@@ -1,7 +1,9 @@
-"""A testbed's flight: a visit to every mote that takes all that it has, then perhaps the roll call.
+"""The simplified flight that the testbed makes: it takes everything from every mote, and may then call the
+roll.
 
-The visits are those of any flight, but many go on at once and nothing is decoded on the way. Every file of a
-flight bears the instant at which it began, so a quorum of them must decode all that was sealed by then.
+The visits are those of any flight, but many go on at once, and nothing is decoded on the way. Each mote's
+*answer* is saved as a file. Every file of a flight has the time at which the flight began, so any quorum of
+them must decode all that was sealed by then.
 """
 
 import random
@@ -114,7 +116,7 @@ class Drone:
     ) -> None:
         """Call the roll, and hand out the new roster.
 
-        With `briefs`, the drone falls after reaching those motes.
+        With `briefs`, only those motes are handed it, as if the drone then crashed.
         """
         news = self.rosters.news
         self.rosters.call_roll(self._survey, answered, link.now_s())
@@ -146,9 +148,10 @@ def take_all(
     client: VisitClient,
     notices: dict[int, ArchivedNotice] | None = None,
 ) -> Dialogue[Answer]:
-    """A visit that takes all that the mote has to give. Its answer is yet to be `judged`.
+    """Run a visit that takes all that the mote has, and return its answer. Pass that to `judged` afterwards.
 
-    If it gives a pending reading, `notices` gets what the mote may be told once the answer is stored.
+    If the mote gives pending readings, `notices` gets the message that tells it that they are archived. That
+    may be sent only once the answer is stored.
     """
     yield from client.synchronise()
     flash_bytes = context.survey.flash_bytes
@@ -166,7 +169,7 @@ def take_all(
 
 
 def judged(context: VisitContext, answers: Iterable[Answer]) -> Iterator[Answer]:
-    """Yield the answers with their horizons, and with whether each mote is current.
+    """Yield the answers, each marked with whether its mote is `current`, and since when it has lost nothing.
 
     A mote that has booted is judged by what the others hold, so all answers are taken first.
     """

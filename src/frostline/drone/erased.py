@@ -1,7 +1,8 @@
-"""Tells a source which of the held readings that it has erased are in the archive.
+"""Telling a mote which of the unsealed readings that it has erased have reached the archive.
 
-Such a reading cannot be sent again, so it never seals if too many motes lack its page, as after a partition.
-The drone's word then makes it *fetched*, and its sensor need wait no longer (journal/no-top-ups.md).
+A full mote may erase a reading that is *held*, which means that a quorum has stored it unsealed. It cannot
+send that reading again, so the reading never seals if too many motes lack its page, as after a partition.
+Once the drone says that it has the reading, the sensor need wait no longer (journal/no-top-ups.md).
 """
 
 from collections.abc import Callable
@@ -53,7 +54,8 @@ class ErasedReadings:
     def _home(self, mote: int, spans: list[tuple[bytes, int, int]]) -> list[tuple[bytes, int, int]]:
         """Those `spans` of a mote's erased readings whose page is decoded, and which the archive has in full.
 
-        The serials alone would not do, since an earlier flash under this id may have drawn the same.
+        A span is a page's name and a range of serial numbers. The numbers alone would not do, since the mote
+        may have used the same ones before its flash was replaced.
         """
         if not (decoded := [one for one in spans if self._is_decoded(one[0])]):
             return []

@@ -57,10 +57,10 @@ _Result = TypeVar("_Result")
 
 
 class RadioLink(Protocol):
-    """The drone's clock and radio, which are all that a flight knows of the world."""
+    """The interface to the drone's clock and radio, which are all that a flight knows of the world."""
 
     def now_s(self) -> float:
-        """True survey time."""
+        """The time by the drone's clock, in seconds since the survey began."""
 
     def ask(self, mote: int, frame: bytes) -> Iterable[bytes]:
         """Send one frame, and return those that came back."""
@@ -245,7 +245,9 @@ class Flight:
 
     @property
     def has_two_clocks(self) -> bool:
-        """Whether the clocks of this flight's sorties differ, in which case nobody knows when it took off."""
+        """Whether this flight's sorties had clocks that disagree, in which case nobody knows when it took
+        off.
+        """
         if self._take_off_s in self.rosters.clocks.history.misdated_flights_s(
             self.rosters.clocks.in_the_air_s
         ):
@@ -258,27 +260,26 @@ class Flight:
 
     @property
     def replaced(self) -> set[int]:
-        """The motes that have another flash than the drone last met."""
+        """The motes whose flash is not the one that the drone last met, as after a wipe or a repair."""
         return self._context.replaced
 
     @property
     def twins(self) -> set[int]:
-        """The motes that only relay, since another device has their id."""
+        """The motes that have found another device using their id, and so only relay."""
         return self._context.twins
 
     @property
     def other_boards(self) -> dict[int, bytes]:
-        """The motes whose id answered from another radio than their own, each with that radio's EUI-64 if
-        any.
+        """The motes whose id answered from a radio other than their own, each with that radio's address if it
+        has one.
         """
         others = {mote: self.rosters.devices.boards_of(mote).other for mote in self.answered}
         return self._copies | {mote: eui64 for mote, eui64 in others.items() if eui64 is not None}
 
     @property
     def newcomers(self) -> set[int]:
-        """The motes whose ids the drone learnt only in mid-flight.
-
-        On a roster, a recovery could overlook them.
+        """The motes that answered with an id which the drone did not know at take-off, apart from retired
+        ones.
         """
         return {mote for mote in self.answered if mote >= self._told_ids} - self.rosters.members.retired
 
@@ -291,7 +292,7 @@ class Flight:
 
     @property
     def keyless(self) -> set[int]:
-        """The motes that missed a change of key, and wait for the operator's word."""
+        """The motes that missed a change of key, and do not get the new one until the operator names them."""
         check = self._context.backup_check
         rosters = self.rosters
         # A recovery sent them a key, then made a higher one, and could not go back.
@@ -311,7 +312,10 @@ class Flight:
         self._keep(self.rosters)
 
     def fly(self, route: Sequence[int], to_the_end: bool = False) -> Iterator[VisitSummary]:
-        """Meet these motes in turn, and go back for their own readings that no page has given."""
+        """Visit these motes in turn, and yield a summary of each visit.
+
+        Afterwards it goes back to any mote whose own readings could not be decoded from the others' shares.
+        """
         decoder = self.decoder
         for mote in route:
             self._visit(mote, sealed_too=False)
@@ -326,7 +330,10 @@ class Flight:
     def fly_past(
         self, encounters: Encounters, is_last_sortie: Callable[[], bool] = lambda: True
     ) -> Iterator[VisitSummary]:
-        """Meet every mote that comes into reach. There is no going back, so nothing is left for later."""
+        """Visit every mote that comes into reach, and yield a summary of each visit.
+
+        The drone cannot go back, so each visit fetches everything that might be needed.
+        """
         encounters.on_verified = self._note_speaking  # the reply to a probe is under the mote's own key too
         self._note_speaking(encounters.verified)
         self._replied, self._near = encounters.verified, encounters.near
@@ -409,9 +416,8 @@ class Flight:
             briefed &= messengers(self._archive, briefed, answered - self.rosters.members.retired)
 
     def pause(self) -> PausedFlight:
-        """End this sortie, and return what the next needs.
-
-        Like a killed flight, a paused one covers nothing.
+        """End this sortie, and return what the next one needs. The flight confirms no hour until it has
+        landed.
         """
         self.decoder.finish_decoding()
         self._uphold()
@@ -503,13 +509,19 @@ class Flight:
         )
 
     def _note_numbering(self) -> None:
-        """Record since when readings have serial numbers. A former release's salts only look like numbers."""
+        """Record since when the motes have numbered their readings, so that older ids are not taken for
+        numbers.
+        """
         if (since_s := self._archive.numbered_s()) is None:
             since_s = date_of(self.at_s) if self._survey.is_former else 0
         self.rosters.facts.note_numbered(since_s)
 
     def _uphold(self) -> bool:
-        """Whether the survey state may be relied on, even if the archive has missed a flight."""
+        """Whether this flight may rely on the drone's roster, even if the archive has missed some other
+        flight.
+
+        It may once enough motes have shown that they know of no newer roster.
+        """
         if self.has_met_a_newer_roster:
             return False
         check, heard = self._context.backup_check, self.decoder.heard.keys()
@@ -519,8 +531,8 @@ class Flight:
     def _note_first_flight(self) -> None:
         """Record that the hours up to a real survey's first flight cannot be confirmed.
 
-        Real motes vouch for nothing before they were met. After a loss of the archive, those hours are a gap
-        instead.
+        The drone cannot know what real motes lost before it first met them. If the archive is new only
+        because the old one was lost, those hours count as a gap instead.
         """
         rosters, archive = self.rosters, self._archive
         if rosters.devices.lives and not rosters.keys.recovered_epoch and not rosters.staleness.is_old:
@@ -549,8 +561,8 @@ class Flight:
         return sorted(mote for mote in holders if emptied_s.get(mote, 0) < self.at_s)
 
     def _emptied_s(self) -> dict[int, float]:
-        """When each mote last gave a flight all that it held, except motes whose last visit was to another
-        board.
+        """When each mote last gave a flight all that it held. A mote is left out if its last visit was to a
+        duplicate.
         """
         pairs = self._archive.emptied_s().items()
         return {mote: at_s for mote, at_s in pairs if self.rosters.devices.boards_of(mote).other is None}
@@ -596,7 +608,9 @@ class Flight:
                 self._keep_news(True)
 
     def _keep_news(self, has_news: bool) -> None:
-        """Save whatever news the visits have shown, so that it outlasts a kill."""
+        """Save the survey state if a visit has changed it (`has_news`), so that the change
+        survives a crash.
+        """
         self._date_once_trusted()
         rosters, clock, clocks = self.rosters, self.clock, self.rosters.clocks.history
         if self._is_real and clock.is_trusted:
@@ -621,8 +635,8 @@ class Flight:
             self.decoder.plan()
 
     def _revise_horizons(self) -> None:
-        """Update the motes' horizons: since a visit, a roster may have opened again or a clock have proved
-        slow.
+        """Work out the visited motes' horizons again, since later visits may have put a roster or a clock in
+        doubt.
         """
         rosters = self.rosters
         for mote, end in self.decoder.heard.items():
@@ -632,9 +646,10 @@ class Flight:
                 self.decoder.end_visit(mote, VisitEnd(*revised))
 
     def _note_current(self, motes: Collection[int]) -> None:
-        """Record that just these motes are current.
+        """Record that just these motes are `current`, and that the others which answered are `behind`.
 
-        That is known only now, since all judge a mote that booted.
+        That is known only at the end, since a mote that has booted is judged by comparison with all the
+        others.
         """
         with self._archive.saving():
             for mote, visit in self.visits.items():
@@ -647,10 +662,11 @@ class Flight:
         self._keep_copy(rosters)
 
     def _name_visit(self) -> bytes:
-        """Save the state, and return the name for the mote that is about to be told the time.
+        """Save the survey state, and return the name of that save, which the next visit leaves with its mote.
 
-        The visits of a routine flight share the name of its last news, so a copy of the archive that has that
-        news knows them all. If the flight may yet call the roll, a copy that lacks a visit must notice.
+        A copy of the archive that does not know the name can then tell that it has missed a flight. A routine
+        flight reuses the name of its last important change. A flight that may yet call the roll uses a new
+        name for each visit.
         """
         name = self._save(self.rosters, may_stay_in_log=self._name_of_news is not None)
         return (name if self._may_give_orders else self._name_of_news or name).pack()
@@ -667,9 +683,9 @@ class Flight:
         return name
 
     def _brief(self, briefed: set[int], mote: int) -> bool:
-        """Give a mote the drone's roster, key and time, and return whether it is now in `briefed`.
+        """Give a mote the drone's roster, key and time. If that works, add it to `briefed` and return True.
 
-        If this fails, the mote's neighbours will give it the roster.
+        If it fails, the mote's neighbours will give it the roster.
         """
 
         def synchronise(client: VisitClient) -> Dialogue[None]:
@@ -688,9 +704,9 @@ class Flight:
         return mote in briefed
 
     def _visit_for_good(self, mote: int) -> bool:
-        """Fetch all from one more board under this id, and from a second if that visit shows one to exist.
+        """Visit the mote and fetch all that it has. Return whether that visit came to its end.
 
-        Returns whether the first visit came to its end.
+        If the visit shows that a second board uses the same id, that board is visited too.
         """
         is_first = not self._emptied.get(mote)
         has_ended = self._visit(mote, sealed_too=True)
@@ -740,9 +756,9 @@ class Flight:
         self._note_speaking([mote])
 
     def _note_key(self, client: VisitClient) -> None:
-        """Note whether the mote has the newest key.
+        """Record whether the mote has the newest key.
 
-        It may have been wiped since an earlier visit of this flight.
+        This is asked at each visit, since the mote may have been wiped since an earlier one of this flight.
         """
         if client.has_newest_key:
             self._without_key.discard(client.mote)
@@ -750,7 +766,11 @@ class Flight:
             self._without_key.add(client.mote)
 
     def _note_outdone_keys(self) -> list[int]:
-        """Return the motes that took a recovery's key before it had to make a higher one."""
+        """Mark and return the motes whose key from this recovery is already out of date.
+
+        A recovery is a flight that makes a new roster and key after the archive was lost. It replaces its key
+        if it meets a mote with a higher one.
+        """
         if not (
             self.rosters.keys.is_recovering and self._context.backup_check
         ):  # a testbed notes no keys given
@@ -767,9 +787,9 @@ class Flight:
             self._keep(self.rosters)
 
     def _pull(self, sealed_too: bool, client: VisitClient) -> Dialogue[bool]:
-        """Run one visit: synchronise the mote, and fetch its shares, readings and health.
+        """Run one visit: give the mote the roster and the time, and fetch its shares, readings and health.
 
-        Each board is emptied once a sortie. A visit stands for its id until another board voids it.
+        If several boards use the mote's id, each is emptied once in a sortie.
         """
         emptied, tells_time = self._emptied.setdefault(client.mote, {}), self._context.tells_time
         if not (yield from client.turn_from([mark for mark in emptied if emptied[mark] or not tells_time])):

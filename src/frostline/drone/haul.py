@@ -1,10 +1,11 @@
-"""The pages of one flight: which shares are worth asking for, and what goes into the archive.
+"""Decoding during one flight: which shares are worth asking for, and what goes into the archive.
 
-A page's shares stay in the archive until all its batches are rebuilt, so a later flight goes on from them. So
-do copies of its shares, which by themselves rebuild nothing (copies.py). Whatever writes to the archive is to
-be called inside `Archive.saving`.
+A page consists of *batches* of readings, which are decoded separately. Its shares stay in the archive until
+all its batches are decoded, so a later flight can go on from them. So do the copies that motes keep of their
+neighbours' shares (copies.py). Whatever writes to the archive must be called inside `Archive.saving`.
 
-A mote's *index* lists the *heads* of its shares, which describe them without their sums.
+A mote's *index* lists the *heads* of its shares, which describe them without their sums. It comes in
+*listings*, one for each reply. A page is *polluted* if some mote gave a false share of it.
 """
 
 from collections import Counter, defaultdict
@@ -55,9 +56,10 @@ class ShortBatch(NamedTuple):
 
 @dataclass(slots=True)
 class _Tally:
-    """Bitmaps of the batches of which one mote, or two, have said something.
+    """For one claim about batches, such as that they sealed: bitmaps of those that one mote, or two, have
+    said it of.
 
-    A single mote may be captured.
+    Two are needed to believe it, since a single mote may be in an attacker's hands.
     """
 
     once: int = 0
@@ -158,9 +160,11 @@ class Haul:
         return self._known(name) or self._pages.setdefault(name, _Page(name))
 
     def is_finished(self, name: bytes, has_voted_late: bool = False) -> bool:
-        """Whether every batch of this page that any mote has listed is rebuilt, and has a known outcome.
+        """Whether nothing more is needed of this page: each batch that any mote listed is decoded, and its
+        fate known.
 
-        A mote that `has_voted_late` may know that a page has sealed, though others have said that it did not.
+        A mote that `has_voted_late`, for pages of earlier rounds, may know that this one has sealed since
+        others said that it had not.
         """
         if (page := self._known(name)) is None:
             return False
@@ -216,9 +220,9 @@ class Haul:
             self._mark(page)
 
     def _keep_copy(self, copy: bytes) -> bool:
-        """Keep a copied share if it may add a reading.
+        """Keep a mote's copy of its neighbour's share, if that may add a reading.
 
-        Return whether its page now has enough for another try.
+        Return whether the page now has enough shares to be worth another attempt at decoding.
         """
         name, (owner, record) = page_log.name_in(copy), page_log.parse_copy(copy)
         page, share = self._known(name) or _Page(name), record[NAMED_BYTES:]
@@ -243,7 +247,7 @@ class Haul:
             del self._copied[name]
 
     def wanted(self, mote: int, listings: Iterable[Iterable[Item]]) -> list[list[int]]:
-        """In each of a mote's listings, the places of the shares that are worth fetching.
+        """For each of a mote's listings, the indexes of the shares that are worth fetching.
 
         An honest mote has one share of a batch, so no visit takes more than two.
         """
@@ -277,9 +281,10 @@ class Haul:
             self._solve(page)
 
     def finish(self) -> None:
-        """Search the polluted pages for false shares, at any cost.
+        """Make a last, thorough search for the false shares in polluted pages, and decode what that frees.
 
-        A suspect caught late may free an earlier page.
+        It repeats while it finds new suspects, since dropping their shares may free a page that was tried
+        earlier.
         """
         suspects = -1
         while suspects < len(self.suspects):
@@ -290,9 +295,9 @@ class Haul:
             self._decode_copies(name, at_any_cost=True)
 
     def decode_what_is_kept(self, sealed: Iterable[BatchName]) -> None:
-        """Decode the shares in the archive with no visits, as after a merge.
+        """Decode the shares that are already in the archive, without any visit, as after a merge.
 
-        `sealed` has batches known to be so.
+        `sealed` names the batches that are known to have sealed.
         """
         for batch in sealed:
             page = self._page(_page_of(batch))
@@ -401,7 +406,7 @@ class Haul:
             del self._open[page.name]
 
     def _mark(self, page: _Page) -> None:
-        """Tell the archive what has sealed, so that no later flight is complete without it."""
+        """Tell the archive which batches of this page have sealed, and which of those it still lacks."""
         sealed = page.said_sealed.twice
         for number in _numbers_in(sealed & page.rebuilt & ~page.marked_sealed):
             self._archive.seal_batch(page.name_of(number))

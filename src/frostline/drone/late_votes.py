@@ -1,10 +1,12 @@
-"""Which late votes in a mote's index are void, because it has since lost a share (journal/late-seal.md).
+"""Finding the late votes in a mote's log that no longer count, because it has since lost a share.
 
-A *late vote* covers shares that the mote stored in earlier rounds, perhaps weeks before. Its record names the
-first of those shares, and has a checksum of the names of all shares from there on. A *hole* is a place in the
-index at which an entry may be missing. A boot is no hole.
+A *late vote* is for shares that the mote stored in earlier rounds, perhaps weeks before
+(journal/late-seal.md). Its record names the first of those shares, and has a checksum of the names of all
+shares from there on.
 
-A late vote is *void* if there is a hole after the first share that it covers, and the checksum differs.
+The drone reads the log as an *index* of its entries. A *hole* is a place in that at which an entry may be
+missing. A boot is a break in the index, but no hole. A late vote is *void* if there is a hole after the first
+share that it covers, and the checksum differs.
 """
 
 import zlib

@@ -1,6 +1,7 @@
-"""Where a multirotor goes under a mission that somebody else wrote, as seen from above.
+"""The path that a multirotor follows under an autopilot's mission file, as seen from above.
 
-The testbed flies straight legs. A command is followed, or known to move nothing, or refused by its name.
+The testbed uses it to simulate a mission that somebody else wrote, and flies straight legs. Each command of
+the mission is followed, or is known not to move the drone, or is refused by its name.
 """
 
 import math
@@ -99,7 +100,10 @@ def _place_of(item: Item, path: Path) -> Point | None:
 
 
 def _in_order(items: Sequence[Item], path: Path) -> Iterator[int]:
-    """Yield each item's index as it is carried out. As in both autopilots, a jump's count is never reset."""
+    """Yield the index of each item of the mission in the order flown, following its jumps.
+
+    As in both autopilots, a jump's count of repeats is never reset.
+    """
     indexes = {item.number: index for index, item in enumerate(items)}
     jumps, index = Counter[int](), 0
     for _ in range(_STEPS_MAX):

@@ -1,7 +1,8 @@
-"""By when the drone must fly again (docs/drone.md).
+"""Working out by when the drone must fly again (docs/drone.md).
 
-Two lengths of time are kept apart. The *window* is promised. The flash usually holds more, since a mote
-erases only to make room, but a backlog or a spell of short rounds uses that room up.
+The deadline goes by the *window*, which is promised. The flash usually holds more, since a mote erases only
+to make room, but a backlog or a time of frequent rounds can use that room up. A flight *covers* the span of
+time for which it fetched all that sealed.
 """
 
 from collections.abc import Iterator, Mapping
@@ -135,8 +136,8 @@ def leaves_nothing(survey: Survey, at_s: float, back_s: float, fetched_s: float)
 
 
 def _unmended_s(survey: Survey, flights: CoverChain, damaged_hours: Mapping[int, int]) -> Iterator[float]:
-    """Yield the start of each damaged hour that no later flight has fetched again, or found out of its
-    window.
+    """Yield the start of each hour that the archive lost to damage, and that a flight should still fetch
+    again.
     """
     chains = {flight: flights.without_those_before(flight) for flight in set(damaged_hours.values())}
     for hour, flight in damaged_hours.items():

@@ -1,12 +1,14 @@
-"""What the serial numbers of one source's readings prove, with no quorum and no report (formats/numbers.py).
+"""What the serial numbers of one source's readings prove about which of them are missing
+(formats/numbers.py).
 
 A *hole* is a range of numbers that the archive lacks, and a span of time is *whole* if it lacks none.
 
 Times are the readings' own. A reading whose time is in doubt proves no time whole, and bounds a hole only by
-its earliest and latest time. A reading that is stamped after the drone fetched it bounds nothing.
+its earliest and latest time. A reading that is dated after the drone fetched it bounds nothing.
 
-Two numbers prove something only within one boot. Each boot draws its first at random, so among many boots
-some are near each other. A hole is therefore named only where nothing tells of a restart across it.
+Two numbers prove something only within one *boot*, which is one run of the mote between restarts. Each boot
+draws its first number at random, so among many boots some are near each other. A hole is therefore named only
+where there is no sign of a restart across it.
 """
 
 from bisect import bisect_left, bisect_right
@@ -36,8 +38,9 @@ class Hole(NamedTuple):
 
     @property
     def is_least(self) -> bool:
-        """Whether more readings may be missing, since the first number of a boot is known only to
-        within 256.
+        """Whether the hole's count is only a lower bound.
+
+        That is so at the start of a boot, whose first number is known only to within 256.
         """
         return not numbers.surely_before(self.first_number)
 
@@ -71,8 +74,9 @@ class Boot(NamedTuple):
     set_backs: list[tuple[int, float]]  # the flight and the stamp of each reading that went back in time
 
     def until_set_back(self, flight: int) -> list[Span]:
-        """The boot's whole spans from before its clock first went back, in the readings brought after
-        `flight`.
+        """The boot's whole spans up to the point where its clock was first set back.
+
+        Only steps back in the readings that came after `flight` count.
         """
         back_s = min((at_s for by, at_s in self.set_backs if by > flight), default=inf)
         return [span for span in self.proof.whole if span[1] <= back_s]
@@ -88,10 +92,12 @@ def numbered(reading: Recovered, fetched_by_s: float, flight: int = 0) -> Number
 
 
 def condensed(earlier: Sequence[Numbered], new: Sequence[Numbered]) -> Sequence[Numbered] | None:
-    """The few readings that prove the same as all, in order. None if `earlier` left out some that now matter.
+    """Add `new` readings to the `earlier` summary, keeping only the few that prove the same as all would.
 
-    A *run* has consecutive numbers, no refusal, and times that never go back or are all in doubt. A proof
-    rests on its ends, and on its readings on either side of the time at which any run begins.
+    Returns None if `earlier` has dropped some that now matter.
+
+    A *run* has consecutive numbers, no refusal, and times that never go back or are all in doubt. What is
+    kept of it is its two ends, and its readings on either side of the time at which any other run begins.
     """
     if not new:
         return earlier

@@ -1,4 +1,8 @@
-"""The operator's orders for a real flight, and what they change in the survey state (docs/drone.md)."""
+"""The operator's *orders* for a real flight, such as to retire motes, call the roll or change the key.
+
+They change the *survey state*, which is what the drone remembers of rosters and keys (docs/drone.md). A
+flight is *paused* between its sorties.
+"""
 
 import secrets
 from collections.abc import Sequence
@@ -49,7 +53,7 @@ class Orders(NamedTuple):
         return Changes(frozenset(self.retire), frozenset(self.reinstate), recover, self.new_key, key_for)
 
     def inherits_a_call(self, paused: Paused) -> bool:
-        """Whether a roll call is due only because the paused flight ordered one.
+        """Whether a roll call is due only because the `paused` flight ordered one, and these orders do not.
 
         The operator may have given that flight up, and be flying a routine one.
         """
@@ -57,7 +61,9 @@ class Orders(NamedTuple):
         return paused.roll_call and not is_asked_for and (self.sortie.is_first or paused.is_call_inherited)
 
     def after(self, paused: Paused) -> "Orders":
-        """These orders for a later sortie of the `paused` flight, which has already made its changes."""
+        """What is left of these orders for a later sortie of the `paused` flight, whose first made the
+        changes.
+        """
         roll_call = self.roll_call or paused.roll_call
         sortie = place_in(paused, self.sortie, roll_call)
         done = self._replace(retire=(), reinstate=(), recover=None, new_key=False, new_key_for=None)

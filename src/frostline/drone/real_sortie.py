@@ -7,6 +7,9 @@ A roll call writes off every mote that did not answer, so it is called only if a
   earlier sortie, every member of the roster must have answered.
 
 The command line gives this module a radio and an open archive, and reports what came of the sortie.
+
+To *write off* a mote is to strike it off the roster. The *orders* are what the operator asked of this flight,
+and the *survey state* is what the drone remembers of rosters, keys, clocks and devices.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -116,7 +119,7 @@ class RealSortie:
         return find_a_mote(self.setup, self._link, self.encounters, self.motes, self.other_formats)
 
     def take_off(self) -> None:
-        """Begin the flight in the archive, or go on with it, and make the orders durable."""
+        """Begin the flight in the archive, or go on with it, and save the operator's orders to the disk."""
         if earlier := self.earlier:
             self._link.traffic.update(earlier.traffic)
             self.encounters.answered |= earlier.answered
@@ -147,8 +150,8 @@ class RealSortie:
 
     @property
     def must_land(self) -> bool:
-        """Whether the flight ends with this sortie, as it also does with a clock in doubt or a
-        stale archive.
+        """Whether the flight ends with this sortie. It ends early if the clock is in doubt or the archive is
+        stale.
         """
         flight = self.flight
         is_in_doubt = not flight.clock.is_trusted or flight.has_two_clocks
@@ -164,9 +167,9 @@ class RealSortie:
         return set(self.motes) - self.flight.answered
 
     def _ends_the_flight(self) -> bool:
-        """Whether this sortie ends the flight.
+        """Whether this sortie is the flight's last, and went well enough to end it.
 
-        A last sortie whose radio failed does not: it is flown again, rather than all the sorties before it.
+        If its radio failed, the flight stays open, so that only this sortie need be flown again.
         """
         has_missed = self._link.is_down or (self._link.may_have_missed_motes and self._unanswered())
         return self.orders.sortie.is_last and not (self.earlier and has_missed and not self.flight.roll_call)

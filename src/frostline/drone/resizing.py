@@ -1,7 +1,8 @@
-"""What `survey change` may make of a running survey, and the signature that shows it to be the survey's own.
+"""Checking and signing the new settings that `survey change` gives a running survey.
 
-A *sizing* is the window, the rate and the records' length. Each can only grow. All that a seal rests on
-stays, which is the quorum, the holders, the stripes and the shape of batches.
+A *sizing* is the window, the rate of readings and the records' length. Each can only grow. The settings that
+a seal rests on, such as the quorum and the coding, never change. The signature shows that a sizing was made
+with the survey's own key.
 """
 
 from dataclasses import astuple, replace

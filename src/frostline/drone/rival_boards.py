@@ -1,14 +1,15 @@
-"""When a second board may have taken readings under a mote's id (docs/data.md).
+"""Finding the times in which a duplicate board may have taken readings under a mote's id (docs/data.md).
 
-A report, and the numbers of readings, speak only for the board that gave them. So from the last visit that
-both boards may have shared, until the other is known to have stopped, they account for nothing.
+A health report, and the serial numbers of readings, describe only the board that gave them. So they prove
+nothing from the last visit that both boards may have shared, until the duplicate is known to have stopped.
 
-An id has one board, so this is rare. A round may find a twin, or the drone may dismiss a board that was bound
-to an id which already had one. Another flash than at the last visit is no sign, since a wipe leaves that too.
-Release 0.5.0 also inferred copies from uptimes and from flashes that came back. Its sightings are still read.
+Duplicates are rare, since each id is bound to one board. The motes may find one in a round, or the drone may
+meet a second board that was bound to the same id. A different flash than at the last visit is no sign, since
+a wipe looks the same. Release 0.5.0 also inferred duplicates from uptimes and flashes, and its findings are
+still read.
 
-The record keeps what the visits saw. The stretches follow from that and from the dates that stand when it is
-read, so a clock that proves wrong takes nothing with it.
+The archive stores only what each visit saw, a *sighting*. The times are worked out from those whenever it is
+read, so they follow any later correction of the drone's clock.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -29,7 +30,7 @@ class Moment(NamedTuple):
 
 
 class Uptime(NamedTuple):
-    """How long a board had run, and the last visit to the other flash."""
+    """A board's uptime at a sighting, and the time of the last visit to the other board's flash."""
 
     up_s: int
     other: Moment

@@ -1,17 +1,20 @@
-"""What the motes' logs of pages prove that a flight cannot have missed (docs/design.md).
+"""Proving from the motes' logs of pages that a flight has missed no sealed page (docs/design.md).
 
-A mote's log is a series of *runs*, within each of which it has lost nothing that it voted for. Rounds are in
-order, so a *chain* of pages cuts time into *stretches*: stretch n ends with the assignment of the chain's
-page n, and the last ends now. Where a quorum's runs cover a stretch, every page that sealed in it shows.
+- A *run* is an unbroken part of a mote's log, in which the mote has lost nothing that it voted for.
+- The *chain* is a series of pages in the order in which the motes stored them. A page is *assigned* when its
+  round's leader has fixed its contents.
+- The chain cuts time into *stretches*. Stretch n ends when page n was assigned, and the last stretch ends
+  now.
+- A *horizon* is a true time such that no sealed page that was assigned after it can be missing.
+- A *frontier* is the last page up to which a flight's horizon holds.
 
-A seal takes the votes of most of a roster. So where the runs of half of all motes cover a stretch, one of
-them names each such page, and any other mote that has all of those has lost none of its votes there either.
+If a quorum of motes have runs that span a stretch, every page that sealed in it is among their shares. A seal
+also takes the votes of most of a roster. So if half of all motes have such runs, they name every such page,
+and any other mote that has all of those has lost nothing there either.
 
-A *horizon* is a true time after which no page that was assigned and has sealed can be missing. A *frontier*
-is the last page up to which a flight's horizon holds.
-
-A page that seals late does so in the stretch of the round that listed it. A mote whose vote in that round is
-void (late_votes.py) counts there only for the pages that it stored after its loss.
+A page that a later round seals (by *late votes*) belongs to that round's stretch. A late vote is *void* if
+the mote has since lost the share (late_votes.py). The mote then counts there only for the pages that it
+stored after its loss.
 """
 
 from collections import Counter, defaultdict
@@ -71,11 +74,12 @@ class MoteLog:
         is_retired: bool = False,
         offered: bytes = b"",
     ) -> "MoteLog":
-        """Parse a mote's index, the `items`, which were read at the true time `visited_s` or before.
+        """Parse the `items` that a mote listed of its log, at the true time `visited_s` or before.
 
-        If a run's visits are out of order, one drone's clock was wrong. The later time then stands, until the
-        earlier has left the window. A mote that `is_retired` may be stolen, and speaks only for itself.
-        Earlier visits have offered the archive all of the mote's shares up to the page named `offered`.
+        - Earlier visits have already seen all of the mote's shares up to the page named `offered`.
+        - A mote that `is_retired` may be stolen, so its log is no evidence about other motes.
+        - If the visits in a run are out of order, one drone's clock was wrong. The later time is then used,
+          until the earlier has left the window.
         """
         log, undated, opened, late = cls(), list[bytes](), b"", LateVoteReader()
         for record, item_marks in page_log.parse_items(items):
@@ -124,10 +128,11 @@ class MoteLog:
         self.has_inner_hole = late.has_inner_hole
 
     def for_the_archive(self, to_join: bool = False) -> "MoteLog":
-        """This log without those void votes that do no harm, since the archive was offered the lost shares
-        earlier.
+        """This log without the void votes that do no harm, because an earlier flight could fetch the lost
+        shares.
 
-        A cover that is `to_join` an earlier one speaks of older pages too, so no other void vote counts.
+        With `to_join`, the remaining void votes make the mote count for nothing in their stretches. That is
+        needed to join an earlier flight's result, which includes older pages.
         """
         void = [one._replace(since_s=inf) if to_join else one for one in self.void if not one.was_offered]
         return replace(self, void=void) if self.void else self
@@ -139,23 +144,22 @@ class MoteLog:
         return len(last) == _ROUNDS_OF_A_STOP and self.unsealed.issuperset(last)
 
     def date_birth(self, items: bytes, met_s: float) -> None:
-        """Date the first run of a mote that has booted only once, and had done so by `met_s`, as a visit
-        would.
-        """
+        """Record that the mote's very first boot had happened by `met_s`, if its log shows that boot."""
         for record, marks in islice(page_log.parse_items(items), 1):
             if record and record[0] & AFTER_BOOT and not marks & page_log.UNSURE:
                 self.runs[1].since_s = min(self.runs[1].since_s, met_s)
 
     def date_boot(self, met_s: float) -> None:
-        """Date the run that the mote's last boot opened, given that this boot had begun by `met_s`."""
+        """Record that the mote's last boot had happened by `met_s`, which dates the run that
+        began with it.
+        """
         if self.boot:
             self.boot.since_s = min(self.boot.since_s, met_s)
 
     def cleared_up_to(self, pages: set[bytes]) -> "MoteLog":
-        """This log with its runs joined across each boot before the last of `pages`, which are known to be
-        whole.
+        """This log, with its runs joined across the boots that came before the last of `pages`.
 
-        No boot can since have come between earlier records.
+        An earlier flight has shown that those boots lost nothing.
         """
         last = max((at for at, run in enumerate(self.runs) if not pages.isdisjoint(run.pages)), default=0)
         runs = self.runs[:1]
@@ -169,17 +173,21 @@ class MoteLog:
 
 
 class Frontier(NamedTuple):
-    """What one flight leaves to the next: its horizon holds for all that was assigned up to this page."""
+    """Where the next flight can go on from: this flight has every sealed page from its horizon up to this
+    page.
+    """
 
     page: bytes
     horizon_s: float
 
 
 class Coverage:
-    """Works out horizons from the logs of one stripe's motes, all read after one take-off and before `now_s`.
+    """Works out horizons from the motes' logs, which must all have been read between one take-off and
+    `now_s`.
 
-    `on_rosters_s` is by mote: since when it has been on every roster that could seal, or infinity. The chain
-    is made from the motes that were so by `chain_by_s`. No roster is larger than `ids`, if that is given.
+    `on_rosters_s` says since when each mote has been on every roster that could seal, or is infinity. The
+    chain is made from the motes that were so by `chain_by_s`. No roster is larger than `ids`, if that is
+    given. In a very large survey, the logs are those of one group (stripe) of motes.
     """
 
     def __init__(
@@ -214,8 +222,8 @@ class Coverage:
         return np.minimum.accumulate(dates_s[::-1])[::-1]
 
     def _covered_since(self, log: MoteLog, reaches_now: bool) -> NDArray[np.float64]:
-        """For each stretch, a time such that the mote has all its votes for the pages assigned
-        later in it.
+        """For each stretch, the time after which this mote has lost no share that it voted for in it, or
+        infinity.
         """
         now = len(self.chain)
         since_s = np.full(now + 1, inf)
@@ -253,7 +261,7 @@ class Coverage:
             np.maximum(own_s, one.since_s, out=own_s)
 
     def _carried(self, horizons_s: NDArray[np.float64]) -> NDArray[np.float64]:
-        """Lower each stretch's horizon by what earlier flights fetched, and extend it over all earlier
+        """Each stretch's horizon, improved by what earlier flights fetched, and made to hold for all earlier
         stretches.
         """
         horizons_s = horizons_s.copy()
@@ -264,17 +272,17 @@ class Coverage:
 
     @property
     def horizon_s(self) -> float:
-        """The horizon of all that had sealed by the take-off, counting what the flights of the `frontiers`
-        fetched.
+        """The time since which this flight and the earlier ones have every page that had sealed by the
+        take-off.
         """
         return float(self._carried(self._horizons_s)[-1])
 
     def frontier(self) -> Frontier | None:
-        """The last page of the chain up to which this flight's horizon holds, or None.
+        """The last page of the chain up to which this flight's horizon holds for good, or None.
 
-        It holds once every page of these logs is decoded, or is short of rank in all their shares. It must
-        hold for pages that seal later too. A mote that has not voted for a page of the chain may still be in
-        an earlier round, so here no run reaches beyond its last vote.
+        That must include pages which seal later. A mote that has not voted for a page of the chain may still
+        be in an earlier round, so here each mote counts only up to its last vote. The caller must have
+        decoded all that these logs' shares allow.
         """
         horizons_s = self._voted_horizons_s()
         places = np.flatnonzero(horizons_s <= self.horizon_s)
@@ -289,11 +297,12 @@ class Coverage:
         return self._carried(self._horizons_of_stretches(voted_s))[:-1]
 
     def horizons_s(self, with_frontiers: bool = False) -> dict[int, float]:
-        """Each mote's own horizon: the mote counts towards the quorum for every page that was assigned after
-        it.
+        """Each mote's own horizon: it counts towards the quorum for every page that was assigned after that
+        time.
 
-        Outside its runs, or off a roster, a mote counts if the quorum shows all that sealed there and the
-        mote has that. With `with_frontiers`, it need not count for what earlier flights fetched.
+        A mote also counts outside its runs, or while it was off a roster, if it has every page that the
+        quorum shows to have sealed then. With `with_frontiers`, it need not have what earlier flights
+        fetched.
         """
         stretches = self._stretches_of_pages
         unsealed = set[bytes]().union(*(log.unsealed for log in self._logs.values()))
@@ -345,12 +354,10 @@ def _has_in_order(log: MoteLog, first: bytes, then: bytes) -> bool:
 
 
 def _chain_of(logs: Collection[MoteLog], witnesses: int, frontiers: Sequence[Frontier]) -> list[bytes]:
-    """The chain of pages that has the most shares.
+    """Choose the chain: the series of pages, in the motes' own order, that has the most shares.
 
-    Any series of pages that motes have in order would be sound.
-
-    A log may have been read only from a recent frontier on, so a share of a frontier stands for all the
-    others.
+    Any series in that order would be safe. A log may have been read only from a recent frontier on, so a
+    share of a frontier counts for all the earlier pages too.
     """
     shares, steps = Counter[bytes](), Counter[tuple[bytes, bytes]]()
     for log in logs:

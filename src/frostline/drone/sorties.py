@@ -1,4 +1,8 @@
-"""A flight of several sorties, between which the drone's computer may be switched off (docs/drone.md)."""
+"""A flight of several sorties, between which the drone's computer may be switched off (docs/drone.md).
+
+The flight is *paused* between its sorties. The *orders* are what the operator asked of it, such as to retire
+motes. To *write off* a mote is to strike it off the roster.
+"""
 
 import re
 from typing import NamedTuple
@@ -46,7 +50,9 @@ class Changes(NamedTuple):
 
     @property
     def vouched_for(self) -> frozenset[int]:
-        """The motes that these orders name as the operator's own."""
+        """The motes that the operator has named in these orders as being in their own hands, and so not
+        stolen.
+        """
         return self.reinstate.union(self.recover or (), self.new_key_for or ())
 
 

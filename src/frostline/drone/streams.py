@@ -4,6 +4,9 @@ An *index* has the *heads* of the records, which describe them without their con
 still: it has a digest for each *section* of the index, so sections that motes share are fetched once.
 
 Every dialogue raises `Malformed` at nonsense, and `VisitFailed` if the stream changes under it.
+
+A *listing* is the part of a log or an index that comes in one reply. A page is *finished* once the drone
+needs nothing more of it.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -63,7 +66,9 @@ def _ask(client: VisitClient, request: LogRequest | OwnIndexRequest) -> Dialogue
 
 
 class KnownReadings(NamedTuple):
-    """The heads of a mote's sealed readings that the archive has, whose numbers count up from `first`."""
+    """A run of a mote's sealed readings that the archive has: their heads, with serial numbers from `first`
+    on.
+    """
 
     first: int
     heads: list[bytes]
@@ -183,14 +188,17 @@ def _reading_of(short_id: bytes, cut: bytes) -> bytes:
 
 
 class _Known(NamedTuple):
-    """A section that some mote has given."""
+    """A section of an index that some mote has already given: its heads, and the names of its pages."""
 
     heads: list[Item]
     pages: set[bytes]
 
 
 class Sections:
-    """Reads motes' indexes, and remembers their sections for later motes. `is_finished` is as in `Haul`."""
+    """Reads motes' indexes, and remembers their sections so that later motes need not send the same again.
+
+    `is_finished` says whether the drone needs nothing more of a page.
+    """
 
     def __init__(self, flash_bytes: int, is_finished: Callable[[bytes, bool], bool]) -> None:
         self._flash_bytes = flash_bytes
@@ -223,10 +231,10 @@ class Sections:
         return Index(pack_items(items), listings, listed)
 
     def remember(self, index: Index) -> None:
-        """Remember the sections of an index.
+        """Remember the sections of this index, for later motes.
 
-        Call this only once its listings have been noted, or a page might pass for finished with a batch
-        unseen.
+        Call this only once the decoder has seen its listings, or a page might seem finished while a part of
+        it is unknown.
         """
         for digest in index.sections.keys() - self._known.keys():
             heads = [(head, marks & ~FLAGGED) for head, marks in index.sections[digest]]
@@ -259,9 +267,9 @@ class Sections:
         return spans
 
     def _heads_of(self, heads: list[Item], form: int, digest: bytes) -> list[Item]:
-        """The heads of a section, from what the mote gave.
+        """Rebuild a section's heads from the shortened form in which the mote gave them.
 
-        Raises `VisitFailed` unless they have this digest.
+        Raises `VisitFailed` unless the result has this digest.
         """
         if not all(head for head, _ in heads) or any(marks & BEFORE_BITS for _, marks in heads[1:]):
             raise VisitFailed

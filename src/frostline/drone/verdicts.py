@@ -1,11 +1,12 @@
-"""What may be said of each hour of the window, given who answered and which batches failed to decode.
+"""Giving a verdict on each hour of the window, for the decoder of a simulated flight's answer files.
 
-Only the newest flight speaks here. Older answers may add rank, but they know nothing of later seals, and
-name batches that the mesh has since let go.
+It goes by who answered, and by which *batches* (groups of readings that are coded together) failed to decode.
+Only the newest flight counts here. Older answers may add equations, but they know nothing of later seals, and
+name batches that the mesh has since erased.
 
-A current quorum has the rank of every batch of the window that sealed. So a sealed batch that is short of
-rank is from before the window, whatever time its root's clock put in its name. It spoils the quorum's verdict
-only if nothing can be that old, or if its rank is there and false.
+A quorum of `current` motes has enough equations for every sealed batch of the window. So a sealed batch with
+too few must be from before the window, whatever time its name has. It spoils a verdict only if nothing can be
+that old, or if it has enough equations and they give a false result.
 """
 
 from collections import defaultdict
@@ -24,7 +25,7 @@ WITNESSES_OF_A_SEAL = 2
 
 
 class MoteReport(NamedTuple):
-    """Who gave a codeword, and what it said of the batch."""
+    """One mote that gave a share of a batch, and what it said of that batch."""
 
     mote: int
     flight: FlightId
@@ -75,7 +76,9 @@ def window_start_s(survey: Survey, now_s: float) -> int:
 
 
 def hours_affected(name: BatchName, hours: range) -> range:
-    """Those that a missing batch of these hours may have held. If its name says none, it may be any."""
+    """Those of `hours` whose readings the missing batch `name` may have held. If its name fits none, it may
+    be any.
+    """
     named = name.hours()
     return range(max(named.start, hours.start), min(named.stop, hours.stop)) or hours
 

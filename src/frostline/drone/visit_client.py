@@ -1,10 +1,14 @@
-"""The drone's side of a visit (formats/visit.py), with no I/O.
+"""The drone's side of a visit to one mote (formats/visit.py), with no I/O.
 
-A `Dialogue` yields each frame to send, and is sent the frames that came back. So it serves both a drone with
-one radio and a testbed with many sockets. The drone's *record* is its survey state (state/).
+A `Dialogue` is a generator that yields each frame to send, and is sent the frames that came back. So it
+serves both a drone with one radio and a testbed with many sockets.
 
-A mote's *horizon* is the time since which it has lost nothing, and so counts towards a quorum. A *stamp* is
-the time that it signed into a reading.
+- The *survey state*, or *record*, is what the drone remembers of rosters, keys, clocks and devices (state/).
+  It is *old* if motes have a roster or key that it never made, and a *recovery* then makes new ones.
+- A mote's *horizon* is the time since which it has lost nothing, and so counts towards a quorum.
+- A *stamp* is the time that a mote signed into a reading.
+- The *opening* is a visit's first exchange.
+- A *board* is one physical device. Two may answer under one mote's id, if it was duplicated.
 """
 
 import secrets
@@ -73,9 +77,9 @@ class VisitFailed(Exception):
 
 
 class BackupCheck:
-    """Checks whether a real drone's survey state is an old copy.
+    """Checks, from what the motes report, whether a real drone's archive is an out-of-date copy.
 
-    One mote may be all that is in reach to say so, and the next flight may meet none. So one mote's word is
+    One mote may be all that is in reach to say so, and the next flight may meet none. So one mote's report is
     enough, and is saved at once.
     """
 
@@ -111,10 +115,11 @@ class BackupCheck:
         return self._has_made_visit(name) or name.recovered_epoch < rosters.keys.recovered_epoch
 
     def must_wait_for_key(self, mote: int) -> bool:
-        """Whether the mote has never had the key in use, and the operator has not named it to this flight.
+        """Whether to withhold the mesh key from this mote: it has never had the one in use, and nobody has
+        named it.
 
-        The survey state may be a backup that lacks the mote's retirement, and perhaps no mote in reach can
-        show that.
+        It may be a stolen mote whose retirement this archive lacks. So the operator must name it to the
+        flight.
         """
         has_had = max(self._epochs.get(mote, 0), self._rosters.keys.given_epochs.get(mote, 0))
         if has_had >= self._rosters.keys.key_epoch or mote in self._vouched_for:
@@ -172,15 +177,18 @@ class VisitContext:
 
     @property
     def tells_time(self) -> bool:
-        """Whether motes are told the time, which takes a trusted clock and a survey state that is not old.
+        """Whether this flight may set the motes' clocks: its own clock is trusted, and its survey state is
+        not old.
 
-        Otherwise the newest archive would take this flight for one that it has missed.
+        A setting by an old archive would make the newest archive believe that it has missed a flight.
         """
         return self.clock.is_trusted and not self.rosters.staleness.is_old
 
     @property
     def took_off_by_s(self) -> int:
-        """The take-off, or the survey's last possible time if the drone's clock is in doubt."""
+        """The latest time at which this flight may have taken off. If its clock is in doubt, that is the
+        survey's end.
+        """
         return self.take_off_s if self.clock.is_trusted else LAST_S
 
     def trusted_now_s(self) -> float | None:
@@ -221,23 +229,23 @@ class VisitClient:
 
     @property
     def horizon_s(self) -> float:
-        """Since when the survey state lets the mote count towards a quorum.
+        """The time since which the drone's records let this mote count towards a quorum.
 
-        Only its pages show what it has lost.
+        Its log of pages may still show a later loss.
         """
         return max(self._own_horizon_s, self._met_s)
 
     @property
     def claimed_horizon_s(self) -> float:
-        """`horizon_s`, if the first flash that the drone met at this mote is assumed not to be a
-        replacement.
+        """The mote's horizon, if the first flash that the drone met there is assumed to be its
+        original one.
         """
         return self.horizon_s if self.mote in self._context.rosters.devices.reflashed else self._own_horizon_s
 
     def open(self) -> Dialogue[None]:
-        """Open the visit, and again if that was slow.
+        """Open the visit, and open it again if that took too long.
 
-        The mote will learn the time only to within the last opening.
+        The mote's clock will be set only as exactly as the moment of the last opening is known.
         """
         for _ in range(self._context.openings):
             self._began_s = self._context.now_s()
@@ -261,7 +269,10 @@ class VisitClient:
                 yield from self._open_once()
 
     def turn_from(self, marks: Collection[bytes]) -> Dialogue[bool]:
-        """Open the visit again until a board answers whose mark is not in `marks`. Return whether one has."""
+        """Open the visit again until a board answers that has not been visited yet. Return whether one has.
+
+        `marks` identify the boards that have.
+        """
         for _ in marks:
             if (yield from self._ask_mark()) not in marks:
                 return True
@@ -291,7 +302,7 @@ class VisitClient:
         self._challenge = self.report.challenge
 
     def synchronise(self) -> Dialogue[None]:
-        """Hand over the standing roster if the mote lacks it, any change of key or sizing, and the time."""
+        """Give the mote the newest roster if it lacks that, any new key or settings, and the time."""
         context = self._context
         rosters = self._context.rosters
         is_believed = not rosters.is_shut_out(self.mote)
@@ -389,9 +400,10 @@ class VisitClient:
         return [*requests, visit.BoardRequest(own), visit.BoardRequest(visit.WHICH_BOARD)]
 
     def _is_another_board(self) -> Dialogue[bool]:
-        """Whether the board that answered is not the mote's own. What it shows is recorded.
+        """Whether the board that answered is a duplicate, and not the mote's own. Its radio's address is
+        recorded.
 
-        A board knows that from its settings, or from being told the radio that the drone met first.
+        A board knows that from its settings, or from being told which radio the drone met first.
         """
         context, rosters = self._context, self._context.rosters
         told = (yield from self._ask(visit.BoardRequest(rosters.devices.boards_of(self.mote).own), Data)).raw
@@ -423,9 +435,8 @@ class VisitClient:
         return is_another
 
     def release_board(self) -> Dialogue[None]:
-        """Tell a duplicate board that it has been emptied.
-
-        Call this once all that it holds is on disk, and dated.
+        """Tell a duplicate board that the drone has all its data. Call this once that data is on disk, and
+        dated.
         """
         if self.is_another_board and self.was_told_time:
             word = visit.EMPTIED_AGAIN if self._was_awaited else visit.EMPTIED
@@ -436,18 +447,19 @@ class VisitClient:
         return visited_s + _PROMPT_S < self._context.rosters.clocks.set_s.get(self.mote, 0)
 
     def _lacks_a_saved_visit(self, visited_s: int) -> bool:
-        """Whether the mote has forgotten a visit that its flash is known to have taken.
+        """Whether the mote has forgotten a visit that it is known to have written to its flash.
 
-        Other visits prove nothing: a restart loses those that the flash did not take, and a merge may
+        Forgetting other visits proves nothing. A restart loses those that were not written, and a merge may
         misorder two.
         """
         saved_s = self._context.rosters.clocks.saved_s.get(self.mote, inf)
         return self._has_missed_a_visit(visited_s) and visited_s + _PROMPT_S < saved_s
 
     def _is_another_device(self) -> Dialogue[bool]:
-        """Whether the mote's flash lacks a visit, and so is another, even under the same random id (*life*).
+        """Whether the mote's flash has been replaced or rolled back, as shown by its having forgotten a
+        visit.
 
-        A new life is recorded too.
+        If the flash's random id has changed, that is recorded too.
         """
         devices = self._context.rosters.devices
         visited_s = yield from self._last_visit_s()
@@ -484,8 +496,10 @@ class VisitClient:
         context.keep_news(context.rosters.note_life(self.mote, self.report.life, now_s, is_another=True))
 
     def _keep_wrong_clock(self) -> Dialogue[bool]:
-        """Return whether the mote's clock was wrong, and save that before the setting, whose reply may never
-        come.
+        """Check the mote's clock before the drone sets it, and return whether it was wrong.
+
+        If so, the error is measured and saved at once. Setting the clock destroys that evidence, and the
+        mote's reply to the setting may never come.
         """
         if was_wrong := self._note_jump((yield from self._as_found())):
             told = yield from self._ask(visit.FreshnessRequest(), FreshnessReport)  # it may have logged since
@@ -495,16 +509,18 @@ class VisitClient:
         return was_wrong
 
     def _measured(self, told: FreshnessReport) -> Correction:
-        """How far out the mote's newest stamps are.
+        """Measure how wrong the times of the mote's newest readings are.
 
-        Only a daemon sees its clock stand still. Any other mote's may have stopped after its readings, so a
-        stamp that it did not itself doubt is not moved.
+        Only a mote on Linux can notice that its clock has stopped. Any other's may have stopped after it took
+        its readings, so their times are corrected only if the mote itself marked them as in doubt.
         """
         is_trusted = self.report.life or told.run_salt & IN_DOUBT
         return Correction.of(told if is_trusted else told._replace(run_readings=0), *self._bracket_s)
 
     def _note_jump(self, told: FreshnessReport) -> bool:
-        """Return whether the mote's clock has been wrong since it was last set."""
+        """Record any jump of the mote's clock, and return whether the clock has been wrong since it was last
+        set.
+        """
         clocks, wall_s = self._context.rosters.clocks, self.report.wall_s
         is_unset = clocks.has_missed_its_setting(self.mote, told.visited_s)
         has_stepped = is_unset or bool(told.marks & visit.HAS_STEPPED)
@@ -515,7 +531,9 @@ class VisitClient:
         )
 
     def _note_setting(self, was_wrong: bool) -> None:
-        """Note how far out the mote's newest stamps were, and whether the setting will last."""
+        """After setting the mote's clock, record how wrong its newest stamps were, and whether it will keep
+        the setting.
+        """
         if not self.report.has_health:  # so it is a finished run's, and has no clock
             return
         clocks, told, (earliest_s, latest_s) = self._context.rosters.clocks, self.freshness, self._bracket_s
@@ -539,7 +557,9 @@ class VisitClient:
         return (yield from self._as_found()).visited_s
 
     def _check_last_visit(self, check: BackupCheck) -> Dialogue[None]:
-        """Record a visit that the archive lacks, durably, since this visit's name will take its place."""
+        """If the archive lacks the mote's last visit, save that fact now, before this visit overwrites the
+        mote's record.
+        """
         context, told = self._context, (yield from self._as_found())
         self._had_a_missed_visit = not check.knows_last_visit(self.mote, told)
         if self._had_a_missed_visit:
@@ -549,10 +569,11 @@ class VisitClient:
             )
 
     def _by_this_clock_s(self, visited_s: int) -> int:
-        """When the mote's last visit was, by this drone's clock.
+        """Convert `visited_s`, the time of the mote's last visit by some other drone's clock, to this drone's
+        clock.
 
-        If that visit's drone had a wrong clock, the mote's is still as far out. Where the clocks cannot show
-        the time, the visit may have come at any time since the survey state's own last visit.
+        That drone set the mote, so the mote's clock has the same error. If the error is unknown, the visit
+        may have come at any time since this archive's own last visit.
         """
         clock, set_s = self._context.clock, self._context.rosters.clocks.set_s.get(self.mote, 0)
         if self.mote in clock.agreeing:
@@ -569,10 +590,10 @@ class VisitClient:
             context.newer_rosters.add(self.mote)
 
     def _compare_clocks(self) -> Dialogue[None]:
-        """Count the mote's clock as a vote on the drone's.
+        """Compare the mote's clock with the drone's, as one vote on whether the drone's is right.
 
-        The mote may be asked when it was last set, since a survey state that was lost or restored does not
-        know that.
+        The mote may be asked when it was last set, since an archive that was lost or restored does not know
+        that.
         """
         clock, clocks_s = self._context.clock, (self.report.wall_s, *self._bracket_s)
         if self.report.has_health:
@@ -612,8 +633,8 @@ class VisitClient:
             check.hear(self.mote, told)
 
     def _hand_roster(self, its_version: int) -> Dialogue[None]:
-        """Send the standing roster if the mote lacks it, unless the survey state is old and so may have
-        forked.
+        """Send the newest roster if the mote lacks it. An old survey state sends none, since its roster may
+        conflict.
         """
         rosters = self._context.rosters
         is_due = its_version < rosters.members.standing.version and not rosters.staleness.is_old
@@ -621,9 +642,10 @@ class VisitClient:
             yield from self._ask(part, Data)
 
     def _hand_sizing(self) -> Dialogue[None]:
-        """If the survey has been changed, send its newest sizing, and record which the mote then has.
+        """If the survey's rate or window has been changed, send the new settings, and record which the mote
+        then has.
 
-        A drone that knows of no change learns of it here, since only the master key can have signed it.
+        A drone that knows of no change learns of it from the mote, and can trust it by its signature.
         """
         context, sizings = self._context, self._context.rosters.sizings
         is_resized = self.freshness.marks & visit.IS_RESIZED
@@ -641,7 +663,7 @@ class VisitClient:
                 return
 
     def _hand_key(self, epoch: int) -> Dialogue[bool]:
-        """Send the key of this epoch, and return whether the mote has it.
+        """Send the mesh key with this version number (`epoch`), and return whether the mote has it.
 
         A mote with a false roster drops that, and is then sent the true roster first.
         """
@@ -667,7 +689,7 @@ class VisitClient:
         return parse_health((yield from self._ask(visit.HealthRequest(), Data)).raw)
 
     def count_refusals(self) -> Dialogue[int | None]:
-        """How many readings the mote has refused in this boot, or None at nonsense.
+        """Ask how many readings the mote has refused since it booted. Returns None if the reply is nonsense.
 
         Call it after `synchronise`.
         """
@@ -698,7 +720,10 @@ class VisitClient:
         return links[:NEIGHBOURS_MAX]
 
     def _ask_ahead(self, requests: list[Request]) -> Dialogue[None]:
-        """Send several coming requests in one exchange. A reply that does not fit is fetched in its turn."""
+        """Send several coming requests in one exchange, and keep their replies for when they are needed.
+
+        A reply that does not fit is fetched by itself later.
+        """
         data = yield from self._ask(join_requests(requests), Data)
         with suppress(Malformed):
             self._ahead = dict(zip(map(visit.REQUESTS.pack, requests), replies_in(data), strict=False))
@@ -751,7 +776,10 @@ def _nonce_at(now_s: float) -> bytes:
 
 
 def probe_for(survey: Survey, now_s: float, mote: int) -> Exchange:
-    """A probe, to which the mote replies under its own key. An earlier release takes it for an opening."""
+    """Make a *probe*: a request that opens no visit, and whose signed reply shows that the mote is in reach.
+
+    A mote of an earlier release takes it for an opening.
+    """
     return Exchange(survey.key_of(mote), b"", visit.OpenRequest(FORMAT, _nonce_at(now_s) + visit.PROBE_MARK))
 
 

@@ -34,7 +34,8 @@ def _waits_s(
 ) -> Iterable[float]:
     """Yield the least time that each pending reading had waited, when its mote was last heard.
 
-    `leads_s` has the flights from before the mote's clock was last set from far out, with how far.
+    `leads_s` says, for the flights since which the mote's clock has been corrected, how far ahead it then
+    was.
     """
     for one, flight in zip(pending.rows(), pending.flight, strict=True):
         if not is_clamped(one.at_s):
@@ -45,9 +46,10 @@ def _waits_s(
 
 
 def _least_wait_s(since_stamp_s: float, lead_s: float) -> float:
-    """The shortest wait that fits a reading's stamp, whether the clock then had `lead_s` or no lead.
+    """The shortest time that a reading can have waited, if its mote's clock was either right or `lead_s`
+    ahead.
 
-    A wait that would put the reading in the future is left out.
+    `since_stamp_s` is the wait by that clock. A wait that would put the reading in the future is left out.
     """
     waits_s = since_stamp_s, since_stamp_s + lead_s
     return min((wait_s for wait_s in waits_s if wait_s > -VISIT_S_MAX), default=0)

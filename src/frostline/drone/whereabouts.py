@@ -4,6 +4,8 @@ A survey must keep to one archive, since that has the only record of its rosters
 beside the survey's file, lists the drone's folders that have been flown with, the latest last. With that note
 a command finds the archive wherever `--out` once put it, and can tell a card that is out from a survey that
 has had no flight.
+
+A *card* is a memory card, on which the archive may be. A *mark* in that file identifies a survey.
 """
 
 import os
@@ -51,7 +53,7 @@ def survey_at(path: Path) -> Survey | None:
 def find_archive(home: Path, survey: Survey | None) -> Path:
     """The path of the archive of the survey whose folder is `home`.
 
-    The file need not exist, but only if there is no sign of any flight.
+    The file may be missing only if there is no sign of any flight.
     """
     noted = _noted_folders(home, survey)
     likely = [home / DRONE_FOLDER, home, *noted]
@@ -84,7 +86,8 @@ def find_archive(home: Path, survey: Survey | None) -> Path:
 def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
     """The drone's folder for a flight, which is `out` if the operator chose one.
 
-    Raises `UserError` rather than begin a second archive, because a card is out or by a slip.
+    Raises `UserError` if that would begin a second archive, as when the card with the first is not plugged
+    in.
     """
     if out is None:
         return find_archive(home, survey).parent
@@ -115,8 +118,8 @@ def folder_to_fly_with(home: Path, survey: Survey, out: Path | None) -> Path:
 def folder_to_merge_into(home: Path, survey: Survey, others: Collection[Path] = ()) -> Path:
     """The folder that a merge writes to by default.
 
-    Its archive may be the one that is to be restored. A folder that is gone is refused, since it may be on a
-    card.
+    Its archive may be damaged or missing, since the merge may be meant to restore it. But a folder that is
+    gone is refused, since it may be on a card that is not plugged in.
     """
     noted = _noted_folders(home, survey)
     if not noted:
@@ -133,9 +136,9 @@ def folder_to_merge_into(home: Path, survey: Survey, others: Collection[Path] = 
 
 
 def note_merge(home: Path, survey: Survey, folder: Path, merged: Collection[Path]) -> Path | None:
-    """Note that `folder` replaces the folders of the `merged` archives, if the survey's own is among them.
+    """Record in `archives.txt` that `folder` replaces the folders of the `merged` archives. Return None.
 
-    If not, return the folder that stays the survey's. That may be on a card that is out.
+    If the survey's own archive is not among them, change nothing, and return the folder that has it.
     """
     noted, files = _noted_folders(home, survey), {one.resolve() for one in (folder / ARCHIVE, *merged)}
     gone = [one for one in noted if (one / ARCHIVE).resolve() in files]

@@ -47,8 +47,9 @@ class Flag(NamedTuple):
 
 
 def by_depth(flags: Iterable[Flag], depths_m: Iterable[float], has_values: Iterable[bool]) -> list[str]:
-    """The worst flag of each cell of a profile, or "". An error code is no flag if another reading had a
-    value.
+    """The worst flag of each depth in a profile, or "" where there is none.
+
+    An error code is not flagged if another reading gave a value for that depth.
     """
     found = {(flag.flag, flag.depth_m) for flag in flags}
     worst_first = (

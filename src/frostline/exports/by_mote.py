@@ -111,7 +111,9 @@ class ByMote:
                 self.counts.update(table.counts)
 
     def _drop_drafts(self, motes: Sequence[int], failure: object, *_: object) -> None:
-        """After a failure, remove the drafts of which workers may not have told."""
+        """After a failure, remove the draft files that worker processes may have left without
+        reporting them.
+        """
         for mote in motes if failure else ():
             for name in self._names_of(mote):
                 with suppress(OSError):

@@ -190,9 +190,7 @@ class Drafts:
                     )
 
     def _lost_with(self, path: Path) -> set[tuple[str, float]]:
-        """The values of an earlier file that are neither in its successor nor among the archive's
-        profiles.
-        """
+        """The values of the earlier export's file at `path` that neither the new file nor the archive has."""
         lost, metadata = values_in(path) - values_in(self.places.get(path)), self._metadata
         own, probe = path.stem.removeprefix("mote-"), metadata.probe
         if not probe or path.parent == self.folder / "site" / "raw":  # only the site file can read those
@@ -233,7 +231,7 @@ def _is_an_exports(path: Path) -> bool:
 def remove_stale(folder: Path, written: Collection[Path]) -> list[str]:
     """Remove the earlier export's files that this one did not write, and return their names.
 
-    Beside a newer hours.csv they would pass for complete, so they go before that takes its place.
+    They go before the new hours.csv is put in place, since its verdicts would make them look complete.
     """
     boreholes = (
         path for path in folder.glob("boreholes/*") if re.fullmatch(r"mote-\d+\.(csv|nc)", path.name)

@@ -1,9 +1,13 @@
-"""A batch: readings closed under a name, never to change. It is one generation of the network code.
+"""The layout of a *batch*: a group of readings that are coded together, as one generation of the network
+code.
 
-Its content is a count, the readings without their MACs, the syndromes of those MACs, a keyed digest of the
-name and all that, then zeros up to a multiple of the generation size. A byte that is the same in every
-reading, such as the top of its time, is written once. So a symbol is as short as the content allows, and
-differs in length between batches.
+A batch has a name, and never changes. It is cut into `generation_size` equal *symbols*, and motes store
+weighted sums of those.
+
+Its content is a count, the readings without their signatures (MACs), a short check of those MACs (syndromes),
+a keyed digest of the name and all that, and then zeros up to a multiple of the generation size. A byte that
+is the same in every reading, such as the top of its time, is written once. So a symbol is as short as the
+content allows, and differs in length between batches.
 
 A *trimmed* batch also leaves out the zeros at the end of each payload. docs/formats.md has the bytes.
 """

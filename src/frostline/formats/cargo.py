@@ -1,11 +1,12 @@
-"""Readings on their way up to a round's leader, which are called *cargo*.
+"""The layout of readings on their way up the tree to a round's leader, which are called *cargo*.
 
-An item of cargo is a rank, by which the lowest goes first, and then a reading (reading.py) that may lack the
-zeros at the end of its payload. Pages and the relays' allowances count the bytes of these items.
+An item of cargo is a priority (*rank*), of which the lowest goes first, and then a reading (reading.py) that
+may lack the zeros at the end of its payload. The size of a page, and each relay's *allowance* of what it may
+carry, are counted in the bytes of these items.
 
-In a report each item follows a byte, which is twice its payload's length. Four of its bytes are seldom
-different from the last item's: the first of the rank, the first of the reading, and the first two of the
-time. They are left out, unless that byte is odd.
+In a child's report to its parent, each item follows a byte that is twice its payload's length. Four of its
+bytes are seldom different from the last item's: the first of the rank, the first of the reading, and the
+first two of the time. They are left out, unless that byte is odd.
 """
 
 from typing import Final

@@ -1,9 +1,13 @@
-"""The four frames of the link layer `csl` (docs/design.md). README.md here has the bytes.
+"""The four frames of `csl`, the link layer that lets the radio sleep (docs/design.md). README.md has the
+bytes.
 
-Each has a MAC that binds its sender and its receiver, so that neither costs any bytes. A *stamp* is the
-sender's link clock at the frame's first byte, and a *level* says how often the sender samples the channel. A
-sender `is_unsteady` while its clock keeps jumping. A *table* has a count for each channel, of the probes
-that arrived in a sounding (mote/link_layers/csl/sounding.py).
+A mote listens only in short *samples* of the channel, so a neighbour must *call* it at such a moment, after
+some wake-up frames. Each frame has a MAC that covers its sender and its receiver, so that neither id costs
+any bytes.
+
+A *stamp* is the sender's link clock at the frame's first byte, and a *level* says how often the sender
+samples. A sender `is_unsteady` while its clock keeps jumping. A *table* counts, for each radio channel, the
+test frames (*probes*) that arrived from a neighbour (mote/link_layers/csl/sounding.py).
 """
 
 from typing import Final
@@ -116,7 +120,8 @@ class Call(Value):
 class Ack(Value):
     """The frame that acknowledges a call.
 
-    It is made before the call comes, so it has a stamp and a report of the link only after a wake-up frame.
+    It must be prepared before the call comes. So it has the time and the link's quality only if a wake-up
+    frame gave warning.
     """
 
     def __init__(

@@ -1,9 +1,11 @@
-"""The bytes by which a source asks the drone whether it has the held readings that the source has erased.
+"""The bytes by which a source asks the drone whether the archive has the unsealed readings that it has
+erased.
 
-span      the first of some serials that follow each other (numbers.py) in five bytes, and their count in two
-listing   the position at which the next listing starts, or 0 after the last. Then some spans, each after the
-          name of the page that has those readings
-notice    spans alone
+- A *span* is a run of consecutive serial numbers (numbers.py): the first in five bytes, and their count in
+  two.
+- A *listing* is the source's question. It has the position at which the next listing starts, or 0 after the
+  last, and then some spans, each after the name of the page that has those readings.
+- A *notice* is the drone's answer, and has spans alone.
 """
 
 from typing import Final

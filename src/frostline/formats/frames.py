@@ -1,7 +1,7 @@
 """The messages that motes send to their neighbours outside a round. README.md here has the bytes.
 
-Every frame ends in a MAC under the mesh key that also binds its sender. It binds the format as well, so motes
-of formats whose messages differ cannot misread one another. A docstring's "I" is the sender.
+Every frame ends in a MAC under the key that all motes share. The MAC also covers the sender's id and the
+format's number, so motes of formats whose messages differ cannot misread one another.
 """
 
 from functools import lru_cache
@@ -61,12 +61,12 @@ class RosterPart(NamedTuple):
 
 @named("to stripe tag since_tick piece listed", bytes)
 class CopyRequest(NamedTuple):
-    """A request for copies of a neighbour's shares, of the newest few pages of `stripe` that the sender
-    lacks.
+    """A request for copies of a neighbour's shares, from a mote that has missed some pages.
 
-    The answer starts at fragment number `piece`, and repeats `tag`. `listed` is the first page's name of a
-    span, the name before which the span ends, and a mark for each page there that the sender holds. `stripe`
-    also says how far the answer may go (mote/refill/serving.py).
+    It asks for the newest few pages that the sender lacks, in a span of pages. `listed` has the span's first
+    page, the page before which it ends, and a mark for each page there that the sender already holds. The
+    answer starts at fragment number `piece`, and repeats `tag`. `stripe` names the sender's group of motes in
+    a very large survey, and also limits how far the answer may go (mote/refill/serving.py).
     """
 
     to: int
@@ -79,10 +79,10 @@ class CopyRequest(NamedTuple):
 
 @named("to tag is_busy pages older spare_bytes")
 class NoCopy(NamedTuple):
-    """The answer to a `CopyRequest` from a mote that has none of the wanted pages, among so many `pages`.
+    """The answer to a `CopyRequest` from a mote that has none of the wanted pages.
 
-    `older` is a digest of its pages before the span. If `is_busy`, it has no frames to spare, and says
-    nothing else.
+    `pages` is how many it has in the requested span, and `older` is a digest of those before the span. If
+    `is_busy`, it has no frames to spare, and says nothing else.
     """
 
     to: int

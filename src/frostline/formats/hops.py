@@ -1,16 +1,18 @@
-"""The frames that carry the messages of waves.py, from one mote to its neighbour.
+"""The frames that carry a round's messages (waves.py) from one mote to its neighbour. Each is called a *hop*.
 
-A frame's *way* is its message's origin, its own sender and receiver, and the message's target, each once.
-That of a `Fragment` is its sender and up to three receivers, or else `CHILDREN`.
+A message may take a detour through other motes (*helpers*). A frame's *way* is its message's origin, its own
+sender and receiver, and the message's target, each once. That of a `Fragment` is its sender and up to three
+receivers, or else `CHILDREN`.
 
-byte 0    23, plus the place of its kind in `KINDS`
-byte 1    the motes on the way (4 bits), the helpers that have had it (3), and the sender's place (1)
-way       the ids of all but the sender, from the origin to the target, in two bytes each
-body      of a message: 0 or `UNANSWERED` and the message, or its count of fragments, digest, tag and head
-MAC       4 bytes under the mesh key, which bind the sender too
+- Byte 0 is 23, plus the place of the frame's kind in `KINDS`.
+- Byte 1 has the motes on the way (4 bits), the helpers that have had it (3), and the sender's place (1).
+- The way follows: the ids of all but the sender, from the origin to the target, in two bytes each.
+- The body of a message is 0 or `UNANSWERED` and the message, or else its count of fragments, digest, tag and
+  head.
+- Last comes a MAC of 4 bytes under the mesh key, which covers the sender's id too.
 
-A long message is a *head* and fragments. Where the link layer has trains, a fragment is a bare *car*, which
-only its message's digest makes authentic: 128 plus its number, the tag, and its bytes.
+A long message is a *head* and fragments. Where the link layer can send bursts (*trains*), a fragment is a
+bare *car*, which only its message's digest makes authentic: 128 plus its number, the tag, and its bytes.
 """
 
 from typing import Final

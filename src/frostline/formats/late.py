@@ -1,10 +1,12 @@
-"""The bytes by which a round seals pages that were stored earlier (journal/late-seal.md).
+"""The bytes by which a round seals pages that earlier rounds stored but could not seal
+(journal/late-seal.md).
 
-list      the names of up to 256 pages, the highest first. Each is its tick, as the step down from the
-          tick before it, and then its four random bytes
-counts    a number for each page of a list, in runs. A run is twice the number, plus 1 if the length of
-          the run follows. Zeros at the end are left out
-claim     a byte of priority and a page's name. The highest claim of a round is served
+- A *list* names up to 256 such pages, the newest first. Each name is its time in ticks, as the step down from
+  the one before, and then its four random bytes.
+- *Counts* give a number for each page of a list, in runs of equal numbers. A run is twice the number, plus 1
+  if the length of the run follows. Zeros at the end are left out.
+- A *claim* is a source's request for a list: a byte of priority and a page's name. The highest claim of a
+  round is served.
 """
 
 from collections.abc import Callable

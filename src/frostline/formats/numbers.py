@@ -1,9 +1,10 @@
-"""How a source numbers its readings, in the 36 bits of their salt and so under its MAC.
+"""How a source numbers its readings, so that the drone can tell when one is missing.
 
-Each boot draws a random *base*, whose lowest nine bits are 0. Its nth reading has the base plus 2n, counting
-from 0, plus 1 if the source has refused a reading since the one before. So two readings with consecutive
-numbers prove that nothing was accepted or refused between them, with no quorum and no clock. That those of
-two boots pass for consecutive has a chance of 2⁻³⁵.
+The number is in the reading's *salt*, a field of 36 bits that its signature covers. Each boot of the mote
+draws a random *base*, whose lowest nine bits are 0. Its nth reading has the salt base + 2n, counting from 0,
+plus 1 if the source has refused a reading since the one before. So two readings with consecutive numbers
+prove that nothing was accepted or refused between them, with no quorum and no clock. The chance that readings
+of two boots pass for consecutive is 2⁻³⁵.
 """
 
 BASE_STEP = 512
@@ -28,17 +29,19 @@ def surely_before(number: int) -> int:
 
 
 def serial_of(salt: int) -> int:
-    """The *serial* by which a receipt names a reading: its number, plus `NUMBERS` if its salt is odd.
+    """The *serial* of the reading with this salt: a number by which a mote can still name it after erasing
+    it.
 
-    The number alone would not do, since 0.2.0 counted salts by ones, and so gave two readings each number.
+    It is the reading's number, plus `NUMBERS` if the salt is odd. That keeps the two salts of one number
+    apart, which matters because release 0.2.0 gave them to different readings.
     """
     return number_in(salt) + NUMBERS * (salt & 1)
 
 
 def range_name(start: int, end: int) -> str:
-    """A name for the readings with serials from `start` to just before `end`, for a notice to the sensor.
+    """A name for all the readings with serial numbers from `start` to just before `end`.
 
-    It stands where a reading's id would, but is not one.
+    A notice to the sensor uses it in place of one reading's id.
     """
     return f"#{start:x}-{end:x}"
 

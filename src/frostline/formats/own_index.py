@@ -1,8 +1,9 @@
-"""The index of a mote's own readings, *abridged* for a drone that has most of them from their pages.
+"""A short form of the list of its own readings that a mote gives the drone, which already has most of them.
 
-The drone names some numbers (numbers.py) that follow each other. In the mote's reply, one item then stands
-for each *run* of sealed readings with such numbers, in place of their heads. It has the first one's offset
-among the drone's numbers and the count, in two bytes each, and then a CRC-32 of the heads.
+The full list has a *head*, or short description, for each reading. The drone names a range of serial numbers
+(numbers.py) that it has. In the mote's reply, one item then stands for each *run* of sealed readings in that
+range. The item has the first one's offset in the range and the count, in two bytes each, and then a CRC-32 of
+the heads.
 """
 
 from typing import Final

@@ -1,4 +1,6 @@
-"""The message by which a mote learns which of its neighbours can reach another mote just now."""
+"""The *scout*, a message by which a mote whose link has faded learns which neighbours can reach the other
+end.
+"""
 
 from typing import Final
 

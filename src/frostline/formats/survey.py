@@ -113,8 +113,9 @@ class Survey:
         return stripe_of(self.mesh_key, self.stripes, mote)
 
     def is_quorum(self, motes: Collection[int]) -> bool:
-        """Whether these distinct motes make a quorum. In a striped survey, each stripe must have its part
-        too.
+        """Whether these distinct motes make a quorum.
+
+        In a very large survey, each of its groups of motes (*stripes*) must have its part too.
         """
         if len(motes) < self.quorum or self.stripes == 1:
             return len(motes) >= self.quorum

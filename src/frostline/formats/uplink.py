@@ -5,6 +5,9 @@ length: first a `Heartbeat`, and then any number of `RoundNews` and `TakenBatch`
 
 Any item may arrive twice, in any order, and from several gateways. Times are ages in seconds at the moment
 of sending, so the office needs no gateway's clock to be right.
+
+The *office* is the server that receives them. A *batch* is a group of a page's readings, and *news* of a
+round is which motes it heard and whether it sealed.
 """
 
 import zlib

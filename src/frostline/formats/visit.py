@@ -1,14 +1,16 @@
 """What the drone and one mote say to each other in frames, under that mote's own key (docs/design.md).
 
-The drone sends a request in one frame, and the mote's reply is one message, cut into numbered *fragments*. To
-mend a loss the drone repeats the request with a bitmap of the fragments that it has, so the mote keeps
-nothing between requests. A visit begins with an `OpenRequest`, whose reply carries a challenge that every
-later MAC binds. Each later frame also has a *stamp*: the time until which it is valid, counted from the
-opening. A mote answers only a stamp that is higher than the last and has not passed, so a recording of the
-drone gets no answer.
+The drone sends a request in one frame, and the mote's reply is one message, cut into numbered *fragments*. If
+some are lost, the drone repeats the request with a bitmap of those that it has, so the mote keeps nothing
+between requests.
 
-What may be too long for one reply comes in *pages*. A page ends with the item that brings it to `PAGE_BYTES`,
-and the drone then asks for what follows that item.
+A visit begins with an *opening* (`OpenRequest`), whose reply has a random challenge that every later MAC
+covers. Each later frame also has a *stamp*: the time until which it is valid, counted from the opening. A
+mote answers only a stamp that is higher than the last and has not passed, so a recording of the drone gets no
+answer.
+
+What may be too long for one reply is *paged*. A reply then ends with the item that brings it to `PAGE_BYTES`,
+and the drone asks for what follows that item.
 """
 
 from collections.abc import Iterable, Iterator
@@ -121,11 +123,11 @@ class RefusalsRequest(NamedTuple):
 class LogRequest(NamedTuple):
     """Asks for the entries of one of the mote's logs (a `stream`), from position `start` on.
 
-    The reply is a page of `Data`: items (formats/page_log.py), and then the position of the last. The next
-    page begins with that item again, so that none can come between.
+    The reply is `Data` with some items (formats/page_log.py), and then the position of the last. The next
+    reply begins with that item again, so that none can come between.
 
-    With `since_tick` the mote picks the start: its last share of a page that is named for that tick or an
-    earlier one, or the first of its readings after the last `ArchivedNotice`.
+    With `since_tick` the mote picks the start itself. Among its shares, that is the last whose round began by
+    that time. Among its own readings, it is the first after the last `ArchivedNotice`.
     """
 
     stream: int
@@ -151,9 +153,9 @@ class OwnIndexRequest(NamedTuple):
 
 @named("position is_recent digest")
 class ArchivedNotice(NamedTuple):
-    """Tells the mote that the archive has its own readings from before `position`. The reply is empty `Data`.
+    """Tells the mote that the archive has all its own readings before `position`. The reply is empty `Data`.
 
-    The mote may erase them on this word, so it believes it only if it finds the same `digest` on its flash.
+    The mote may then erase them, so it believes this only if its flash gives the same checksum (`digest`).
     """
 
     position: int
@@ -163,9 +165,10 @@ class ArchivedNotice(NamedTuple):
 
 @named("start")
 class ErasedRequest(NamedTuple):
-    """Asks which held readings the mote has erased, from that position on among its receipts.
+    """Asks which unsealed readings the mote has erased, since other motes held them.
 
-    The reply is `Data`, with a listing (formats/erased.py).
+    The answer goes on from the given position in the mote's record of those. The reply is `Data`
+    (formats/erased.py).
     """
 
     start: int
@@ -213,10 +216,11 @@ class IdsNotice(NamedTuple):
 
 @named("eui64", bytes)
 class BoardRequest(NamedTuple):
-    """Tells a device which board, by its radio's EUI-64, the drone accepts as this mote. Empty means none.
+    """Tells a device which board, by its radio's address (EUI-64), the drone accepts as this mote. Empty
+    means none.
 
-    The reply is `Data`: a byte that is 1 if this board is not that mote, and then its own EUI-64, if it has
-    one. A board that is not the mote stops acting as the mote before it replies.
+    The reply is `Data`: a byte that is 1 if this board is not that mote, and then its own address, if it has
+    one. Such a duplicate stops acting as the mote before it replies.
 
     Three special values of `eui64` ask other questions:
 
@@ -224,7 +228,7 @@ class BoardRequest(NamedTuple):
       back, the reply is empty, and the next flight waits for the board.
     - `EMPTIED_AGAIN` asks the same at a later visit. Damage is then taken to be lasting.
     - `WHICH_BOARD` asks for a mark that lasts for the boot, by which a flight tells two boards under one id
-      apart. Another board that once ran as the mote adds the name of its dismissal.
+      apart. A duplicate that once ran as the mote adds the random name that it drew when it was told to stop.
     """
 
     eui64: bytes
@@ -266,7 +270,10 @@ class JointRequest(NamedTuple):
 
 
 def wrap_key(own_key: bytes, epoch: int, key: bytes) -> bytes:
-    """Encrypt a mesh key for one mote, or decrypt it. An epoch has one key, so no pad ever hides two."""
+    """Encrypt a mesh key for one mote, or decrypt it. `epoch` is the key's version.
+
+    It uses a one-time pad made from the version, which is safe because each version has only one key.
+    """
     if len(key) != MESH_KEY_BYTES:
         raise Malformed(f"a mesh key has {MESH_KEY_BYTES} bytes")
     pad = mac(own_key, b"wrap", pack_integers((epoch,)), MESH_KEY_BYTES)
@@ -301,7 +308,7 @@ Request = Union[
 class OpenReply(NamedTuple):
     """A mote's reply to an `OpenRequest`: its format, roster version and state, and the visit's challenge.
 
-    Its wall time, room and neighbours mean nothing unless `has_health`. A mote that refuses the visit's
+    Its clock's time, free room and neighbours are valid only if `has_health`. A mote that refuses the visit's
     format gives no challenge. No later format may move the first field.
     """
 

@@ -1,8 +1,11 @@
 """The messages of a round (journal/page-round.md). hops.py has the frames that carry them.
 
-Each is a few fields of a fixed size, then integers of seven bits to a byte, and then whatever is left. A
-*wave* is one flood from the round's leader, and a *branch* is a mote with all the motes below it in that
-flood's tree.
+A round's leader floods the mesh with a *wave*, which builds a tree. A *branch* is a mote with all the motes
+below it in that tree. Children send *reports* up it, with readings and votes. The leader then *closes* the
+page, fixing its size and coding (its *terms*), and parents send it down in *offers*.
+
+Each message is a few fields of a fixed size, then integers of seven bits to a byte, and then whatever is
+left.
 """
 
 from typing import Final
@@ -39,7 +42,9 @@ class _Reader:
         return values
 
     def counts(self) -> bytes:
-        """Read the packed counts for a list's pages (late.py), which follow their length."""
+        """Read the packed counts that a vote on earlier pages has, one for each page (late.py). Their length
+        comes first.
+        """
         counts = self.take(self.integers(1)[0])
         parse_counts(counts)
         return counts
@@ -239,8 +244,8 @@ REGION_MOTES: Final = 10  # if so many fall silent, the office must name them wi
 class Report:
     """A child's message to its parent, with what is new in its branch: readings, votes and counts.
 
-    The first report is empty, and makes the sender a child under `nonce`. A report numbered 0 answers an
-    offer, and says that the sender does not know that nonce.
+    The first report is empty, and only registers the sender as a child, under the random number `nonce`. A
+    report numbered 0 is special: it answers an offer whose nonce the sender does not know.
     """
 
     def __init__(self, name: bytes, repeat: int, nonce: bytes, number: int) -> None:
@@ -414,7 +419,9 @@ def parse_offer(raw: bytes) -> Offer:
 
 
 class Seek:
-    """A route request from `origin` for `target`. In the answer, the target names itself as both."""
+    """A search for a detour from the mote `origin` to the mote `target`. In the answer, both fields name the
+    target.
+    """
 
     def __init__(self, origin: int, target: int, hops: int = 0, cost: int = 0) -> None:
         self.origin = origin

@@ -20,7 +20,7 @@ class Lengthening(NamedTuple):
 
     @property
     def since_s(self) -> int:
-        """The time from which whatever sealed is kept for the longer window."""
+        """The earliest time of sealing for which the longer window is promised."""
         return self.at_s - self.before_s
 
 

@@ -1,4 +1,5 @@
-"""The count of an uplink's bytes, minute by minute, which a limit of bytes an hour is held against.
+"""Counting the bytes that a gateway's uplink sends, minute by minute, to keep it under a limit of bytes an
+hour.
 
 Time here is only the time for which the gateway has run. No clock that jumps, and no reboot, can therefore
 make an hour pass early. The price is that what a gateway sent before an outage still counts after it.
@@ -42,7 +43,8 @@ class Allowance:
         return sum(self._spent)
 
     def fresh_to_come(self) -> int:
-        """The bytes to keep free now, so that no fresh item of the next hour has to wait.
+        """The bytes of the limit to leave unused by a backlog, so that no new reading of the next hour has to
+        wait.
 
         Any span of the next hour is taken to bring as many as the busiest such span of the last two hours.
         """

@@ -3,6 +3,9 @@
 It is one SQLite file, so a kill or a power cut keeps every item whose `keep` had returned. Sending items and
 deleting them takes no new space, so a full disk empties again once the uplink is back. While the disk is full
 or failing, new items wait in RAM, and those that do not fit there either are counted as lost.
+
+An *item* is either a batch of readings, or *news* of which motes a round heard. The *office* is the server to
+which the uplink sends them.
 """
 
 import logging
@@ -42,7 +45,10 @@ _log = logging.getLogger("frostline.gateway")
 
 
 class Kept(NamedTuple):
-    """An item that waits for upload. `at_s` is when its age was 0. `id` is negative if it is only in RAM."""
+    """An item that waits for upload, with `at_s`, the time from which its age counts.
+
+    Its `id` is negative if it is only in RAM.
+    """
 
     id: int
     kind: int
@@ -164,7 +170,9 @@ class Disk:
             self._in_ram = []
 
     def _shed(self) -> None:
-        """Drop the oldest plain batches from RAM, and then the oldest of the rest."""
+        """Drop items until those in RAM fit: the oldest batches that are not urgent first, then the oldest of
+        the rest.
+        """
         with self._lock:
             self._in_ram.sort(key=lambda one: (one.kind == _PLAIN, -one.at_s))
             size = sum(len(one.packed) for one in self._in_ram)
@@ -224,7 +232,9 @@ class Disk:
             return state._replace(lost_batches=state.lost_batches + self._lost)
 
     def note(self, number: int, allowance: bytes, now_s: float) -> None:
-        """Save an upload's number and the uplink's allowance, before the upload is attempted."""
+        """Save an upload's number, and the count of bytes sent lately (`allowance`), before the upload is
+        attempted.
+        """
         with self._transaction() as db:
             db.execute(
                 "UPDATE state SET number = ?, allowance = ?, latest_s = max(latest_s, ?),"
@@ -239,7 +249,7 @@ class Disk:
             db.execute("UPDATE state SET is_behind = ?", (is_behind,))
 
     def is_behind(self) -> bool:
-        """Whether a page that was kept now would have to wait. Like `keep`, it never raises."""
+        """Whether the uplink is behind, so that a page stored now would have to wait. It never raises."""
         try:
             return bool(self.state().is_behind)
         except OSError:

@@ -120,9 +120,10 @@ class Uploader:
         return cost
 
     def _fail(self, why: str, cost: int) -> None:
-        """Note a failed attempt that cost `cost` bytes, and set the time of the next.
+        """Record a failed attempt that cost `cost` bytes, and set the time of the next.
 
-        The pause is meant to keep failures to a quarter of the hourly limit.
+        The pause is long enough that failed attempts should use at most a quarter of the hourly limit of
+        bytes.
         """
         pause_s = max(self._pause_s, 4 * HOUR_S * cost / self._limit if self._limit else 0)
         self._retry_s = self._allowance.run_s + min(pause_s, HEARTBEAT_S)
@@ -155,9 +156,10 @@ class Uploader:
         return chosen if is_due or size >= least or not is_cut_short else []
 
     def _rooms(self, overhead: int) -> tuple[float, float, float]:
-        """Three sizes of the next upload: the most for alarms, the most for fresh items, and the least.
+        """Three limits on the size of the next upload, in bytes.
 
-        An upload that is smaller than the least is not worth its overhead.
+        They are the most that alarms may take, the most that new readings may take, and the least that is
+        worth the overhead of a request.
         """
         if not (limit := self._limit):
             return inf, inf, 0

@@ -1,1 +1,4 @@
-"""Making one archive of several. `merge` pools their rows, and `branches` combines their survey states."""
+"""Merging several archives into one.
+
+`merge` pools their rows, and `branches` combines what they remember of rosters, keys, clocks and devices.
+"""

@@ -1,15 +1,17 @@
 """Combining the survey states of teams that flew apart into one (docs/archive.md).
 
-A *branch* is what one line of flights has ordered and seen, and its *record* is its survey state. A branch is
-dropped only if another has all its flights and every save of its record (saves.py), as with a backup. The
-rest, the *tips*, are combined by a function of their set alone, and the merged archive keeps them until its
-next flight. That is why the order of merges does not matter.
+The *survey state*, which the code also calls the *record*, is what a drone remembers of rosters, keys, clocks
+and devices. A *branch* is one archive's line of flights, with its survey state. A branch is dropped only if
+another has all its flights and every save of its state (saves.py), as with a backup. The rest are the *tips*.
+The result depends only on the set of tips, and the merged archive keeps them until its next flight. So the
+order of merges does not matter.
 
-One branch must have made every roster and key that any has, and then it *leads*. Otherwise motes hold two
-meanings of one version, and only a recovery goes above both. No doubt is dropped unless a branch explains it.
+One branch must have made every roster and key that any has, and then it *leads*. Otherwise one version number
+has two meanings, and it takes a *recovery*: a flight that makes a roster and a key above all others.
 
-A flight's *cover* is the span of time for which it fetched all that sealed. A *recovery* is a flight that
-makes a new roster and key after the archive was lost or found out of date.
+A branch has *doubts* if motes have shown it signs of a flight that it lacks. A doubt is dropped only if
+another branch explains it. A flight's *cover* is the span of time for which it fetched all that sealed. To
+*void* a cover is to cancel it, so that it confirms no hour.
 """
 
 from collections import defaultdict
@@ -68,7 +70,7 @@ class Branch(NamedTuple):
     def beyond(self, other: "Branch") -> list[FlightKey]:
         """This branch's flights that `other` lacks, in whole or in part.
 
-        Two teams may each have ended one flight.
+        Two teams may each have flown different last sorties of the same flight.
         """
         known = dict(zip(other.flights, zip(other.steps, other.rows, strict=True), strict=True))
         unsaved = {
@@ -94,9 +96,9 @@ class Branch(NamedTuple):
         return 0 if any(row.is_undated == DISPLACED for row in rows) else min(flights)[0]
 
     def may_have_heard_undated(self, mote: int, other: "Branch") -> bool:
-        """Whether this branch may have heard the mote, at an unknown time, in a flight that `other` lacks.
+        """Whether this branch may have visited the mote at an unknown time, in a flight that `other` lacks.
 
-        Nothing orders such a visit among the other branch's visits.
+        Such a visit cannot be put in order among the other branch's visits.
         """
         if mote not in self.undated:
             return False
@@ -112,8 +114,8 @@ class Branch(NamedTuple):
         return not alone or (bool(self.rosters) and set(self.flights[: self.forgotten]).isdisjoint(alone))
 
     def may_void(self, other: "Branch") -> bool:
-        """Whether this branch may have voided the covers of `other`, for a cause that `combined` would not
-        keep.
+        """Whether this branch has doubts that `other` lacks, and so may have had reason to void the other's
+        covers.
         """
         return not self.rosters or not other.rosters or _has_further_doubts(self.rosters, other.rosters)
 
@@ -122,10 +124,11 @@ class Branch(NamedTuple):
         return self._replace(rows=[row.doubted_from(0, inf) if key in flights else row for key, row in pairs])
 
     def with_lost_flights(self, files: Collection[str]) -> "Branch":
-        """This branch, with the doubts added that follow from flights which the damaged `files` have lost.
+        """This branch, with a doubt added because the damaged archives named by `files` have lost some
+        flights.
 
-        Any cover may have counted motes that such a flight had written off. The doubt counts as a save, so
-        that no backup passes for a copy of the result.
+        Such a flight may have changed the roster, so any cover may have counted motes that were no longer on
+        it. The doubt counts as a save, so that no backup passes for a copy of the result.
         """
         if not (record := deepcopy(self.rosters)):
             return self
@@ -137,9 +140,9 @@ class Branch(NamedTuple):
         return self._replace(rosters=record, saves=saves)
 
     def as_copy_of(self, file: str) -> "Branch":
-        """This branch, marked as having all that the damaged `file` had.
+        """This branch, marked as having everything that the damaged archive `file` had.
 
-        That ends `with_lost_flights`'s doubt.
+        That ends the doubt that `with_lost_flights` added.
         """
         return self._replace(saves=pooled([self.saves, {file: Saved(max(self.flights)[0], 2)}]))
 
@@ -206,11 +209,14 @@ def in_order_flown(tips: Sequence[Branch], rows: Mapping[FlightKey, FlightRow]) 
 def copies_that_count(
     branches: Iterable[Branch], tips: Sequence[Branch], survey: Survey
 ) -> tuple[_Copies, _Copies]:
-    """The copies of each flight's row that count: as they are, and with the covers that other rosters leave.
+    """Choose which branches' rows for each flight go into the merge.
 
-    A backup's copy does not count, since the archive that went on from it knows all that it knew. Nor does
-    the copy of a team which voided its covers only because it met a roster or a key that the other team has
-    made.
+    Returns them twice: as they are, and with their covers cut back where another team may have changed the
+    roster. Two kinds of row are left out:
+
+    - a backup's, since the archive that went on from it knows all that it knew;
+    - that of a team which voided its covers only because it met a roster or a key that the other team has
+      made.
     """
     plain, doubted = defaultdict(list), defaultdict(list)
     others = [_without_explained_doubts(one, tips) for one in tips]
@@ -300,10 +306,10 @@ def _has_only_missed_ids(record: SurveyState, tips: Sequence[Branch]) -> bool:
 
 
 def _has_made_all_that_was_strange(maker: SurveyState, record: SurveyState, tips: Sequence[Branch]) -> bool:
-    """Whether the survey state `maker` accounts for every unknown roster and key that `record` has met on
+    """Whether the survey state `maker` made every unknown roster and key that the state `record` has met on
     motes.
 
-    A third team's roster may have the same version as one of the maker's.
+    The version alone does not show it, since a third team's roster may have the same.
     """
     is_recovered = record.staleness.strange_version < maker.staleness.recovered_version
     has_other_news = (record.news, record.keys.next_key_epoch) != (maker.news, maker.keys.next_key_epoch)
@@ -336,9 +342,9 @@ def _missed_by_all(record: SurveyState, tips: Sequence[Branch]) -> MissedVisits:
         return any(first_s - 1 <= at_s <= last_s for first_s, last_s in flown)
 
     def is_made(mote: int, at_s: int) -> bool:
-        """Whether some branch made the unnamed visit to this mote at `at_s`.
+        """Whether some branch made the visit to this mote at `at_s`, which is known only by its time.
 
-        A survey state has only its last unnamed visits to a mote, and the sorties of the earlier ones.
+        Releases up to 0.5.0 gave their visits no names.
         """
         made_s = [own_s for one in others for own_s in one.staleness.unnamed_visits_s.get(mote, ())]
         return at_s in made_s or (is_flown(at_s) and at_s < max(made_s, default=0))
@@ -355,9 +361,8 @@ def _are_all_missed_visits_here(record: SurveyState, tips: Sequence[Branch]) -> 
 
 
 def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
-    """The branch without the doubts that came from missed flights, if the merge has all those flights.
-
-    `SurveyState.uphold` doubts every mote if a missed flight may have made a roster.
+    """The branch without the doubts that came from flights which it had missed, if the merge has all those
+    flights.
     """
     if (
         not (record := one.rosters)
@@ -380,7 +385,7 @@ def _without_explained_doubts(one: Branch, tips: Sequence[Branch]) -> Branch:
 
 
 def _has_further_doubts(record: SurveyState, other: SurveyState) -> bool:
-    """Whether `record` allows for an unknown roster, of any age, that `other` does not allow for."""
+    """Whether the survey state `record` suspects some unknown roster that the state `other` does not."""
     is_doubting = any(
         at_s > other.members.doubted_s.get(mote, 0) for mote, at_s in record.members.doubted_s.items()
     )
@@ -456,7 +461,7 @@ def _allows_for_keys(own: SurveyState, other: Branch) -> bool:
 
 
 def _has_recovered_from(own: SurveyState, other: Branch) -> bool:
-    """Whether `own` made a recovery above all of `other`, as when an archive given up for lost is found
+    """Whether `own` has made a recovery that supersedes all of `other`, as when a lost archive is found
     again.
     """
     theirs = other.rosters
@@ -470,10 +475,10 @@ def _has_recovered_from(own: SurveyState, other: Branch) -> bool:
 
 
 def _is_taken_back(mote: int, records: Sequence[SurveyState]) -> bool:
-    """Whether one team has reinstated the mote, and no other has since retired it again or made a key without
-    it.
+    """Whether a retired mote is back in service after the merge.
 
-    Two branches may each have counted up to the same number, so only the marks tell retirements apart.
+    It is if one team has reinstated it, and no other has since retired it again or made a key that shuts it
+    out. Retirements are told apart by their random marks, since two branches may give them the same number.
     """
     retiring = [one for one in records if mote in one.members.retired]
     return any(
@@ -489,7 +494,7 @@ def _is_taken_back(mote: int, records: Sequence[SurveyState]) -> bool:
 
 
 def _doubts_silence(other: Branch, own: Branch, mote: int, clocks: TeamClocks) -> bool:
-    """Whether `other` may have heard a mote that `own` has retired, or have taken that retirement back."""
+    """Whether `other` may have heard a mote that `own` has retired, or may have reinstated that mote."""
     if not other.can_show_whom_it_heard(own):
         return True
     own_s, other_s = own.heard_s.get(mote, -inf), other.heard_s.get(mote, -inf)
@@ -530,7 +535,7 @@ def _renumbered(branch: Branch, record: SurveyState, numbers: Mapping[FlightKey,
 
 
 def _pool(merged: SurveyState, kept: Sequence[tuple[Branch, SurveyState]], clocks: TeamClocks) -> None:
-    """Pool all that the teams have observed."""
+    """Add to `merged` all that the teams have observed of the motes."""
 
     def last_to_meet(mote: int) -> SurveyState:
         _, last = max(kept, key=lambda pair: clocks.likely_s(pair[1].clocks, pair[0].heard_s.get(mote, -inf)))

@@ -13,9 +13,9 @@ _FLIGHT = COLUMNS["health"].index("flight")
 def sightings_between(
     tips: Sequence[Branch], reports_of: Callable[[int], Iterable[Row]]
 ) -> Iterator[tuple[int, Sighting]]:
-    """Yield each mote that two teams met on different boards, with a sighting of that.
+    """Yield each mote that two teams met on different boards, with a record of that finding.
 
-    Nothing tells when the boards parted.
+    Nothing shows when the second board first ran.
     """
     for one, other in permutations(tips, 2):
         if not ((earlier := one.rosters) and (later := other.rosters)):

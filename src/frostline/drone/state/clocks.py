@@ -1,11 +1,15 @@
-"""When the drone set each mote's clock, and which clocks were found wrong (docs/drone.md).
+"""The drone's record of when it set each mote's clock, and of which clocks were found wrong (docs/drone.md).
+
+It is a part of the *survey state*, which the archive keeps between flights. A mote's *stamps* are the times
+that it gives its readings. A clock's *lead* is how far it is ahead. *News* is a change that must be saved.
 
 Invariants:
 - A sortie is in `in_the_air_s`, on disk, before it tells any mote the time. Only a trusted clock gets there.
 - `slow_clocks` always follows from `history`, so `note_history` changes the two together.
 - Once a trusted clock has called `bring_back_to`, no setting and no correction is dated in the future.
 
-In a merge, the observations are pooled. A mote's last setting is that of the team which was likely later.
+In a merge of teams' archives, the observations are pooled. A mote's last setting is that of the team which
+was likely later.
 """
 
 from collections.abc import Iterable, Sequence
@@ -74,14 +78,16 @@ class Clocks(Struct):
             self.set_by[mote] = at_s, sortie
 
     def note_unsaved_visit(self, mote: int, last_saved_s: int) -> None:
-        """Record that the mote's flash has not taken the time of this visit."""
+        """Record that the mote could not write this visit's time to its flash, which still has
+        `last_saved_s`.
+        """
         self.saved_s.setdefault(mote, last_saved_s)
 
     def note_saved_visit(self, mote: int) -> None:
         self.saved_s.pop(mote, None)
 
     def note_whether_set(self, mote: int, at_s: int, is_set_for_good: bool) -> bool:
-        """Record whether the time that a visit told the mote will last. Return whether that is news."""
+        """Record whether the mote will keep the time that this visit told it. Return whether that is news."""
         if is_set_for_good:
             return self.unset_s.pop(mote, None) is not None
         self.unset_s[mote] = at_s
@@ -94,9 +100,11 @@ class Clocks(Struct):
     def note_jump(
         self, mote: int, its_clock_s: int, now_s: int, has_stepped: bool = False, set_s: int = 0
     ) -> bool:
-        """Compare the mote's clock with the drone's, before `note_set`. Return whether it has been wrong.
+        """Compare the mote's clock with the drone's, and record any jump. Return whether the clock has been
+        wrong.
 
-        `set_s` is when the clock was last set, if this record has no such time.
+        Call this before `note_set`. `set_s` is when the clock was last set, in case this record has no such
+        time.
         """
         before_s, lead_s = min(self.set_s.get(mote, set_s), now_s), its_clock_s - now_s
         if has_jumped := has_stepped or abs(lead_s) > allowed_s(now_s - before_s):
@@ -113,15 +121,19 @@ class Clocks(Struct):
         return has_jumped
 
     def note_last_errors(self, visits: Iterable[tuple[int, float, float]]) -> None:
-        """Add the clock errors of release 0.2.0, which kept only each mote's last visit: mote,
-        time and lead.
+        """Import the clock errors from an archive of release 0.2.0, which kept only each mote's last visit.
+
+        Each of `visits` is a mote, a time, and how far its clock was ahead.
         """
         for mote, at_s, lead_s in visits:
             if abs(lead_s) > allowed_s(at_s):
                 self.jumps.setdefault(mote, [(date_of(at_s), date_of(at_s), round(lead_s))])
 
     def has_missed_its_setting(self, mote: int, visited_s: int) -> bool:
-        """Whether a clock that was found wrong has stayed so. The mote remembers a visit at `visited_s`."""
+        """Whether the mote's clock is still wrong, because the drone's last correction never took effect.
+
+        `visited_s` is the last visit that the mote itself remembers.
+        """
         return visited_s + AGREES_WITHIN_S < self.unset_s.get(mote, 0)
 
     def was_lately_wrong(self, mote: int, now_s: int, window_s: int) -> bool:
@@ -130,12 +142,11 @@ class Clocks(Struct):
         return bool(jumps) and self.set_s.get(mote, now_s) <= jumps[-1][1] + window_s
 
     def note_correction(self, mote: int, correction: Correction, is_by_a_jump: bool = False) -> bool:
-        """Record a measurement of the mote's stamps, and return whether it is news.
+        """Record a measurement of how wrong the mote's stamps are, and return whether it is news.
 
-        A visit may note its measurement twice, and the second then replaces the first.
-
-        The visits at a jump and soon after it are kept even if they measured nothing, since their salts tell
-        on which side of the jump a reading lies.
+        A visit may record its measurement twice, and the second then replaces the first. The visits at a jump
+        and soon after it are kept even if they measured nothing. They have the number of the mote's next
+        reading, which tells on which side of the jump a reading lies.
         """
         known = self.corrections.get(mote, [])
         if correction in known or (not is_by_a_jump and any(map(correction.repeats, known))):

@@ -1,15 +1,16 @@
-"""How much the flights have fetched, beyond what their rows in the archive say (docs/drone.md).
+"""The facts from which the next flight's deadline follows, beyond the flights' own rows (docs/drone.md).
 
 The next flight is due one window after the last flight that left nothing behind. A flight's *cover*, which is
 the time for which it fetched all that sealed, usually shows that. This module keeps what else can show it,
-and what is left of a cover once the rosters are in doubt.
+such as which motes (*holders*) may still have unfetched readings. It also keeps what is left of a cover that
+is *voided*, or cancelled, because the motes may have had a roster that the drone did not know.
 
 Invariants:
 - `holders`, `emptied_s` and `claimed_s` bear on the deadline only, and never on a verdict.
-- No time here outlasts a doubt of the flight that gave it: `void_since` takes it back.
+- If a flight comes into doubt, `void_since` takes back every time that it gave.
 - `certain_since_s` holds only for a survey of at most `certain_ids` motes.
 
-In a merge, a mote that either team must still empty stays a holder, and the earlier `emptied_s` stands.
+In a merge, a mote that either team must still empty stays a holder, and the earlier `emptied_s` is kept.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -35,9 +36,8 @@ class Deadline(Struct):
     claimed_s: float = 0  # the last take-off that left nothing, by the word of motes that were newly met
 
     def void_since(self, since_s: int) -> None:
-        """Void the covers since `since_s`.
-
-        Those flights may have left sealed readings, so they move no deadline.
+        """Record that the flights since `since_s` may have left sealed readings behind, and so move no
+        deadline.
         """
         self.reopened_s = min(since_s, LAST_S if self.reopened_s is None else self.reopened_s)
         if self.claimed_s + 1 >= since_s:
@@ -46,16 +46,18 @@ class Deadline(Struct):
             self.emptied_s = 0
 
     def note_voided(self) -> None:
-        """Note that the archive has voided the covers since `reopened_s`."""
+        """Record that the archive's table of flights has now been updated after `void_since`."""
         self.reopened_s = None
 
     def note_unwatched(self, until_s: int | None) -> None:
         self.unwatched_s = until_s
 
     def note_ids(self, ids: int) -> None:
-        """Record the number of ids, and if it has grown, forget the covers that held under any roster.
+        """Record how many mote ids the survey has. If that has grown, forget the covers that held under any
+        roster.
 
-        A roster of motes that a flight did not know of may have sealed with no mote that it met.
+        The new motes may have formed a roster of their own, and sealed readings that no mote which was met
+        has.
         """
         if ids > self.certain_ids:
             self.certain_since_s, self.certain_frontiers, self.certain_ids = {}, [], ids
@@ -65,9 +67,10 @@ class Deadline(Struct):
         self.certain_frontiers = [(page, since_s) for page in pages]
 
     def note_join(self, flight: int, since_s: float, joins_from_s: float) -> None:
-        """Record the time from which this flight's cover joins earlier ones, if that is after `since_s`.
+        """Record that this flight's cover joins only those earlier covers which end at `joins_from_s` or
+        later.
 
-        `since_s` is the start of the flight's own cover.
+        That matters only if it is after `since_s`, the start of the flight's own cover.
         """
         self.joins_from_s.pop(flight, None)
         if joins_from_s > since_s:
@@ -77,7 +80,9 @@ class Deadline(Struct):
         self.sealed_late.add(page)
 
     def note_lacking(self, pages: set[bytes]) -> None:
-        """Of the pages known to have sealed late, remember only `pages`, which the archive still lacks."""
+        """Keep only `pages` on the list of old pages that a later round has sealed, and that the archive
+        still lacks.
+        """
         self.sealed_late &= pages
 
     def note_claimed(self, take_off_s: float) -> None:

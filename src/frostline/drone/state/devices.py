@@ -1,13 +1,14 @@
-"""The flash and the board that have answered for each mote, and the readings that it has refused.
+"""The drone's record of the flash and the board that answered for each mote, and of its refused readings.
 
-A flash is known by its *life*, a random number that it draws at its first boot. A board is known by the
-EUI-64 of its radio.
+A flash is known by its *life*, a random number that it draws at its first boot. A board is known by its
+radio's hardware address (EUI-64). *News* is a change that must be saved.
 
 Invariants:
-- A flash vouches for nothing before the drone first met it (`replaced_s`), whatever it says itself.
+- A flash counts for no time before the drone first met it (`replaced_s`), whatever it says itself.
 - A refusal that a mote has reported is never forgotten, though the mote may merge or forget it.
 
-In a merge, sightings and refusals are pooled. A mote's flash and board are those of its likely last visit.
+In a merge of teams' archives, the findings and refusals are pooled. A mote's flash and board are those of its
+likely last visit.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -34,9 +35,7 @@ class Boards(NamedTuple):
 
 
 class Offered(NamedTuple):
-    """A page up to which a mote has offered the archive all its shares, and all that its late
-    votes covered.
-    """
+    """The page up to which a mote has listed all its shares to the drone, and the time of that visit."""
 
     at_s: int  # by the drone's clock
     page: bytes
@@ -82,9 +81,9 @@ class Devices(Struct):
         self.untold_boots |= boots
 
     def note_behind(self, mote: int, horizon_s: int | None) -> None:
-        """Record since when a mote has lost nothing.
+        """Record that the mote is `behind`, and has lost nothing only since `horizon_s`.
 
-        `horizon_s` is None if it has lost nothing of the window.
+        None means that it has lost nothing of the window.
         """
         self.behind_s.pop(mote, None)
         if horizon_s is not None:
@@ -141,11 +140,10 @@ class Devices(Struct):
     # Refusals
 
     def note_told_refusals(self, mote: int, told: list[Spell], visited_s: int) -> bool:
-        """Record the refusals that a mote has reported, both final and awaiting a retry.
+        """Record the readings that a mote reports having refused, and return whether that is news.
 
-        Return whether it is news.
-
-        Refusals that awaited a retry count for good if the mote has forgotten them.
+        Some refusals are final, and others wait for the sensor to try again. Those become final if the mote
+        has forgotten them.
         """
         was = self.awaited.get(mote)
         has_news = self.note_refusals(mote, [one for one in told if one[2] > 0])

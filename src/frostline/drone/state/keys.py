@@ -1,6 +1,9 @@
-"""The versions of the mesh key, and which mote was given which (docs/drone.md, "Change the key").
+"""The drone's record of the versions of the mesh key, and of which mote was given which (docs/drone.md).
 
-The stored name of a key's version is its *epoch*. The keys themselves follow from the survey's file.
+It is a part of the *survey state*, which the archive keeps between flights. A key's version is called its
+*epoch*. The keys themselves follow from the survey's file. A new key is first handed to the motes as their
+*next* key, and is *put to use* after a successful roll call. A *recovery* makes a new roster and key after
+the archive was lost or found out of date.
 
 Invariants:
 - `key_epoch` and `next_key_epoch` are in `key_epochs`, and the next key is never below the key in use.
@@ -48,7 +51,10 @@ class Keys(Struct):
 
     @property
     def with_unwanted_key(self) -> set[int]:
-        """The motes whose next key will never be used, and stops them taking a roster from neighbours."""
+        """The motes that hold a next key which will never be put to use.
+
+        Until it is withdrawn, that key stops them from taking a new roster from their neighbours.
+        """
         stray = {mote for mote, epoch in self.stray_epochs.items() if epoch not in self.key_epochs}
         return stray | self.given_next_key if self.may_lack_retirements else stray
 
@@ -57,7 +63,9 @@ class Keys(Struct):
         return self.given_epochs.get(mote, 0) < self.newest_key_epoch
 
     def given_key_in_use(self, motes: Iterable[int]) -> set[int]:
-        """Which of `motes` were sent the key in use. No flight sends the deployment's key."""
+        """Which of `motes` the drone has sent the key in use. If that is still the first key, it has sent it
+        to none.
+        """
         return {mote for mote in motes if self.given_epochs.get(mote, 0) >= self.key_epoch > 0}
 
     def is_declined(self, told: KeyReport) -> bool:
@@ -91,7 +99,7 @@ class Keys(Struct):
         self.note_recovery()
 
     def put_to_use(self) -> None:
-        """Make the newest key the key in use, after a roll call that has stood."""
+        """Make the newest key the key in use, after a successful roll call."""
         self.key_epoch = self.newest_key_epoch
         self.given_next_key.clear()
 

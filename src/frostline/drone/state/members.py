@@ -1,7 +1,10 @@
-"""Who belongs to the survey: the standing roster, the older rosters, and the retired motes (docs/seal.md).
+"""The drone's record of who belongs to the survey: the rosters, and the retired motes (docs/seal.md).
 
-A roster that has been replaced is *open* while enough of its members may still hold it to seal under it.
-Such a seal takes no account of motes that are not on that roster.
+It is a part of the *survey state*, which the archive keeps between flights. The *standing* roster is the
+newest. A replaced roster is *open* while enough of its members may still hold it to seal under it, and
+*closed* after that. Such a seal takes no account of motes that are not on that roster. A *retired* mote is
+one that the operator has declared gone for good. A mote *vouches* for the times for which it may count
+towards a quorum.
 
 Invariants:
 - Every roster that can still seal is the standing one or is in `open`.
@@ -9,7 +12,8 @@ Invariants:
 - A retired mote is presumed to hold no roster until the drone hears it. A roster that closed on that
   presumption stays in `presumed_closed`, so that it can open again.
 
-In a merge, the rosters are those of the team that made them all. Retirements and doubts of any team stay.
+In a merge of teams' archives, the rosters are those of the team that made them all. Any team's retirements
+and doubts stay.
 """
 
 from collections import Counter
@@ -50,7 +54,11 @@ class OpenRoster:
 
     @property
     def was_overlooked(self) -> bool:
-        """Whether motes may have been told that they are on every roster, while this one could still seal."""
+        """Whether the drone has at some time overlooked this roster, because it was unknown or was thought
+        closed.
+
+        Motes that it leaves out may then have been counted wrongly.
+        """
         return self.is_unknown or self.closed_s is not None
 
 
@@ -78,7 +86,9 @@ class Members(Struct):
     # Questions
 
     def in_service(self, survey: Survey) -> set[int]:
-        """The motes that are thought to be in the basin. A spare is not, until a roll call has heard it."""
+        """The motes that are thought to be on the site. A spare mote counts only once a roll call has heard
+        it.
+        """
         return self.added.union(range(survey.deployed)) - self.retired
 
     def every_digest(self) -> dict[int, bytes]:
@@ -96,8 +106,9 @@ class Members(Struct):
         return version <= self.standing.version and (not made or told.roster_digest in (b"", made))
 
     def has_told_of_ids(self, told: KeyReport) -> bool:
-        """Whether the mote knows its number of ids from a roster that this survey state made, which needs no
-        key.
+        """Whether the mote learnt how many ids the survey has from a roster that this survey state made.
+
+        That count is then no sign of another archive.
         """
         is_own = told.roster_digest in self.every_digest().values()
         return is_own and told.roster_ids <= max(self.added, default=-1) + 1
@@ -115,8 +126,9 @@ class Members(Struct):
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
 
     def horizon_s(self, mote: int, its_version: int) -> float:
-        """The time after which the rosters let the mote count towards the quorum for every page,
-        or infinity.
+        """The time since which the mote has been on every roster that could seal, and is not in doubt.
+
+        It counts towards a quorum only after that. The result is infinity if it does not count even now.
         """
         if its_version != self.standing.version or not self.is_on_every_roster(mote):
             return inf
@@ -132,8 +144,9 @@ class Members(Struct):
         return max((sum(max(count, 0) for count in one.wanted) for one in lacking), default=0)
 
     def presumed_silent(self, survey: Survey) -> set[int]:
-        """The retired motes whose presumed silence has closed a roster or will, except those retired in this
-        flight.
+        """The retired motes that must stay silent for an old roster to stay closed, or to close.
+
+        Motes that were retired in this flight are left out.
         """
         at_risk = [one for one in self.presumed_closed if self._may_reopen(survey, one)]
         presumed = {mote for one in (*at_risk, *self.open) for mote in one.moved - one.certain}
@@ -167,7 +180,11 @@ class Members(Struct):
             self.named |= motes
 
     def name(self, survey: Survey, listed: Collection[int]) -> set[int]:
-        """Take the operator's list of all the motes. Return those on it that are not retired."""
+        """Record the operator's list of all the motes that they still have, and return those that are not
+        retired.
+
+        Raises `UserError` if those are fewer than a quorum.
+        """
         named = set(listed) - self.retired
         if not survey.is_quorum(named):
             raise UserError(f"it takes a quorum of {survey.quorum:,} motes to go on; name all that you have")
@@ -178,7 +195,9 @@ class Members(Struct):
         return named
 
     def retire_the_unnamed(self, survey: Survey) -> set[int]:
-        """Retire the ids that the operator's list lacks, and return them. They may be of stolen motes."""
+        """Retire the motes that the operator's list lacks, since they may have been stolen, and
+        return them.
+        """
         unnamed = set() if self.named is None else set(range(survey.motes)) - self.named - self.retired
         self.unnamed |= unnamed
         self.retired |= unnamed
@@ -205,7 +224,10 @@ class Members(Struct):
         self._replace_standing(survey, roster, now_s)
 
     def start_afresh(self, survey: Survey, version: int, motes: set[int]) -> None:
-        """Make the roster of a recovery. Any roster with a lower version may exist, and is open."""
+        """Make a new roster of these `motes` after the archive was lost or found out of date.
+
+        Any unknown roster with a lower version may exist, so all of those count as open.
+        """
         everyone = replace(Roster.everyone(survey.motes), version=version - 1)
         self.open, self.presumed_closed = [replace(_any_roster_of(survey, everyone), is_unknown=True)], []
         self.admit(survey, motes)
@@ -216,9 +238,9 @@ class Members(Struct):
         self.presume_silent(survey, self.retired, now_s)
 
     def upgrade(self, survey: Survey, versions: Mapping[int, int]) -> bool:
-        """Allow for the rosters that an earlier release closed on the word of `--retire`, and forgot.
+        """Reopen the rosters that an earlier release closed because of `--retire`, and then forgot.
 
-        `versions` is by mote: of the roster that it last showed. Returns whether there were such rosters.
+        `versions` has the roster version that each mote last showed. Returns whether there were such rosters.
         """
         if 0 in self.digests or not self.standing.version:
             return False
@@ -245,10 +267,10 @@ class Members(Struct):
     # What visits show
 
     def note_version(self, survey: Survey, mote: int, version: int, now_s: float | None) -> None:
-        """Record that the mote has this version on its flash, and close any older roster that can no longer
+        """Record that the mote has the roster of this version, and close any older roster that can no longer
         seal.
 
-        No roster closes until the time is known.
+        If `now_s` is None, because the drone's clock is not yet trusted, no roster closes.
         """
         # Those met just after a presumed closing may make it certain. It then dates from the last of them.
         for one in *self.open, *self.presumed_closed:
@@ -269,9 +291,11 @@ class Members(Struct):
             self.note_version(survey, mote, self.standing.version, now_s)
 
     def doubt_silence(self, survey: Survey, mote: int) -> list[int]:
-        """Stop presuming a retired mote silent. Return when each roster had closed that now opens again.
+        """Stop presuming that this retired mote is silent, and reopen the rosters that were closed on that
+        presumption.
 
-        A roster that left no mote out is not in that list, since no flight can have miscounted by it.
+        Returns the times at which they had closed. A roster that left no mote out is not listed, since it
+        cannot have made a flight count wrongly.
         """
         self.speaking.add(mote)
         closings_s = []
@@ -288,9 +312,9 @@ class Members(Struct):
         return closings_s
 
     def doubt(self, motes: Iterable[int], now_s: float | None) -> None:
-        """Record that these motes vouch for nothing before now.
+        """Record that these motes do not count towards a quorum for any time before `now_s`.
 
-        If `now_s` is None, `bring_back_to` dates it.
+        If that is None, `bring_back_to` fills the time in once the drone's clock is trusted.
         """
         self.doubted_s |= dict.fromkeys(motes, LAST_S if now_s is None else date_of(now_s))
 
@@ -299,9 +323,9 @@ class Members(Struct):
             del self.doubted_s[mote]
 
     def note_left_off(self, mote: int, until_s: float) -> None:
-        """Record until when a roster left the mote out.
+        """Record that the mote was off some open roster until `until_s`.
 
-        This is for a replay of recorded answers, which say so.
+        This is used when a simulated flight is replayed, whose recorded answers include that time.
         """
         self.off_until_s[mote] = int(min(until_s, LAST_S))
 
@@ -340,7 +364,12 @@ class Members(Struct):
             self.retirement_marks |= team.retirement_marks
 
     def note_disputed(self, motes: set[int]) -> None:
-        """End a merge, in which only some of the teams had retired these motes."""
+        """Finish merging the teams' retirements. `motes` are retired by one team, but another may have heard
+        them since.
+
+        They count as newly retired. Any mote that ends up retired also loses its record of having been
+        reinstated.
+        """
         self.reinstated = {mote: count for mote, count in self.reinstated.items() if mote not in self.retired}
         self.newly_retired |= motes
 
@@ -372,9 +401,10 @@ def _replaced(survey: Survey, roster: Roster) -> OpenRoster:
 
 
 def _any_roster_of(survey: Survey, motes: Roster) -> OpenRoster:
-    """An open roster that stands for any roster of these motes.
+    """An open roster that stands for every possible roster of these motes, when the real one is unknown.
 
-    Every roster has a quorum, so half of a quorum is a majority of no roster.
+    It closes once all but half a quorum have a newer roster. Those left are then a majority of no roster,
+    since every roster has at least a quorum.
     """
     sizes = stripe_sizes(survey.mesh_key, survey.stripes, motes.members)
     return OpenRoster(motes, set(), [size - survey.stripe_quorum // 2 for size in sizes])

@@ -1,4 +1,8 @@
-"""The changes of the survey's rate and window (drone/resizing.py), and which motes have them.
+"""The drone's record of changes to the survey's rate and window, and of which motes have them
+(drone/resizing.py).
+
+A *sizing* is one set of those settings. A *lengthening* records that all motes had a longer window from some
+time on (formats/windows.py).
 
 Invariants:
 - A sizing that a flight has carried, or a mote has shown with its signature, is never forgotten. So a
@@ -8,9 +12,6 @@ Invariants:
   lack it, that promise ends for good, and a later landing may begin another.
 
 In a merge, the sizings and the lengthenings are pooled. A mote's sizing is that of its likely last visit.
-
-A *sizing* is one set of those settings. A *lengthening* records that all motes had a longer window from some
-time on (formats/windows.py).
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -70,7 +71,9 @@ class Sizings(Struct):
             self.lengthenings.add(Lengthening(window_s, date_of(now_s), int(promised.at(now_s))))
 
     def lapsed(self, motes: Collection[int], flown_s: int) -> set[Lengthening]:
-        """The lengthenings, in which any that one of `motes` turns out to lack is ended at `flown_s`."""
+        """A copy of the lengthenings, in which each that some of `motes` turns out to lack is ended at
+        `flown_s`.
+        """
         shortest_s = self.shortest_window_s(motes)
         return {
             one._replace(until_s=flown_s) if one.until_s is None and one.window_s > shortest_s else one
@@ -81,7 +84,9 @@ class Sizings(Struct):
         self.lengthenings = lengthenings
 
     def bring_back_to(self, now_s: float) -> None:
-        """Forget the lengthenings that a fast clock has dated. The next landing dates them again."""
+        """Forget the lengthenings dated after `now_s`, which a fast clock recorded. The next landing records
+        them again.
+        """
         self.lengthenings = {
             one for one in self.lengthenings if max(one.at_s, one.until_s or 0) <= date_of(now_s)
         }

@@ -1,13 +1,17 @@
 """The signs that this archive is stale: that the motes know of a flight which it lacks (docs/drone.md).
 
-There are two degrees.
+They are a part of the *survey state*, or *record*, which the archive keeps between flights. There are two
+degrees.
 
 - The archive has *missed a flight* if a mote reports a visit that the archive lacks. That flight may have
-  called the roll and told only a few motes. So a later flight confirms no hour until so many motes have
-  *upheld* the record, by showing no newer roster, that the rest cannot have sealed under one.
+  called the roll and told only a few motes. So a later flight confirms no hour until so many motes
+  (*upholders*) have shown no newer roster that the rest cannot have sealed under one.
 - The archive is *old* if a mote shows a roster or a key that the archive never made, or if damage or a merge
-  has left it with no sound record. It then confirms nothing and gives no order, until a recovery makes a
+  has left it with no sound record. It then confirms nothing and gives no order, until a *recovery* makes a
   roster and a key above all that motes have shown.
+
+Each visit leaves a *name* with its mote, which identifies the archive's last save. Releases up to 0.5.0 left
+none. A key's version is called its *epoch*.
 
 Invariants:
 - A sign is on disk before the visit that found it sets the mote's clock, since the setting erases the sign.
@@ -89,7 +93,8 @@ class Staleness(Struct):
     def surely_lacks_a_flight(self, clocks: Clocks) -> bool:
         """Whether the archive surely lacks a flight.
 
-        It may not if the missed visits have no names, and may be visits that its own sorties did not record.
+        It is not sure if the unknown visits have no names, and fall within its own sorties, which may not
+        have recorded them.
         """
         are_own = [
             sortie_at(clocks.in_the_air_s, at_s) is not None for at_s in self.missed_unnamed_s.values()
@@ -99,9 +104,10 @@ class Staleness(Struct):
     # Whose visit it was
 
     def knows_unnamed(self, clocks: Clocks, mote: int, visited_s: int, within_s: int) -> bool:
-        """Whether the record accounts for a visit that has no name.
+        """Whether a mote's last visit, which has no name, is one that this record knows of or can explain.
 
-        After a named visit, a mote can report such a visit only if it was rolled back.
+        If this archive has already left a name with the mote, the explanation is that the mote was rolled
+        back.
         """
         has_been_named = mote in clocks.set_s and mote not in self.yet_to_name
         is_own = any(abs(visited_s - at_s) <= within_s for at_s in self.unnamed_visits_s.get(mote, ()))
@@ -160,9 +166,9 @@ class Staleness(Struct):
         return self.upholders
 
     def lose_witnesses(self, motes: set[int]) -> None:
-        """Forget the upholders if one of `motes` is not among them.
+        """Start collecting upholders afresh, if any of `motes` has lost its flash before it became one.
 
-        Such a mote can no longer show what it held, and may have passed a roster to the upholders.
+        Such a mote can no longer show what it held, and may have passed a newer roster to the upholders.
         """
         if self.upholders and motes - self.upholders:
             self.upholders = set()
@@ -175,9 +181,9 @@ class Staleness(Struct):
         self.shown_ids = {}
 
     def forget_missed_visits(self) -> None:
-        """Forget the missed visits, once the operator has listed all motes.
+        """Forget the missed visits, once the operator has listed all the motes that they still have.
 
-        Their retirements no longer matter.
+        It then no longer matters whom the missed flights retired.
         """
         self.missed_sorties, self.missed_unnamed_s, self.missed_visits_s = {}, {}, set()
 
@@ -221,7 +227,7 @@ class Staleness(Struct):
         self.upheld_s = LAST_S  # `bring_back_to` or `date_recovery` dates it
 
     def date_recovery(self, earliest_s: float) -> None:
-        """Give the time `earliest_s` to a recovery whose flight had no date.
+        """Give the time `earliest_s` to a recovery that was flown with an untrusted clock.
 
         Otherwise a merge would take later flights to have come before the recovery.
         """
@@ -264,8 +270,9 @@ class Staleness(Struct):
 
 
 def visit_that_gave(epoch: int) -> int:
-    """A negative stand-in for the time of a missed visit that is known only by the key that it gave.
+    """A negative number that stands in for the time of a missed visit, which is known only by the key that it
+    gave.
 
-    In a merge, the survey state that made that key explains the visit.
+    In a merge, the team that made that key then explains the visit.
     """
     return UNKNOWN_VISIT_S - 1 - epoch

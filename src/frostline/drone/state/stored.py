@@ -1,6 +1,7 @@
-"""The stored form of the survey state: one flat object, with the fields of all its subjects.
+"""Converting the *survey state* (what the drone remembers between flights) to and from its stored form.
 
-`flattened` and `unflattened` are msgspec's hooks, for any message or event that contains a state.
+That is one flat object, with the fields of all the state's parts. `flattened` and `unflattened` are msgspec's
+hooks, for any message or event that contains a state.
 """
 
 from collections import defaultdict
@@ -53,7 +54,7 @@ class _VisitsByTime(msgspec.Struct):
 
 
 def _unnamed_visits(old: _VisitsByTime) -> dict[str, Any]:
-    """Today's fields for the visits of an earlier release."""
+    """Convert an earlier release's record of its visits to today's fields."""
     sent = ((mote, at_s) for mote, pairs in old.last_sent.items() for _, at_s in pairs)
     own_s = defaultdict(list)
     for mote, at_s in sorted({*old.set_s.items(), *old.before_recovery_s.items(), *sent}):

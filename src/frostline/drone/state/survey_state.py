@@ -1,10 +1,14 @@
-"""The parts of the survey state together, and the changes that touch several of them at once.
+"""The *survey state*, which is all that the drone remembers of rosters, keys, clocks and devices.
 
-The *record* is this state, as the archive stores it.
+This module joins its parts, and has the changes that touch several of them at once. The state is also called
+the *record*, and *news* is a change to it that must be saved.
 
-A flight's *cover* is the span of time for which it fetched all that sealed. A *missed flight* is one that
-motes know of and this archive lacks. The archive is *old* if motes have a roster or key that it never made,
-and a *recovery* then makes new ones (staleness.py).
+- A flight's *cover* is the span of time for which it fetched all that sealed.
+- A *missed flight* is one that motes know of and this archive lacks.
+- The archive is *old* if motes have a roster or key that it never made. A *recovery* then makes new ones,
+  with versions above all that motes show (staleness.py).
+- A mote's *next key* is a new mesh key that it has been given, and does not use yet.
+- `told` is what a mote reported at its visit.
 """
 
 from collections import Counter
@@ -34,7 +38,9 @@ _KEY_COUNT_S = 3 * HOUR_S
 
 
 class RollCall(NamedTuple):
-    """The outcome of a roll call. It stands if more than half of the roster answered, and a quorum in all."""
+    """The outcome of a roll call. It succeeds if more than half of the roster answered, and a
+    quorum in all.
+    """
 
     stands: bool
     members: int  # of the roster before it, less the retired
@@ -97,7 +103,7 @@ class SurveyState:
     # Retirements and roll calls
 
     def retire(self, survey: Survey, motes: Iterable[int], now_s: float | None) -> None:
-        """Take the operator's word that these motes will never speak again."""
+        """Retire these motes, on the operator's assurance that they will never speak again."""
         named = set(motes)
         _require_ids(survey, named, "retire")
         self.staleness.lose_witnesses(named - self.members.retired)
@@ -116,9 +122,9 @@ class SurveyState:
         self.members.reinstate(named)
 
     def note_speaking(self, survey: Survey, mote: int) -> None:
-        """Record that a retired mote has answered under its own key.
+        """Record that a retired mote has answered under its own key, so it can no longer be presumed silent.
 
-        It may hold any roster it was not seen to leave.
+        It may still hold an old roster, which may then be able to seal again.
         """
         self.deadline.add_holder(mote)
         self._doubt_silence(survey, mote)
@@ -128,15 +134,19 @@ class SurveyState:
             self.deadline.void_since(closed_s)
 
     def is_shut_out(self, mote: int) -> bool:
-        """Whether the drone must not believe the mote. A new key says that a retired mote may be captured."""
+        """Whether the drone must not believe this mote: it is retired, and the key was changed, so it may be
+        stolen.
+        """
         return self.keys.next_key_epoch > 0 and mote in self.members.retired
 
     def call_roll(
         self, survey: Survey, answered: Collection[int], now_s: float, living: Iterable[int] = ()
     ) -> RollCall:
-        """Make the motes that answered the roster, under the newest key. If too few did, nothing changes.
+        """Make the motes that answered the new roster, and put the newest key to use. If too few did, change
+        nothing.
 
-        A member that is only known to be `living` stays on the roster, and helps no roll call to stand.
+        A member that is only known to be `living`, without a visit, stays on the roster but does not count as
+        an answer.
         """
         members, keys, strange_version = self.members, self.keys, self.staleness.strange_version
         old = members.standing
@@ -175,8 +185,8 @@ class SurveyState:
     ) -> bool:
         """Record the board that a visit has met, and return whether that is news.
 
-        Another board, or one that the id had left, puts the mote in doubt, since a seal may have counted that
-        board.
+        If it is a duplicate, or a board from which the id was moved, the mote counts for no earlier time. A
+        seal may have counted that board's vote in place of the mote's.
         """
         if (is_another or eui64 in self.devices.boards_of(mote).left) and not had_stopped:
             self.members.doubt([mote], now_s)
@@ -199,7 +209,7 @@ class SurveyState:
         return self.sizings.lapsed(self.counted_motes(), flown_s) if self.sizings.lengthenings else set()
 
     def end_lapsed_windows(self) -> None:
-        """End the promise of any longer window that some mote is known to lack.
+        """Stop promising any longer window that some mote is known to lack.
 
         Call this before a flight can give that mote the window.
         """
@@ -212,13 +222,13 @@ class SurveyState:
             self.sizings.note_windows(self.windows(survey.windows.first_s), self.counted_motes(), now_s)
 
     def windows(self, first_s: float) -> Windows:
-        """The windows that are promised, in a survey that began with one of `first_s`."""
+        """The history of the promised window, in a survey whose first window was `first_s` seconds."""
         latest_s = self.clocks.slow_clocks.latest_s
         dated = (one._replace(at_s=date_of(latest_s(one.at_s))) for one in self._lengthenings())
         return Windows(first_s, tuple(dated))
 
     def as_changed(self, survey: Survey) -> Survey:
-        """The survey with all its changes, whichever its file has, and with the windows that are promised."""
+        """The survey with every later change of its settings, even those that its file lacks."""
         if not self.sizings.made_sizings:
             return survey
         survey = self.sizings.applied_to(replace(survey, lengthenings=()))
@@ -229,7 +239,8 @@ class SurveyState:
     def note_emptied(self, survey: Survey, emptied_s: Mapping[int, float], has_left_nothing: bool) -> None:
         """Update which motes may hold unfetched readings, and when all of those were last emptied.
 
-        Without a cover, only all the motes that a seal may have counted can show that nothing is left.
+        If no flight has a cover, the drone knows that nothing is left only once it has emptied every mote
+        that a seal may have counted.
         """
         members, staleness, holders = self.members, self.staleness, self.deadline.holders
         holders = members.in_service(survey) | members.speaking if holders is None else holders
@@ -287,11 +298,9 @@ class SurveyState:
         self.staleness.note_missed_flight(self.clocks, latest_s, missed_s)
 
     def note_missed_ids(self, survey: Survey, ids: Mapping[int, int]) -> bool:
-        """Mark the archive as old if, after a missed flight, motes know of more ids.
+        """Mark the archive as old if it has missed a flight, and motes know of more ids than it does.
 
-        Return whether that is news.
-
-        That flight may have made a roster of those ids.
+        The missed flight may have made a roster of those ids. Returns whether that is news.
         """
         if not self.staleness.has_missed_a_flight:
             return False
@@ -302,7 +311,7 @@ class SurveyState:
     @property
     def in_doubt_from_s(self) -> int:
         """The time since which flights are in doubt, as they may have met only motes that a missed flight
-        wrote off.
+        struck off.
         """
         missed_s, harmless_s = self.staleness.missed_s, self.staleness.harmless_s
         return max(missed_s, 0 if self.clocks.slow_clocks.may_be_fast(harmless_s) else harmless_s)
@@ -337,9 +346,11 @@ class SurveyState:
         return True
 
     def _may_have_sealed_without(self, survey: Survey, motes: Collection[int]) -> bool:
-        """Whether the other motes can have sealed under a missed roster, which has at least a quorum.
+        """Whether readings can have sealed, under a roster of a missed flight, without any of `motes` taking
+        part.
 
-        Any mote may be on that roster, also one that this record has retired. A new flash may have held it.
+        Any mote may be on that roster, even one that this record has retired. A mote whose flash was replaced
+        since may have been on it too.
         """
         staleness, replaced_s = self.staleness, self.devices.replaced_s
         never_held = {mote for mote in motes if replaced_s.get(mote, 0) < staleness.missed_s}
@@ -367,9 +378,10 @@ class SurveyState:
         return self.keys.is_declined(told) and not self.staleness.is_old
 
     def note_stray_key(self, mote: int, told: KeyReport, take_off_s: int, has_told_when: bool) -> None:
-        """Record that the mote has a next key from another copy of the survey state.
+        """Record that the mote has a next key from another copy of the archive.
 
-        The maker of that key may know of a theft, unless the operator has listed the motes since.
+        Whoever made that key may know of a theft. So this record's list of retired motes is in doubt, unless
+        the operator has listed the motes since.
         """
         self.keys.note_stray(mote, told.epoch)
         if told.epoch > self.keys.named_epoch and not self.keys.is_recovering:
@@ -381,23 +393,26 @@ class SurveyState:
             self.staleness.note_missed_time(visit_that_gave(told.epoch))
 
     def may_leave_key(self, told: KeyReport) -> bool:
-        """Whether a foreign key may stay on the mote, since another team's roll call may count on it."""
+        """Whether a next key from another archive may stay on the mote, since that team's roll call may rely
+        on it.
+        """
         return self.keys.next_key_epoch == self.keys.key_epoch and not self._has_missed_a_roll_call(told)
 
     def _has_missed_a_roll_call(self, told: KeyReport) -> bool:
-        """Whether the mote has missed a roll call that this survey state has made.
+        """Whether the mote has missed a roll call that this archive has made.
 
-        If so, the maker of the mote's key missed it too, and can call no roll without meeting a mote that
-        knows better.
+        If so, any other team that gave the mote a key has missed it too, and will find that out before it can
+        call the roll.
         """
         return told.roster_version < self.members.standing.version or told.epoch_in_use < self.keys.key_epoch
 
     # An old archive, and its recovery
 
     def note_strange(self, mote: int, told: KeyReport, is_recovery_flight: bool) -> bool:
-        """Check a mote's roster and key against the record. Return whether this is news that it is old.
+        """Check a mote's roster and key against the record, and mark the archive as old if it never made
+        them.
 
-        A roster or a key that a recovery has yet to replace is no such news.
+        Returns whether that is news. A roster or key that a recovery has yet to replace is not.
         """
         keys, staleness = self.keys, self.staleness
         if is_proof := told.epoch > keys.named_epoch and told.epoch not in keys.key_epochs:
@@ -416,20 +431,21 @@ class SurveyState:
         return is_proof and self._note_outdated_by({mote})
 
     def _note_outdated_by(self, motes: set[int]) -> bool:
-        """Mark the archive as old on these motes' word, and void all covers. Return whether that is news.
+        """Mark the archive as old, as these motes have shown, and cancel all covers. Return whether that is
+        news.
 
-        Nothing dates the fork, so any flight may have counted motes that a roster had left out.
+        Nobody knows when the other archive parted from this one, so any flight may have counted motes that
+        were off its roster.
         """
         if is_news := self.staleness.note_outdated_by(motes):
             self.deadline.void_since(0)
         return is_news
 
     def _predates_recovery(self, told: KeyReport, is_recovery_flight: bool) -> bool:
-        """Whether the mote's roster is from before this archive's recovery, and so no sign of a newer
+        """Whether the mote's unknown roster is from before this archive's recovery, and so no sign of a newer
         archive.
 
-        While the recovery's key is not in use, such a roster spreads to motes that lack that key.
-        No version is too high for a later copy, since that may have leapt over a forged one.
+        Such a roster can go on spreading until the recovery's key is in use.
         """
         keys, staleness = self.keys, self.staleness
         is_earlier = (
@@ -446,10 +462,12 @@ class SurveyState:
         return self.keys.recovered_epoch > 0 and is_new
 
     def recover(self, survey: Survey, named: Collection[int], clock_s: float = 0) -> None:
-        """Go on with a roster and a key above all that motes have shown, and vouch for nothing earlier.
+        """Begin a recovery: make a roster of the `named` motes and a new key, above all that motes have
+        shown.
 
-        It does so however sound the record looks, since only the operator may know that a newer one was lost.
-        The drone's clock only makes it likely that the key is above those of motes that it has yet to meet.
+        No mote then counts for any earlier time. This is done however sound the record looks, since only the
+        operator may know that a newer one was lost. The key's version also grows with `clock_s`, which makes
+        it likely to be above those of motes that the drone has yet to meet.
         """
         count = min(max(date_of(clock_s), 0), LAST_S) // _KEY_COUNT_S
         motes = self._name(survey, named, count << RANDOM_BITS)
@@ -462,9 +480,10 @@ class SurveyState:
         self.members.start_afresh(survey, version, motes)
 
     def surpass(self, survey: Survey) -> bool:
-        """Keep a recovery's roster version above all that motes show. Return whether that took a new roster.
+        """During a recovery, raise the roster's version if some mote has shown a higher one. Return whether
+        it did.
 
-        Otherwise each mote would have to drop its own, and be in doubt until the drone came back.
+        Otherwise each mote would have to drop its own roster, and be in doubt until the drone came back.
         """
         staleness, standing = self.staleness, self.members.standing
         is_outdone = staleness.strange_version >= standing.version
@@ -474,9 +493,8 @@ class SurveyState:
         return is_due
 
     def surpass_key(self, told: KeyReport) -> bool:
-        """Keep a recovery's key version above the one that this mote shows.
-
-        Return whether that took a new key.
+        """During a recovery, make a newer key if this mote has shown a higher version. Return
+        whether it did.
         """
         keys = self.keys
         is_outdone = keys.next_key_epoch == keys.recovered_epoch < told.epoch <= EPOCH_MAX
@@ -486,9 +504,9 @@ class SurveyState:
         return is_due
 
     def change_key_for(self, survey: Survey, named: Collection[int]) -> None:
-        """Make a key for these motes, and retire all others.
+        """Make a new key for the `named` motes, and retire all the others.
 
-        That is enough if only retirements are in doubt.
+        No full recovery is needed if the only doubt is which motes were retired.
         """
         members = self.members
         if retired := (members.retired - members.unnamed - members.newly_retired).intersection(named):

@@ -1,7 +1,8 @@
-"""How far a merge may compare the times of teams that flew apart.
+"""Deciding which times of two teams' drones can be compared, when their archives are merged.
 
-Two times are in order only if one clock gave both, or the motes have proved both (clock_history.py). Any
-other clock may have been wrong, whether or not a flight has shown that yet.
+Two times can be put in order only if one clock gave both, or the motes have confirmed both clocks
+(clock_history.py). Any other clock may have been wrong, whether or not a flight has shown that yet. A team's
+*survey state* is what its archive remembers of rosters, keys, clocks and devices.
 """
 
 from collections.abc import Iterable
@@ -43,7 +44,7 @@ class TeamClocks:
         return self._clock_of(sorties[0]) != self._clock_of(sorties[1])
 
     def likely_s(self, record: Sorties | None, at_s: float) -> float:
-        """The likely true time of `at_s`, which is without the lead that its clock was found to have."""
+        """The likely true time of `at_s`, after taking off the error that its clock was found to have."""
         clock = self._clock_of(_sortie_of(record, at_s)) if record and self._found else None
         return at_s - self._found[clock].lead_s if clock in self._found else at_s
 
@@ -54,10 +55,11 @@ class TeamClocks:
 def may_be_after_parting(
     own: Sorties | None, other: Sorties | None, other_s: float, take_offs_s: Iterable[float]
 ) -> bool:
-    """Whether the other team's time `other_s` only seems to be from before the teams parted, due to a slow
-    clock.
+    """Whether the other team's time `other_s` may really be from after the teams parted, though it seems
+    earlier.
 
-    `take_offs_s` are those of the flights that only `other` has.
+    That happens if a later sortie had a slow clock. `take_offs_s` are those of the flights that only `other`
+    has.
     """
     if not (own and other and _sortie_of(other, other_s) in own.in_the_air_s):
         return False

@@ -1,8 +1,9 @@
-"""The name of a visit, which a mote keeps until its next visit (docs/archive.md, "Two teams").
+"""The name that each visit leaves with its mote, by which a drone can tell that another team has flown.
 
-A name says which save of the survey state the visit came after. An archive remembers every save that it has
-had (archive/saves.py). So if a mote reports a name that the archive lacks, another copy has flown, whatever
-any clock showed. The mote treats a name as opaque bytes.
+A name identifies the archive's last save before the visit, and the mote reports it at its next visit. An
+archive remembers every save that it has made (archive/saves.py). So if a mote reports a name that the archive
+lacks, another copy has flown, whatever any clock showed (docs/archive.md, "Two teams"). The mote treats a
+name as opaque bytes.
 """
 
 from contextlib import suppress

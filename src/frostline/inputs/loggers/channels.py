@@ -1,7 +1,7 @@
-"""Which columns are taken, at which depth or as which field, and in which unit.
+"""Choosing which columns of a logger's file are read, at which depth or as which field, and in which unit.
 
-Each answer comes from the logger's description, or else from a heading in an exact form. Anything else
-becomes a question.
+A *channel* is one such column. Each answer comes from the user's *description* of the logger (`told`), or
+else from a heading in an exact form. Anything else becomes a *question* for the user.
 """
 
 import re

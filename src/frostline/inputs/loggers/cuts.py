@@ -1,7 +1,8 @@
-"""The signs that a line was cut, as by a power cut. Such a line is named, and costs no other line.
+"""Finding the lines of a logger's file that were cut short, as by a power cut.
 
-A cut leaves the start of a cell, which may be a whole value too. So a short number at the end of a line is
-known to be cut only if its logger writes fixed decimals. The size of a value is never taken as a sign.
+Such a line is reported as *broken*, and the other lines are still read. A cut leaves the start of a cell,
+which may look like a whole value. So a short number at the end of a line is known to be cut only if its
+logger writes a fixed number of decimals. The size of a value is never taken as a sign.
 """
 
 import csv
@@ -32,9 +33,9 @@ def name_lines(numbers: Iterable[int]) -> str:
 
 
 def without_zeros(lines: Sequence[str], broken: dict[int, str]) -> list[str]:
-    """The lines without the zero bytes that a card has where it lost data.
+    """The lines without the zero bytes that a memory card leaves where it lost data.
 
-    Lines they may have cut join `broken`.
+    Lines that those may have cut are added to `broken`.
     """
     kept = list(lines)
     for at, line in enumerate(lines):
@@ -121,9 +122,10 @@ def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
 
 
 def cut_times(cells: Mapping[int, str], read: Mapping[int, Written]) -> dict[int, str]:
-    """The faults, by line, of times that end their lines and seem cut.
+    """Find the times that end their lines and seem cut, and return a message for each by its line.
 
-    Those are the few times that are only the start of the usual form, and are out of step.
+    Such a time is shorter than the usual form, is rare in the file, and is not the usual interval from its
+    neighbours.
     """
     in_step = _in_step(read) if cells else set()
     forms = {line: re.sub(r"\d", "0", cell).replace("P", "A") for line, cell in cells.items()}
@@ -138,9 +140,9 @@ def cut_times(cells: Mapping[int, str], read: Mapping[int, Written]) -> dict[int
 
 
 def _in_step(read: Mapping[int, Written]) -> set[int]:
-    """The lines whose times are the usual interval from their neighbours'.
+    """The lines whose times are the usual interval from their neighbours', and so are probably whole.
 
-    There are none if any time has a zone, since being in step says nothing of a lost zone.
+    If any time has a zone the set is empty, since a time that has lost only its zone would pass too.
     """
     if len(read) < 2 or any(one.time.tzinfo or one.zone_word for one in read.values()):
         return set()

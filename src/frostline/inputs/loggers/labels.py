@@ -1,6 +1,8 @@
-"""Columns that are not taken, but say something of every row: its borehole, its unit or its zone.
+"""Checking the *labels* in a logger's file: columns that hold no values, but name each row's borehole, unit
+or zone.
 
-A file holds one borehole in one zone and unit. So such a column must not change, unless the user ignores it.
+A file must hold one borehole in one zone and unit. So such a column must not change, unless the user ignores
+it.
 """
 
 import re

@@ -1,6 +1,6 @@
-"""Whether a value that ends its line is whole.
+"""Deciding whether the last value on a line of a logger's file is whole, or was cut short.
 
-A cut number is a number too. It shows only by having fewer decimals than its logger always writes.
+A cut number still looks like a number. It shows only by having fewer decimals than its logger always writes.
 """
 
 import re
@@ -22,8 +22,8 @@ _PADDED = re.compile(r"[.,]\d*0([eE].*|-?)$")
 
 
 class LastValues:
-    """Judges whether values in the last column that is read are cut, by the description's decimals or the
-    file's.
+    """Judges whether values in a file's last column were cut short, by how many decimals the logger should
+    write.
     """
 
     def __init__(
@@ -79,7 +79,7 @@ class LastValues:
         return ""
 
     def _is_measured(self, cell: str) -> bool:
-        """Whether a cell is a number, and no error code, which has a length of its own."""
+        """Whether a cell is a measured number. An error code is not, since it may have fewer decimals."""
         if (value := value_in(cell)) is None or value in self._codes:
             return False
         if not is_error_code(value) or (self._is_a_field and value > 0):

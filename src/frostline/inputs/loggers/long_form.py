@@ -94,7 +94,7 @@ def depths_offered(
 def gathered(lines: list[Line], rows: list[Record], form: LongForm, channels: list[Channel]) -> list[Line]:
     """Gather rows of single values into one line for each profile.
 
-    A repeated time and depth begins another.
+    If a time and depth come twice, the second begins another profile.
     """
     depths = {line: f"{_depth_of(cells, form):.12g}" for line, cells in rows}
     places = {one.name: at for at, one in enumerate(channels)}
@@ -117,7 +117,8 @@ def gathered(lines: list[Line], rows: list[Record], form: LongForm, channels: li
         numbers.setdefault(line.time, []).append(line.number)
 
     def may_be_mixed(time: str) -> bool:
-        """Whether the values of this time may be of two passings of an hour that came twice.
+        """Whether the values with this time may belong to two profiles, as when clocks go back and an hour
+        repeats.
 
         They may if its depths differ in their number of values, or one profile is gathered from lines far
         apart.
@@ -133,10 +134,10 @@ def _depth_of(cells: list[str], form: LongForm) -> float:
 
 
 def _cut_depths(rows: list[Record], depth: int, times: Sequence[int]) -> dict[int, str]:
-    """The faults, by line, of depths that end their lines and seem cut.
+    """Find the depths that end their lines and seem cut, and return a message for each by its line.
 
-    Such a depth is the start of a depth that its time lacks. It must be out of place too: rare, or the only
-    one that its time has twice.
+    Such a depth is the start of a longer one that its time lacks, as 1 is of 1.5. It must also be rare in the
+    file, or be the only depth that its time has twice.
     """
     ends = {line: (cells[depth], tuple(cells[at] for at in times)) for line, cells in rows}
     counts, present = Counter(cell for cell, _ in ends.values()), Counter(ends.values())

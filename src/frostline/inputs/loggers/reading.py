@@ -265,7 +265,7 @@ class _Reader:
     def _written(self, cells: list[str], places: Sequence[int]) -> tuple[list[Written | None], tzinfo | None]:
         """Parse each time as it is written, and find the zone of those that name none.
 
-        A question leaves these empty.
+        If the user must be asked about either, that result is left empty.
         """
         told, written = self._told, list[Written | None]()
         shown = told.shown or ShownOrder()
@@ -343,7 +343,9 @@ class _Reader:
         return [(time, line.number, line.values) for time, line in timed]
 
     def _note_the_columns(self) -> None:
-        """Says how each column is read, unless the file is a plain table or the description says it all."""
+        """Add a note for the user on how each column is read, unless the file or its description makes that
+        obvious.
+        """
         told, notes = self._told, []
         names = [self._table.names[at] for at in self._unread] + self._left_out * bool(self._long)
         if others := [one for one in names if not told.ignores(one) and one not in told.of_others]:
@@ -356,7 +358,9 @@ class _Reader:
         self._notes[:0] = notes
 
     def _proposal(self) -> dict[str, object]:
-        """The keys of a deployment that describe this file, as far as it and the user have said."""
+        """A proposed description of this file for the site file, with all that the file and the user have
+        settled.
+        """
         table, told, units = self._table, self._told, set(self._units)
         rivals = [table.names[at] for at in timelike(table) if at in self._unread and not self._is_time_open]
         unit = OPEN if None in units else told.unit or (units.pop() if len(units) == 1 else None)

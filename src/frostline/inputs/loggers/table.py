@@ -2,6 +2,8 @@
 
 Titles above the header and remarks among the rows are kept apart, as text. Every other line is a row, or is
 named as `broken`.
+
+The *description* is what the user has said of the logger. HOBOware, TOA5 and FG2 are kinds of logger's file.
 """
 
 import re
@@ -80,10 +82,7 @@ class Table:
         return known.index(bare(name))
 
     def least_width(self) -> int:
-        """The fewest cells that a whole row has.
-
-        It may end before notes, or before cells that most rows lack.
-        """
+        """The fewest cells that a whole row has. A row may leave out notes, and cells that most rows lack."""
         width = len(self.headings)
         while width > 1 and not self.is_toa5:
             is_rare = len(self.sample) >= RARE_ROWS and not self.mostly(width - 1, bool)
@@ -103,12 +102,12 @@ def lines_in(path: Path, opened: int | None = None) -> list[str]:
 
 
 def excerpts(before: list[str], now: list[str]) -> tuple[list[str], list[str]] | None:
-    """Two excerpts of a long file that has only grown, without and with its new lines.
+    """Two short stand-ins for a long file that has only grown: one without its new lines, and one with them.
 
-    None for any other file.
+    They save reading the whole file again. Returns None for any other file.
 
-    Both keep enough old lines to read the others by: the file's head, some rows of every season for the order
-    of its dates, and the latest. The rest are left empty, so that each line keeps its number.
+    Both keep the file's head, some rows of every season (which show the order of day and month), and the
+    latest rows. The other lines are left empty, so that each line keeps its number.
     """
     whole = len(before) - 1
     if whole < 3 * _EXCERPT_LINES or now[:whole] != before[:whole]:

@@ -1,7 +1,8 @@
-"""Which rows a mote has taken, so that a file can be given again and again.
+"""The record of which rows of a logger's file a mote has taken, so that the file can be submitted again and
+again.
 
-The record only saves work. If it is lost, rows are offered twice, and an export counts them once. And it is
-not trusted: the mote is asked whether it still knows of each reading that had not sealed.
+The record only saves work. If it is lost, rows are offered twice, and an export counts them once. Nor is it
+trusted: the mote is asked whether it still knows of each reading that had not sealed.
 """
 
 import hashlib
@@ -59,7 +60,9 @@ class Taken:
         self._note({_digest(payload): (reading, "pending")})
 
     def withdraw(self, payloads: Iterable[bytes]) -> None:
-        """Mark these payloads as withdrawn in the file, so that a later run goes on where this one stops."""
+        """Mark these payloads as no longer taken, in the file too, so that a later run still offers them
+        again.
+        """
         self._note({_digest(one): (known[0], "withdrawn") for one in payloads if (known := self.get(one))})
 
     def settled(self, wait: Callable[[str, float], str], within_s: float = 0) -> Iterator[tuple[bytes, str]]:
@@ -76,9 +79,9 @@ class Taken:
             yield self._pending.popleft(), state
 
     def newest_sealed(self, wait: Callable[[str, float], str]) -> Iterator[tuple[bytes, str]]:
-        """Record and yield the newest pending payload if it has sealed.
+        """If the newest pending payload has sealed, record that and yield it.
 
-        A backlog seals its fresh readings first.
+        It is worth asking, since in a backlog the fresh readings seal first.
         """
         if self._pending:
             reading, _ = self._known[digest := _digest(self._pending[-1])]

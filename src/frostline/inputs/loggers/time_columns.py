@@ -102,7 +102,10 @@ def _is_dated(table: Table, at: int) -> bool:
 
 
 def _goes_with(table: Table, clock: int, date: int) -> bool:
-    """Whether a time of day is headed as `Time`, or as its date is, as `Read time` is for `Read date`."""
+    """Whether the column `clock` has the time of day for the column `date`, going by their headings.
+
+    It does if it is headed `Time`, or like the date, as `Read time` is for `Read date`.
+    """
     own, its = (table.headings[at].lower() for at in (clock, date))
     is_plain = _HEADS_THE_CLOCK.match(own) and (not its or its.startswith(("dat", "fecha")))
     return bool(is_plain) or own == its.replace("date", "time")

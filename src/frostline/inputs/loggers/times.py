@@ -38,7 +38,7 @@ class UnclearDates(Exception):
 
 
 class ShownOrder:
-    """The order that one logger's dates were last seen to have."""
+    """The order of day, month and year that one logger's dates were last seen to have."""
 
     order: str | None = None
 
@@ -80,10 +80,10 @@ def read_times(
 
 
 def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
-    """A cell such as 06:00-07:00 if the cells seem to be intervals, and not times with offsets. Otherwise "".
+    """Find out whether the cells are intervals such as 06:00-07:00, and not times with a zone's offset.
 
-    They do if their ends change as no zone's offset does, or contradict the `zone` that the user gave. Most
-    rows decide, and not each.
+    Returns one such cell, or "". They are intervals if most of their ends change as no offset does, or
+    contradict the `zone` that the user gave.
     """
     found = [one for one in map(_INTERVAL.search, cells) if one and one[0].count(":") != 3]  # ends alike
     if 2 * len(found) <= len(cells):
@@ -169,7 +169,10 @@ def _time_on(day: datetime, found: re.Match[str]) -> Written | None:
 
 
 def in_zone(times: Sequence[Written], zone: tzinfo) -> list[datetime | str]:
-    """Each time with its zone, or else why it has none. The order of the rows tells a repeated hour."""
+    """Each time with its zone, or else a message on why it has none.
+
+    In an hour that repeats when the clocks go back, the order of the rows tells which passing is meant.
+    """
     placed = [_in_zone(written, zone) for written in times]
     repeated: dict[object, list[int]] = {}
     for row, written in enumerate(times):

@@ -1,7 +1,8 @@
-"""What a file's titles and remarks mention. They never give an answer, but they can raise a question.
+"""Finding mentions of units in the titles and remarks of a logger's file.
 
-A mention stops a default, which is °C or metres, from being applied. It also shows that downloads which were
-joined may differ in their unit or zone.
+A mention never decides a unit. But it stops a default, which is °C or metres, from being applied, so the user
+is asked. It can also show that several downloads which were joined into one file differ in their unit or
+zone.
 """
 
 import re
@@ -48,7 +49,8 @@ def ask_about_parts(
     what: str,
     questions: list[str],
 ) -> None:
-    """Asks for joined downloads one at a time, if their titles differ in what they mention.
+    """If joined downloads mention different units or zones, add a request that the user submit them one at a
+    time.
 
     `parts` has the titles of each download, by the line of its header.
     """

@@ -54,8 +54,9 @@ def without_degrees(heading: str) -> str:
 
 
 def letters_in(headings: Sequence[str]) -> set[str]:
-    """The single letters that headings have in brackets, if they differ and so count sensors, as `T (E)`, `T
-    (F)`.
+    """The single letters in brackets that number the sensors in these headings, as in `T (E)` and `T (F)`.
+
+    Such an F is no unit. The set is empty unless the letters differ.
     """
     letters = {one for heading in headings for one in _set_apart(heading) if len(one) == 1 and one.isalpha()}
     return letters if len(set(map(str.upper, letters))) > 1 else set()
