@@ -21,8 +21,10 @@ from frostline.mote.protocols import DEFAULT_PROTOCOL
 from frostline.mote.seal_bound import backed_needed, spare_for_zeros
 from frostline.mote.settings import check_settings, shaped
 from frostline.mote.sizes import room_of, shape_of
+from frostline.plan.proposal import Options, read_proposal
 from frostline.record.figures import figures_of
 from frostline.sim.scenario.resolve import load_scenario, resolve_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.simulator import Simulator
 from tests.support.commands import frostline
 from tests.support.ram_tables import packed_bytes
@@ -124,6 +126,36 @@ def test_each_command_refuses_a_k_that_the_radio_cannot_carry(tmp_path: Path) ->
         with pytest.raises(UserError, match=f"cannot seal {k:,} readings an hour in time; .* {most} or less"):
             frostline(*command, tmp_path / "out")
         assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("record_bytes", "top", "most"), [(64, 3_700, CARRIED), (28, 6_600, 3_990)])
+def test_the_top_rates_are_refused_on_the_cc2420(record_bytes: int, top: int, most: int) -> None:
+    def resolved(k: int, model: str, **more: Any) -> ResolvedScenario:
+        site = {"name": "full", "seed": 1, "hours": 1, "basin": {"motes": 3_000}}
+        settings = {"readings_per_hour": k, "record_bytes": record_bytes, "quorum": 920}
+        return resolve_scenario(site | settings | more | {"radio": {"shadowing": "rough", "model": model}})
+
+    raised = [{"at": 0.5, "change": {"readings_per_hour": most + 1}}]
+    for refused in (
+        lambda: resolved(most + 1, "cc2420"),
+        lambda: resolved(top, "board").on_radio("cc2420"),
+        lambda: resolved(most, "cc2420", flight=raised),
+    ):
+        with pytest.raises(UserError, match=f"on the cc2420.* {most} or less, or use the board$"):
+            refused()
+    with pytest.raises(UserError, match=f" {most} or less$"):
+        resolved(top + 1, "cc2420")
+    assert resolved(most, "cc2420").board is None
+
+
+@pytest.mark.slow
+def test_a_plan_takes_the_board_only_for_a_rate_that_needs_it(tmp_path: Path) -> None:
+    rows = (f"{mote},{30 * (mote % 60)},{30 * (mote // 60)}\n" for mote in range(3_000))
+    (layout := tmp_path / "layout.csv").write_text("id,x,y\n" + "".join(rows))
+    for k, is_board in (CARRIED, False), (CARRIED + 1, True):
+        proposal = read_proposal(layout, Options(readings_per_hour=k, quorum=920, range_m=50))
+        assert (proposal.scenario.board is not None) == is_board
 
 
 def test_a_survey_that_was_made_with_such_a_k_still_opens(tmp_path: Path, monkeypatch) -> None:

@@ -157,9 +157,9 @@ def plan(
     """Say how many motes a site needs and where, whether the budgets hold, and how to fly over it.
 
     SITE is an outline or a layout (GeoJSON, GeoPackage, shapefile or CSV), or a scenario (.toml). It is
-    simulated as given, and after losing 40% of the motes, by default on the cc2420 radio. If the motes are
-    too few for the default quorum and holders, it takes ones that fit. Exits 1 unless every budget holds, and
-    then looks for a range or a number of motes that passes.
+    simulated as given, and after losing 40% of the motes, by default on the cc2420 radio, or on the board
+    if only that carries the rate. If the motes are too few for the default quorum and holders, it takes ones
+    that fit. Exits 1 unless every budget holds, and then looks for a range or a number of motes that passes.
 
     \b
     Examples:

@@ -72,6 +72,25 @@ def is_accepted(survey: Survey) -> bool:
     return True
 
 
+def needs_differing_channels(survey: Survey) -> bool:
+    """Whether its rate is beyond what one channel carries, in a survey that may have such a rate.
+
+    A survey does not say what its channels are like. Real ones differ, as the board's do, and each link takes
+    its best. The cc2420's are all alike.
+    """
+    return bool(_carried_at_full_size(survey)) and survey.readings_per_hour > _carried_on_one_channel(survey)
+
+
+def check_on_alike_channels(survey: Survey, where: str = "") -> None:
+    """Raise `UserError` if the cc2420 cannot carry the survey's rate. `where` begins the message."""
+    if needs_differing_channels(survey):
+        raise UserError(
+            f"{where}on the cc2420, whose channels are all alike, {survey.deployed:,} motes cannot seal"
+            f" {survey.readings_per_hour:,} readings an hour in time; make `readings_per_hour`"
+            f" {_carried_on_one_channel(survey)} or less" + ", or use the board" * _is_carried(survey)
+        )
+
+
 def most_readings_per_hour(survey: Survey) -> int:
     """The highest k that the survey could seal and hold with its batches, stripes, quorum and window."""
     fixed = replace(survey, shape=astuple(shape_of(survey.config_of(0))), chosen_quorum=survey.quorum)
@@ -316,12 +335,16 @@ def _reading_bytes(survey: Survey) -> int:
 
 
 def _most_carried(survey: Survey) -> int:
+    return max(_carried_on_one_channel(survey), _carried_at_full_size(survey))
+
+
+def _carried_on_one_channel(survey: Survey) -> int:
     by_the_largest = -(-_CARRIED_BY_THE_LARGEST * min(survey.deployed, _LARGEST_MOTES) // _LARGEST_MOTES)
     if small_site := _carried_as_a_small_site(survey):
         return max(_CARRIED, small_site)
     by_bytes = _CARRIED * (_HEAD_BYTES + PAYLOAD_BYTES) // _reading_bytes(survey)
     by_bytes *= survey.deployed <= _ONE_STRIPE_MOTES
-    return max(_CARRIED, by_the_largest, by_bytes, _carried_at_full_size(survey))
+    return max(_CARRIED, by_the_largest, by_bytes)
 
 
 def _is_carried(survey: Survey) -> bool:

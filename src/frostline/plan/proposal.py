@@ -20,7 +20,7 @@ from frostline.inputs.links import read_links
 from frostline.inputs.outlines import is_outline, load_outline
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING
 from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.mote.settings import check_settings
+from frostline.mote.settings import check_settings, needs_differing_channels
 from frostline.plan.diffraction import ANTENNA_M
 from frostline.plan.grid import PLANNED_MAX, motes_needed, spread
 from frostline.plan.landslides import BURIED_PERCENT
@@ -147,7 +147,7 @@ def read_proposal(
     origin: Origin | None = None,
     say: Callable[[str], None] = lambda _: None,
 ) -> Proposal:
-    """It is on the cc2420 radio, unless the command or the scenario names another."""
+    """It is on the cc2420, unless the command or the scenario names another radio, or the rate needs one."""
     if not options.terrain:
         _refuse(options, ("antenna_m", "terrain_in_metres"), "it counts only with --terrain")
     _require_few_enough(options.motes or 0, "--motes asks for")
@@ -163,7 +163,10 @@ def read_proposal(
     basin = proposal.site.basin
     if options.battery_j:
         basin = replace(basin, batteries_j=[options.battery_j] * len(basin))
-    scenario = replace(proposal.scenario, basin=basin, may_grow=True).on_radio(radio, link_layer)
+    scenario = replace(proposal.scenario, basin=basin, may_grow=True)
+    if not (radio or link_layer) and needs_differing_channels(scenario.survey(DEFAULT_PROTOCOL, b"")):
+        radio = "board"
+    scenario = scenario.on_radio(radio, link_layer)
     check_settings(scenario.survey(DEFAULT_PROTOCOL, b""))
     return replace(
         proposal, scenario=scenario, site=replace(proposal.site, basin=basin, link_layer=scenario.link_layer)

@@ -99,7 +99,7 @@ def _resolve(scenario: Scenario, path: Path, protocol: str) -> ResolvedScenario:
         record_bytes=scenario.record_bytes,
         start_unix_s=_start(scenario, path),
         board=scenario.radio.board,
-    ).on_radio(scenario.radio.model, scenario.radio.link_layer)
+    ).on_radio(scenario.radio.model, scenario.radio.link_layer, f"{path}: ")
     gateways = (GatewayRow(one.mote, one.uplink_bytes_per_hour) for one in scenario.gateway)
     resolved = resolved.with_gateways(gateways, f"{path}: gateway: ")
     check_settings(survey := resolved.survey(protocol, b""), f"{path}: ")

@@ -27,7 +27,7 @@ from frostline.formats.visit import Sizing
 from frostline.geo.geography import UNKNOWN, Geography
 from frostline.inputs.tables import mote_id
 from frostline.mote.link_layers.table import DEFAULT_SLEEPING, LINK_LAYERS
-from frostline.mote.settings import shaped, shaped_to_grow
+from frostline.mote.settings import check_on_alike_channels, shaped, shaped_to_grow
 from frostline.record.events import GatewayRow
 from frostline.record.ledger import Offer
 from frostline.sim.faults import Fault
@@ -123,11 +123,28 @@ class ResolvedScenario:
     record_bytes: int = PAYLOAD_BYTES  # the rest of a drawn payload is zeros
     gateways: tuple[GatewayRow, ...] = ()
 
-    def on_radio(self, radio: str | None, link_layer: str | None = None) -> "ResolvedScenario":
-        """The same scenario on another radio or link layer. None leaves either as it is."""
+    def on_radio(
+        self, radio: str | None, link_layer: str | None = None, where: str = ""
+    ) -> "ResolvedScenario":
+        """The same scenario on another radio or link layer. None leaves either as it is.
+
+        A rate that only the board carries is refused on the cc2420, with a message that `where` begins.
+        """
         link_layer = choose_link_layer(radio, link_layer, self.link_layer)
         is_board = radio == "board" if radio else self.board is not None and link_layer != DIRECT
-        return replace(self, link_layer=link_layer, board=(self.board or Board()) if is_board else None)
+        moved = replace(self, link_layer=link_layer, board=(self.board or Board()) if is_board else None)
+        if not is_board:
+            survey = moved._unshaped_survey("", b"")
+            check_on_alike_channels(survey, where)
+            for change in (flight.change for flight in self.flights if flight.change):
+                survey = replace(
+                    survey,
+                    readings_per_hour=max(survey.readings_per_hour, change.readings_per_hour),
+                    record_bytes=max(survey.record_bytes, change.record_bytes),
+                    chosen_quorum=survey.quorum,
+                )
+                check_on_alike_channels(survey, where)
+        return moved
 
     def with_gateways(self, gateways: Iterable[GatewayRow], where: str) -> "ResolvedScenario":
         """The same scenario with these gateways too. They run on mains power, and not on their batteries."""
@@ -166,6 +183,10 @@ class ResolvedScenario:
         return self.chosen_quorum or quorum_of(self.readings_per_hour)
 
     def survey(self, protocol: str, master_key: bytes) -> Survey:
+        survey = self._unshaped_survey(protocol, master_key)
+        return shaped_to_grow(survey) if survey.added or self.may_grow else shaped(survey)
+
+    def _unshaped_survey(self, protocol: str, master_key: bytes) -> Survey:
         settings = self.window_hours, self.chosen_quorum, self.holders, self.link_layer
         survey = Survey(
             self.name,
@@ -177,10 +198,9 @@ class ResolvedScenario:
             flash_bytes=self.flash_bytes,
             record_bytes=self.record_bytes,
         )
-        survey = replace(
+        return replace(
             survey, added=len(self.added_at_s), depths_m=self.depths_m, testbed_start_unix_s=self.start_unix_s
         )
-        return shaped_to_grow(survey) if survey.added or self.may_grow else shaped(survey)
 
     @property
     def deployed(self) -> int:
