@@ -1,8 +1,9 @@
 """The energy of radio and processor together, on a reference basin and the board, and where the bytecodes go.
 
-    .venv/bin/python -m benchmarks.processor FOLDER [--hours H] [--motes N] [--seed S] [--twice]
+    .venv/bin/python -m benchmarks.processor FOLDER [--hours H] [--motes N] [--seed S] [--rate K:BYTES]
 
-It plays the season of benchmarks/energy.py into FOLDER, and counts a sample of its motes.
+It plays the season of benchmarks/energy.py into FOLDER, or with `--rate` that of benchmarks/rate.py, and
+counts a sample of its motes.
 It leaves the traces of the busiest and of two others there, for `python -m micro heap`.
 The last line is the fit for record/processor.py, by which a run that was not counted is estimated.
 """
@@ -15,6 +16,7 @@ import click
 import numpy as np
 from scipy.optimize import nnls
 
+from benchmarks import rate as rates
 from benchmarks.bytecodes import profile_lines
 from benchmarks.energy import Case, season_of
 from frostline.cli.main import main
@@ -58,10 +60,16 @@ def fit_line(radio: list[RadioRow], counts: dict[int, Count]) -> str:
 @click.option("--hours", default=12)
 @click.option("--motes", default=3_000)
 @click.option("--seed", default=1)
+@click.option("--rate", metavar="K:BYTES", help="Readings an hour, from loggers that all read at once.")
 @click.option("--twice", is_flag=True, help="Let the whole run be its own pilot, to count the truly busiest.")
 @jobs_option
-def processor(folder: Path, hours: int, motes: int, seed: int, twice: bool, jobs: int | None) -> None:
-    season = season_of(Case(DEFAULT_SLEEPING, "rough", seed, "board"), motes)
+def processor(
+    folder: Path, hours: int, motes: int, seed: int, rate: str | None, twice: bool, jobs: int | None
+) -> None:
+    if rate:
+        season = rates.season(rates.Case(f"{motes}:{rate}", seed, hours))
+    else:
+        season = season_of(Case(DEFAULT_SLEEPING, "rough", seed, "board"), motes)
     with ProcessorMeter(pilot_of(season, DEFAULT_PROTOCOL, hours, is_whole=twice)) as meter:
         meter.simulator(season, folder, DEFAULT_PROTOCOL).run(hours)
         counts = meter.count(folder, jobs)
