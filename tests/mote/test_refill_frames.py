@@ -13,8 +13,10 @@ from frostline.formats.frames import (
     RoundName,
 )
 from frostline.formats.hops import FRAGMENTS_MAX, Fragment
+from frostline.formats.limits import FRAMES_PER_HOUR
 from frostline.formats.page_log import COPY
 from frostline.formats.reading import TICK_S
+from frostline.formats.survey import Survey
 from frostline.mote.link.mac import Parcel
 from tests.support.mote.refill_frames import ENTRY, PEERS, give, repairing
 from tests.support.mote_host import MoteHost
@@ -62,9 +64,11 @@ def test_two_peers_that_lack_the_same_do_not_hide_a_batch() -> None:
     assert pages_on(host.mote) == {ENTRY}
 
 
-def refill_among(own: list[RoundName], theirs: list[RoundName], at_s: int = 0) -> tuple[MoteHost, MoteHost]:
+def refill_among(
+    own: list[RoundName], theirs: list[RoundName], at_s: int = 0, survey: Survey = SURVEY
+) -> tuple[MoteHost, MoteHost]:
     """A mote that has rebooted and refilled, and one of its peers."""
-    host, *peers = (MoteHost(None, at_s, SURVEY.config_of(mote)) for mote in (0, *PEERS))
+    host, *peers = (MoteHost(None, at_s, survey.config_of(mote)) for mote in (0, *PEERS))
     for one in host, *peers:
         for name in own if one is host else theirs:
             store_page(one.mote, name)
@@ -85,6 +89,14 @@ def refill_among(own: list[RoundName], theirs: list[RoundName], at_s: int = 0) -
 
 
 TWO_DAYS = [RoundName(60 * number, number * 0x9E3779B1 % (1 << 32)) for number in range(144)]
+
+
+def test_a_mote_that_has_rebooted_refills_though_a_relay_may_need_its_whole_budget() -> None:
+    """At this rate, half of what a relay needs in an hour is more than a mote may send."""
+    survey = replace(SURVEY, deployed=3_000, readings_per_hour=3_700, chosen_quorum=920)
+    host, _ = refill_among([], TWO_DAYS[:3], survey=survey)
+    assert host.mote.radio.budget.backbone_frames > 2 * FRAMES_PER_HOUR
+    assert pages_on(host.mote, [COPY]) == set(TWO_DAYS[:3])
 
 
 def test_a_mote_that_lacks_nothing_asks_each_peer_once() -> None:

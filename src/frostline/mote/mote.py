@@ -107,7 +107,7 @@ class Mote:
         self.notices = source.notices
         announce = partial(self._discovery.say_hello, 2, frames.HELLO_REPAIRED)
         self._refill = refill = Refill(config, state, timers, radio, telemetry, announce)
-        on_missed = partial(refill.start, _REFILL_AFTER_ROUND_S)
+        on_missed = partial(refill.start, _REFILL_AFTER_ROUND_S, can_wait=True)
         self._twins = Twins(state, radio, timers, rng, telemetry)
         parts = RoundParts(
             config,

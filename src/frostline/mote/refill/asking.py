@@ -39,6 +39,7 @@ _GAP_S = 8  # between requests, so that rounds have the air
 _NEWS_DELAY_S = 100
 _RETRY_S = 20 * 60
 _RETRIES_IN_VAIN = 6  # after which it waits for a reason to try again
+_PRESSING_S = 6 * 60 * 60  # after a loss or an outage, which is twice the time that a lone refill may take
 _BEFORE_ALL = bytes(PAGE_NAME_BYTES)
 _AFTER_ALL = b"\xff" * PAGE_NAME_BYTES
 
@@ -64,6 +65,7 @@ class Refill:
         self._announce = announce
         self._retransmitter = Retransmitter(timers)
         self._heeds_news_until_s = 0  # in monotonic time
+        self._presses_until_s = 0  # likewise
         self._retries_left = 0
         self._is_owed = False  # a refill from several peers, and not only from those with news
         self._newcomers: list[int] = []  # the last neighbours to tell of a gain
@@ -80,7 +82,10 @@ class Refill:
         self._checksum = 0
         self._unstored = b""  # the start of an item
 
-    def start(self, after_s: float) -> None:
+    def start(self, after_s: float, can_wait: bool = False) -> None:
+        """It `can_wait` if the mote has only missed a page, as some do in any round."""
+        if not can_wait:
+            self._presses_until_s = self._state.now_s + _PRESSING_S
         self._heeds_news_until_s = self._state.now_s + self._state.store.room.copied_s
         self._retries_left, self._is_owed = _RETRIES_IN_VAIN, True
         self._timers.within(after_s, self._begin)
@@ -166,7 +171,9 @@ class Refill:
         self._before, self._reached, self._piece, self._unstored = before, before, 0, b""
 
     def _ask(self) -> None:
-        if not has_frames_to_spare(self._radio, is_asking=True):
+        if not has_frames_to_spare(
+            self._radio, is_asking=True, can_wait=self._state.now_s >= self._presses_until_s
+        ):
             self._end(will_retry=True)
             return
         peer, listed = self._peers[0], self._first + self._before + self._marks

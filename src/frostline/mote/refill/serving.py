@@ -23,13 +23,19 @@ _DIGEST_BITS = (1 << 21) - 1  # three bytes of a frame
 _RESERVE_FRAMES = 100
 _CALLS_RESERVE = 800  # frames, for a turn on the backbone where links are lossy
 _RESERVE_MIN = 500  # for a backlog. The mote that asks keeps no more, since no other can stand in for it
+_BACKBONE_RESERVE_MAX = 600  # at the highest rates, half of a relay's hour is more than the whole budget
 
 
-def has_frames_to_spare(radio: Transceiver, is_asking: bool = False) -> bool:
-    """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames."""
+def has_frames_to_spare(radio: Transceiver, is_asking: bool = False, can_wait: bool = False) -> bool:
+    """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames.
+
+    A refill that `can_wait` leaves all that a relay may need, so at the highest rates it never goes.
+    """
     least = _CALLS_RESERVE if radio.is_addressed and not is_asking else _RESERVE_MIN
-    reserve = max(radio.budget.backbone_frames / 2 + _RESERVE_FRAMES, least)
-    return radio.budget.bulk_left() > reserve
+    backbone = radio.budget.backbone_frames / 2 + _RESERVE_FRAMES
+    return radio.budget.bulk_left() > max(
+        backbone if can_wait else min(backbone, _BACKBONE_RESERVE_MAX), least
+    )
 
 
 def mark_of(name: bytes, tag: int) -> bytes:
