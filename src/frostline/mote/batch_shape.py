@@ -1,4 +1,8 @@
-"""The dimensions of a batch, and what follows from them for frames."""
+"""The dimensions of a *batch*, which is a group of readings that are coded together.
+
+A batch is cut into equal *symbols*. A *codeword* is a weighted sum of those, and its *coefficients* are the
+weights.
+"""
 
 from dataclasses import dataclass
 
@@ -17,7 +21,7 @@ class BatchShape:
 
     @property
     def coefficient_bytes(self) -> int:
-        """The bytes of a codeword's coefficients. Over GF(256), that is the drone's generation size."""
+        """The bytes that a codeword's coefficients take. Over GF(256), that is one for each symbol."""
         return self.generation_size * self.degree
 
     @property
@@ -34,5 +38,7 @@ class BatchShape:
         return trimmed_capacity(self.generation_size, self.symbol_bytes, record_bytes)
 
     def backbone_frames(self, readings_per_hour: int) -> float:
-        """The frames that a relay needs to pass on an hour's batches whole, over middling links."""
+        """The frames that a relay needs to pass on all of an hour's batches, over links of
+        middling quality.
+        """
         return 1.5 * self.generation_size * (readings_per_hour / self.readings + 1)

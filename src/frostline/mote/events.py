@@ -1,8 +1,12 @@
-"""What a mote did and why, as typed events.
+"""The events by which a mote reports what it did and why, for logs and counters.
 
-A part reports an event to the mote's `Telemetry`, which counts it and queues it. The host takes events from
-the queue after each call, adds the time and the mote's id, and logs or records them. No decision of the
-mote uses them. Fields are numbers and words, so `_asdict()` is ready for JSON. A `round` is a nonce.
+A part of the mote reports an event to its `Telemetry`, which counts it and queues it. The *host*, which is
+the program that runs the mote, takes events from the queue after each call, adds the time and the mote's id,
+and logs them. No decision of the mote uses them. Fields are numbers and words, so `_asdict()` is ready for
+JSON.
+
+A field `round` has the random number that names the round. A *batch* is a group of a page's readings that are
+coded together. A round's *decision* is whether its page has sealed.
 """
 
 from collections import deque
@@ -31,7 +35,7 @@ class LeaveReason(StrEnum):
 
 
 class Obstacle(StrEnum):
-    """What kept a round from sealing every batch that was closed in it."""
+    """What kept a round from sealing all the readings of its page."""
 
     NONE = "none"
     TOO_FEW_MOTES = "too_few_motes"  # joined the tree
@@ -79,10 +83,10 @@ class RoundLeft(NamedTuple):
 
 @named("round outcome obstacle batches sealed members votes votes_needed")
 class RoundDecided(NamedTuple):
-    """This mote, as leader, has decided a round: of the `batches` that were closed, so many `sealed`.
+    """This mote, as leader, has decided a round: of the page's `batches`, so many `sealed`.
 
-    `members` joined the tree. `votes` is the count of the weakest batch, and a seal took `votes_needed`.
-    Both are 0 if the round counted no votes.
+    `members` is how many motes joined the round. `votes` is the lowest count of votes for any batch, and a
+    seal took `votes_needed`. Both are 0 if the round counted no votes.
     """
 
     round: int
@@ -131,14 +135,16 @@ class LinkDropped(NamedTuple):
 
 @named("is_bulk_only")
 class BudgetExhausted(NamedTuple):
-    """The transmit budget has begun to drop frames: those with readings and codewords, or else all."""
+    """The mote has used up its hourly budget of frames, and has begun to drop those with readings and shares,
+    or all.
+    """
 
     is_bulk_only: bool
 
 
 @named("during")
 class FlashFailed(NamedTuple):
-    """The flash raised an error `during` a read, program, erase or sync, or was too full for an append."""
+    """The flash raised an error `during` a read, program, erase or sync, or had no room for a write."""
 
     during: str
 
@@ -159,7 +165,7 @@ class ClockSet(NamedTuple):
 
 @named("is_at_boot")
 class DamageFound(NamedTuple):
-    """A record that had been durable could not be read."""
+    """A record that had been safely written to the flash could not be read."""
 
     is_at_boot: bool
 
@@ -173,7 +179,7 @@ class ReadingRefused(NamedTuple):
 
 @named("version members is_member")
 class RosterAdopted(NamedTuple):
-    """A newer roster is durable on this mote."""
+    """The mote has written a newer roster to its flash."""
 
     version: int
     members: int
@@ -190,7 +196,7 @@ class KeyChanged(NamedTuple):
 
 @named("window_hours readings_per_hour record_bytes")
 class Resized(NamedTuple):
-    """The drone has raised the mote's settings to these."""
+    """The drone has raised the mote's rate, record length or window to these values."""
 
     window_hours: int
     readings_per_hour: int

@@ -1,14 +1,16 @@
-"""The mesh key that a mote uses, and its change (docs/design.md).
+"""The *mesh key*, which all motes share, and how a mote changes to a new one (docs/design.md).
 
-Only the drone hands out a key, under each mote's own. A mote keeps it as its *next* key, and goes on with the
-old one. It changes over when the drone says so, or at the first frame that is authentic under the next key.
-So the mesh is in two parts only for the minutes that this takes to spread, however long the flight was.
+Only the drone hands out a key, encrypted under each mote's own. A mote keeps it as its *next* key, and goes
+on with the old one. It changes over when the drone says so, or at the first frame that is authentic under the
+next key. So the mesh is split between two keys only for the minutes that this takes to spread, however long
+the flight was.
 
 Whoever holds the old key can give a mote a false roster, which must not reach others under the new one. So a
-mote takes a key only together with the drone's own roster, and takes none from neighbours until it uses it.
+mote takes a key only together with the drone's own roster, and takes no roster from neighbours until it uses
+that key.
 
-A mote whose newest key may be on flash that it cannot read uses none, and so stays out of the mesh, until the
-drone has met it or a boot can read all.
+A mote is *in doubt* if its newest key may be on flash that it cannot read. It then uses no key, and so stays
+out of the mesh, until the drone has met it or a boot can read everything.
 """
 
 from collections.abc import Callable

@@ -14,6 +14,8 @@ resizing.py    changes of the rate and the window
 twins.py       another device under its id
 visit.py       answering the drone
 gateway.py     a mote that also takes every page, for the office
+
+The *host* is the program that runs the mote, and gives it a radio, a flash and a clock.
 """
 
 from collections.abc import Callable, Iterator
@@ -66,10 +68,8 @@ _LOAD_KEPT = 0.985  # from hour to hour, so that load is a matter of the last th
 class Mote:
     """The whole mote, as its host sees it. It implements `ports.SleepingMote`.
 
-    While its flash is failing it is no member of a round and no root, and sends no readings. It relays only
-    as long as its frames can be counted there.
-
-    Once it has booted, no `OSError` leaves any of its calls.
+    While its flash is failing it stores no shares, leads no round and sends no readings. It relays only as
+    long as it can count its frames on that flash. Once it has booted, none of its calls raises `OSError`.
     """
 
     def __init__(
@@ -272,7 +272,9 @@ class Mote:
         self._view.uptime_s = uptime_s
 
     def attach_board(self, answer: Callable[[bytes], bytes]) -> None:
-        """Give the mote the function that answers a `BoardRequest`, since only the host knows its radio."""
+        """Give the mote the host's function that tells the drone which physical board this is (a
+        `BoardRequest`).
+        """
         self._visit_server.answer_for_board = answer
 
     def _read_clock(self, clock_s: float, is_jump: bool = False) -> bool:
@@ -297,8 +299,8 @@ class Mote:
     def _allow_for_set_back(self, may_be_repeated: bool) -> None:
         """If the clock was set back, make sent frames count against the budget for that much longer.
 
-        Monotonic time counts a small step forward and no step back, so it may now be ahead. No step longer
-        than a short outage passes for time, so one long set-back is just a jump.
+        Otherwise a clock that jumped to and fro would renew the budget, since small steps forward count as
+        time and steps back do not. One long step back needs no such care.
         """
         seconds = self.clock.set_back_s
         if not seconds:
@@ -309,7 +311,9 @@ class Mote:
             self.radio.budget.note_set_back(min(seconds, SHORT_OUTAGE_S))
 
     def _finish_call(self) -> None:
-        """See to what the call left undone, and tell the host when to wake the mote."""
+        """End a call from the host: let the link layer start new work, record the frames sent, and set
+        `wake_at_s`.
+        """
         self._layer.poll()
         if not self.radio.budget.reserve():
             self._layer.hold_back()

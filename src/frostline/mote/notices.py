@@ -1,7 +1,9 @@
-"""Notices to the sensor that come late: of readings that a boot finds sealed or held, or that were fetched.
+"""Telling the sensor late that a reading has sealed or is safe: after a boot, or after the drone's visit.
 
-A flash can have more of these than RAM could list, so a few are sent at each call. Those of a segment that is
-about to be erased are sent at once.
+A reading is *held* once a quorum of other motes have stored it unsealed, and *fetched* once the drone has
+archived it. Those and sealing are its possible *fates*. A flash can have more such readings than RAM could
+list, so a few notices are sent at each call. Those of a *segment* of flash that is about to be erased are
+sent at once.
 """
 
 from collections.abc import Iterator
@@ -57,7 +59,7 @@ class LateNotices:
     def tell_of(self, segment: Segment) -> None:
         """Queue a notice for every reading in `segment` whose fate the sensor may not have heard.
 
-        A segment that `settled` has passed over may have been unreadable until now.
+        That includes old readings, if the segment could not be read when their turn came.
         """
         readings, first = self._readings, self._stream.start_of(segment)
         is_passed_over = readings.unsettled_from(segment) == first < readings.settled

@@ -1,8 +1,11 @@
-"""What a mote and its surroundings hand each other.
+"""The interfaces between a mote and its *host*, the program that gives it a radio, a flash and a clock.
 
-A host calls one of `MoteProtocol`'s methods with the mote's own clock, then broadcasts and clears
-`outbox`, passes on and clears `notices`, and calls `handle_timer` once that clock reaches `wake_at_s`.
-It may also take `events`, in which the mote says what it did and why.
+The host calls one of `MoteProtocol`'s methods with the mote's own clock. It then broadcasts and clears
+`outbox`, passes on and clears `notices` for the sensor, and calls `handle_timer` once that clock reaches
+`wake_at_s`. It may also take `events`, in which the mote says what it did and why.
+
+A reading is *held* once a quorum of other motes have stored it unsealed, and *fetched* once the drone has
+archived it. For a radio that sleeps, an *order* says what to send or listen for, and when.
 """
 
 from collections import deque
@@ -41,10 +44,9 @@ class Refused(Exception):
 class ReadingEvent(NamedTuple):
     """A notice to the sensor that a reading is sealed, held or fetched. The same notice may come again.
 
-    A held or fetched reading is still pending.
-
-    A held reading may seal or be fetched after it was erased, when its source knows only its serial.
-    `reading` is then a range of serials (`range_name` in formats/numbers.py), for each held reading in it.
+    A held or fetched reading is still pending. The mote may have erased a held reading, and then knows only
+    its serial number. `reading` is then a range of such numbers (`range_name` in formats/numbers.py), and the
+    notice is for each held reading in it.
     """
 
     reading: str

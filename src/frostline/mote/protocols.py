@@ -18,7 +18,7 @@ def protocol_names() -> list[str]:
 
 
 def is_a_round(protocol: str) -> bool:
-    """Whether `protocol` is a round that Frostline's own mote runs, if only as a rival.
+    """Whether `protocol` is run by Frostline's own mote, as its default round or as an alternative to that.
 
     The other systems in benchmarks/ have motes of their own.
     """
@@ -36,5 +36,7 @@ def check_protocol(protocol: str) -> None:
 
 
 def with_shape(config: MoteConfig) -> MoteConfig:
-    """The settings to provision a mote with, so that it need not search for the shape of a batch."""
+    """The mote's settings with the size of its batches of readings filled in, so that it need not search for
+    that.
+    """
     return replace(config, shape=astuple(shape_of(config)))

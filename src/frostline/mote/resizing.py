@@ -1,9 +1,9 @@
-"""A running mote's change of rate, record length and window (docs/design.md).
+"""Changing a running mote's rate, record length and window, which together are its *sizing* (docs/design.md).
 
-Only the drone hands out a *sizing*, under each mote's own key. A mote takes one only if it lowers nothing, so
-its window never shrinks, whichever drone or recording comes next. It keeps the sizing in a register. Without
-that, as after a wipe, it has the settings that it was provisioned with. No seal's arithmetic and no frame
-depends on a sizing, so motes with different ones work together.
+Only the drone hands out a sizing, under each mote's own key. A mote takes one only if it lowers nothing, so
+its window never shrinks, whichever drone or recording comes next. It keeps the sizing on its flash, in a
+*register*. Without that, as after a wipe, it has the settings that it was provisioned with. No seal's
+arithmetic and no frame depends on a sizing, so motes with different ones work together.
 """
 
 from contextlib import suppress
@@ -27,7 +27,9 @@ def sizing_in(raw: bytes) -> Sizing | None:
 
 
 def raised(config: MoteConfig, shape: BatchShape, sizing: Sizing) -> MoteConfig:
-    """The settings, with each raised to the sizing's. Batches keep their `shape`."""
+    """The mote's settings, with each raised to the sizing's. The size of its batches of readings (`shape`)
+    stays.
+    """
     values = {name: getattr(config, name) for name in config._fields}  # type: ignore[attr-defined]
     values["shape"] = shape.generation_size, shape.symbol_bytes, shape.degree
     values["window_s"] = max(config.window_s, sizing.window_hours * HOUR_S)

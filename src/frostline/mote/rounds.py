@@ -72,13 +72,15 @@ class Round:
 
     @staticmethod
     def period_s(config: MoteConfig, shape: BatchShape) -> int:
-        """The usual time from one page to the next, by which the flash reserves room for pages' heads."""
+        """The usual seconds from one round to the next. The store uses it to reserve room for each page's
+        overhead.
+        """
         return HOUR_S
 
     def resume(self) -> bool:
-        """Take up the timing from before the boot, and return whether that worked.
+        """Restore the round's timing from before the boot, and return whether that worked.
 
-        The link layer starts later.
+        The link layer has not started yet, so nothing may be sent.
         """
         return False
 
@@ -96,7 +98,7 @@ class Round:
         """Note that the neighbour `sender` has said hello."""
 
     def tend(self) -> None:
-        """Do the round's periodic upkeep. The mote calls this at each heartbeat, while its flash works."""
+        """Do the round's periodic upkeep. The mote calls this regularly, while its flash works."""
 
     def on_clock_gap(self) -> None:
         """React to a jump of the mote's clock, or to a pause of the mote."""
@@ -114,9 +116,11 @@ class Round:
         return False
 
     def last_vote(self) -> int:
-        """The number of the last page that the mote has voted for. Only the laboratory's monitor reads it."""
+        """The number of the last page that the mote has voted for. Only the simulator's monitor reads it."""
         return 0
 
     def held_bytes(self) -> int:
-        """The RAM that its messages and pages now take, packed. It counts towards the mote's 64 KB."""
+        """The bytes of RAM that the round's messages and pages now take, which count towards the mote's 64
+        KB.
+        """
         return 0

@@ -1,4 +1,8 @@
-"""The shape of a survey's batches, and the room that their shares take on a mote's flash."""
+"""The shape of a survey's batches, and the room that their shares take on a mote's flash.
+
+A *batch* is a group of a page's readings that are coded together. Its *shape* is its number of symbols and
+their size.
+"""
 
 from frostline.formats.batch import trimmed_bytes
 from frostline.formats.config import MoteConfig

@@ -1,9 +1,10 @@
 """A mote's own readings, from their submission to their seal (promises 1 and 3).
 
-They stay on flash. RAM has positions in their stream, and never a table of them.
+They stay on flash, in a log (*stream*). RAM has only a few positions in that, and never a table of them.
 
 A pending reading is *held* once a quorum of other motes have stored it while nothing can seal, and *fetched*
-once the drone has archived it. A *list* is a later round's vote on held pages.
+once the drone has archived it. A *list* is a later round's vote on held pages, and a *receipt* records which
+readings are in such a page. A *notice* tells the sensor what has become of a reading.
 """
 
 from collections.abc import Iterator, Sequence
@@ -170,10 +171,11 @@ class Source:
         return reading_id(raw)
 
     def crowds_pages(self) -> bool:
-        """Whether a long overload has used up the flash that pages and pending readings share.
+        """Whether a long overload has filled the flash, so that pending readings leave too little room for
+        pages.
 
-        The source then accepts a reading only for each that seals, and as a leader closes only a usual page.
-        So the usual load still fits, until the pages of the overload have left the window.
+        The source then accepts a new reading only when another seals, and as a leader makes only a page of
+        the usual size. So the usual load still fits, until the overload's pages have left the window.
         """
         store, segment_bytes = self._store, self._store.room.segment_bytes
         must_stay = self.pending_count - max(self.fetched_count, self._readings.held_count)
@@ -208,9 +210,10 @@ class Source:
         return any(one.is_flagged and one.is_sure and id_in(one.record) == reading for one in entries)
 
     def begin_call(self) -> None:
-        """Queue more late notices for the sensor, if the host has taken the last ones.
+        """Queue more notices for the sensor, if the host has taken the last ones. Call this at each call from
+        the host.
 
-        This keeps the notices ahead of the erasure of their readings.
+        So the sensor hears of a reading's fate before that reading is erased.
         """
         if not self.notices:
             with suppress(OSError):
@@ -245,11 +248,12 @@ class Source:
     def choose(
         self, can_seal: bool, backlog_share: float, skips_held: bool = False
     ) -> tuple[list[OwnReading], int]:
-        """The readings that may go in a round, by position, and how many are backlog.
+        """Choose the readings that may go in a round. Return them in flash order, and how many of them are
+        backlog.
 
-        The young have the first claim, then the others that wait for a seal or for a first copy, and last
-        those that would only be stored again. Of a kind that has too many, the oldest and the newest are
-        chosen, so that the round can fill a page from either end.
+        Recent readings go first, then older ones that wait for a seal or have never been stored, and last
+        those that would only be stored again. If one kind has too many, its oldest and its newest are chosen,
+        so that the round can fill a page from either end.
         """
         now_s = int(self._clock.monotonic_s)
         kinds: list[list[OwnReading]] = [[], [], []]
@@ -267,11 +271,11 @@ class Source:
         return chosen, max(self.pending_count - len(self._owed) - young, 0)
 
     def _wanted(self, can_seal: bool, backlog_share: float, skips_held: bool) -> Iterator[tuple[int, Entry]]:
-        """Yield each reading that should go in a round, with its kind.
+        """Yield each reading that should go in a round, with its class of priority.
 
-        A reading is sent once whatever the prospects. It goes again to be sealed, or to reach other motes,
-        and once it is old only as the round has room. It does not go again while no decision reaches this
-        mote, or the others would store it in each round.
+        Every reading is sent once, whether or not it can seal. It goes again to be sealed, or to reach other
+        motes, but an old one only as the round has room. None goes again while this mote hears no round's
+        decision, or the others would store it in every round.
         """
         readings, waited_s = self._readings, self._clock.monotonic_s - self._unanswered_s
         is_deaf = self._unanswered >= _UNANSWERED_MIN and waited_s >= _URGENT_S_MAX
@@ -302,9 +306,10 @@ class Source:
         return min(max(self._clock.monotonic_s - self._state.booted_s, _URGENT_S_MIN), _URGENT_S_MAX)
 
     def _is_young(self, one: Entry) -> bool:
-        """Whether the reading is recent, or has not yet been in a round, and so has the first claim.
+        """Whether the reading is recent, or has not yet been in a round, and so goes before the backlog.
 
-        A reading that the store has moved lies among the new ones, but is older than the last decision.
+        Its position on flash does not show that alone, since the store may have moved an old reading among
+        the new ones.
         """
         age_s = self._age_s(one)
         is_since = self._clock.monotonic_s - age_s > self._decided_s - _URGENT_S_MAX
@@ -321,9 +326,10 @@ class Source:
         return max(self._clock.age_s(reading.created) + 60, by_wall_s)
 
     def note_assignment(self, sent: list[OwnReading]) -> int:
-        """Note that other motes will store the readings `sent`, and return how many of them earn their room.
+        """Note that the readings `sent` are in a page, and return how many of them count towards the survey's
+        usual load.
 
-        New readings do, and so does one old reading for each refusal.
+        New readings count, and so does one old reading for each reading that the mote has refused.
         """
         if not sent:  # and then it may be owed no decision
             return 0
@@ -350,7 +356,7 @@ class Source:
         return fresh
 
     def _save_sent(self) -> None:
-        """Save how far the readings have been sent.
+        """Save on flash how far the readings have been sent.
 
         Otherwise a source that lost power in every round would send all its readings in each.
         """
@@ -411,24 +417,27 @@ class Source:
     def note_spread(
         self, passed: list[OwnReading], census: Census, stripe: int, holders: int, lacking: int, spared: int
     ) -> None:
-        """Record that a page which did not seal has the readings `passed`. See `Spreading.note_stored`."""
+        """Record that other motes have stored the readings `passed`, in a page that did not seal.
+
+        `Spreading.note_stored` describes the other arguments.
+        """
         self._spreading.note_stored({one.address for one in passed}, census, stripe, holders, lacking, spared)
         self._sent_until = self._spreading.until
         succeeds(self._spreading.save, tries=1)
 
     def note_held(self, name: bytes, passed: list[OwnReading], fits: int) -> None:
-        """Record that the page `name` is held, with these readings in it, and tell the sensor.
+        """Record that the page `name` is held, with the readings `passed` in it, and tell the sensor.
 
-        `fits` is kept with the page, and `open_receipts` gives it back.
+        `fits` is a number that the round wants kept with the page, and `open_receipts` gives it back.
         """
         with suppress(OSError, NoRoom):
             ids = self.held.add(name, fits, [one.address for one in passed], self._state.now_s)
             self.notices.extend([ReadingEvent(one, "held") for one in ids])
 
     def open_receipts(self) -> Iterator[tuple[bytes, int]]:
-        """The name and `fits` of each held page with an unsealed reading, oldest first.
+        """Yield each held page that has an unsealed reading of this mote, oldest first. May raise `OSError`.
 
-        May raise `OSError`.
+        Each comes as its name, and the number that `note_held` kept with it.
         """
         return self.held.open_receipts()
 
@@ -444,7 +453,10 @@ class Source:
         )
 
     def seal(self, passed: Sequence[OwnReading] = ()) -> None:
-        """Seal these readings durably, and any whose seal the flash would not take, and tell the sensor."""
+        """Record on flash that these readings have sealed, and tell the sensor.
+
+        Any earlier seal that could not be written is tried again.
+        """
         positions = [reading.address for reading in passed]
         self._mark(positions)
         with suppress(OSError):

@@ -1,4 +1,8 @@
-"""The small values that a mote keeps on flash: its clock, transmit budget, keys, radio timing and roster."""
+"""The small values that a mote keeps on flash: its clock, transmit budget, keys, radio timing and roster.
+
+They are kept in *registers* (store/registers.py). *Monotonic time* is the mote's own count of seconds, which
+leaves out jumps of its clock.
+"""
 
 from contextlib import suppress
 from typing import TypeVar
@@ -117,7 +121,9 @@ class State:
         return None
 
     def _newest_keys(self) -> KeyRecord:
-        """The keys with the highest epoch in any history of the registers."""
+        """The newest mesh keys that can be found anywhere on the flash, even among registers that are out of
+        date.
+        """
         newest = _FIRST_KEYS
         for packed in self._registers.of_every_history(registers.KEYS):
             with suppress(Malformed):
@@ -127,9 +133,9 @@ class State:
         return newest
 
     def save_keys(self, keys: KeyRecord) -> None:
-        """Save the keys, and any doubt of them.
+        """Save the mesh keys, and whether a newer one may be hidden on the flash.
 
-        No other value of the keys stays on flash, so no misread can bring one back.
+        Every older copy of the keys is erased, so no misread can bring one back.
         """
         saved, packed = self._registers, RECORDS.pack(keys)
         if self.store.are_keys_in_doubt:
@@ -188,21 +194,26 @@ class State:
         self._saved_s = self.now_s
 
     def save_minute(self) -> None:
-        """Save the clock's minute before it dates a reading, so that no boot resumes from an earlier one."""
+        """Save the clock's current minute before a reading is dated by it, so that no reboot goes back to an
+        earlier one.
+        """
         if self.now_s // 60 > self._saved_s // 60 and not self.is_failing:
             succeeds(self.save_state, tries=1)  # or else `works` does, or says that it cannot
 
     def tidy(self) -> None:
         """Save the state if that is due, and tidy the store. May raise `OSError`.
 
-        Call this at each heartbeat, so that short boots add up to an age.
+        Call this regularly, so that even short spells between reboots count towards the age of the mote's
+        data.
         """
         if _UNSAVED_SHARE * (self.now_s - self._saved_s) > self.clock.monotonic_s - self.booted_s:
             self.save_state()
         self.store.tidy(self.now_s)
 
     def save_setting(self) -> None:
-        """Save the state, with a second copy in another block of the values that only a wipe may undo."""
+        """Save the state after the drone has set the clock, with a second copy of the lasting values in
+        another block.
+        """
         self.save_state()
         self._copy_lasting()
 
@@ -215,9 +226,10 @@ class State:
             self._copied = lasting
 
     def tell_of_damage(self, is_at_boot: bool = False) -> None:
-        """Report damage to the flash, once in a boot, since every reader finds it again.
+        """Log an event for damage to the flash.
 
-        But each loss of the mote's newest reading is reported.
+        That is done only once in a boot, since every read finds the same damage again. But each loss of the
+        mote's newest reading is logged.
         """
         with suppress(OSError):
             if not self.is_failing and self.store.has_just_lost_newest():
@@ -308,11 +320,12 @@ class State:
         return self.is_on_another_board or self._is_disowned
 
     def disown(self, for_good: bool = True) -> None:
-        """Give up this mote's id, so that nothing stored so far counts as its vote.
+        """Give up this mote's id, because another device uses it too, so that nothing stored so far counts as
+        its vote.
 
-        Seals may have counted another device under the same id. With `for_good` that is certain, and the
-        flash vouches for nothing until it is erased. The flash's `life`, the random number by which the drone
-        recognises it, is cleared.
+        Seals may have counted the other device's votes. With `for_good` that is certain, and the flash counts
+        for nothing until it is erased. The random number by which the drone recognises the flash (its `life`)
+        is cleared.
         """
         self._is_disowned |= for_good
         self.save_state()

@@ -1,7 +1,11 @@
-"""The arithmetic of a seal on thin shares (coding/shares.py), and the choice of a page's coding.
+"""Choosing the code for a page, and bounding how many motes' shares could be too few to decode it.
 
-A set of motes is *blind* to a batch if all their sums lie in one hyperplane. docs/seal.md has the argument,
-and seal_bound.py the inequality that the bound goes into.
+A page's readings are coded in *batches*. A batch is combined into fixed *rows*, each row is cut into
+*slices*, and a mote's share is a few weighted *sums* of its rows' slices (coding/shares.py). A *plan* is one
+choice of those numbers.
+
+A set of motes is *blind* to a batch if they cannot decode it, which is when all their sums lie in one
+hyperplane. docs/seal.md has the argument, and seal_bound.py the inequality that the bound goes into.
 """
 
 from math import log
@@ -25,8 +29,9 @@ _THICKNESSES = SLICES_MAX * SUMS_MAX
 class Plan:
     """The code of one page: how its batches, of this `shape`, are spread over so many `motes`.
 
-    It all follows from one number. With a larger number, more motes share each row, and fewer independent
-    rows need be sent. The number's high part is `motes_per_row`, as `row_layout` takes it.
+    The whole code is packed into one `number`, which the leader sends to all motes. Its high part is
+    `motes_per_row`, as `row_layout` takes it. The more motes share each row, the fewer rows need be sent down
+    the tree.
     """
 
     def __init__(self, motes: int, shape: BatchShape, number: int) -> None:
@@ -75,9 +80,9 @@ def blind_max(motes: int, group: int, coding: Coding) -> int:
 
 
 def _cases(motes: int, group: int, coding: Coding) -> list[int]:
-    """The cases that the bound must check: each number of rows that a hyperplane may hold.
+    """The numbers of rows that a hyperplane may contain, each of which the bound must check.
 
-    The two ends come first, as the likeliest to be the worst.
+    The lowest and the highest come first, as the likeliest to be the worst.
     """
     most = min(coding.generation_size - 1, coding.rows or -(-motes // group))
     return [most] + list(range(most))
@@ -98,9 +103,10 @@ def _keeps_within(motes: int, group: int, coding: Coding, blind_allowed: int, he
 
 
 def spare_holders(holders: int, coding: Coding) -> int:
-    """The extra holders that a seal needs, in case some shares happen to have no weight on a reading.
+    """How many more motes than `holders` must vote, in case some shares happen to leave a reading out.
 
-    With one row of GF(256) each, every sum has weight on every slice. Otherwise two terms may cancel.
+    That is 0 if each mote has one row over GF(256), since every sum then includes every slice. Otherwise two
+    weights may cancel.
     """
     return 0 if coding.rows_each == coding.degree == 1 else spare_for_zeros(holders)
 
@@ -116,11 +122,13 @@ def choose(
 ) -> Plan | None:
     """Choose the cheapest plan whose blind sets have at most `blind_allowed` motes, or None if there is none.
 
-    Cheapest means the least flash, and then the fewest independent rows to send.
+    Cheapest means the least flash, and then the fewest rows to send.
 
-    A full batch may cost a mote `most_bytes` at most. Unless that forbids it, shares are also thick enough
-    for two fifths of a quorum to decode, if they are picked at random. If the plan `is_lean`, 55% must.
-    Unless the basin `has_spares`, the plan is one that takes no `spare_holders`.
+    - A mote's share of a full batch may take `most_bytes` at most.
+    - Within that, shares are made large enough for two fifths of a quorum to decode, if they are picked at
+      random. If the plan `is_lean`, 55% must.
+    - Unless the site `has_spares` (more motes than it needs), the plan must be one that needs no
+      `spare_holders`.
     """
     thicknesses = [one for one in _thicknesses(shape, is_lean) if one[0] <= most_bytes]
     percent = _LEAN_DECODERS_PERCENT if is_lean else _DECODERS_PERCENT
@@ -155,9 +163,9 @@ def choose_with_slack(
 
 
 def batch_bytes(motes: int, absent: int, shape: BatchShape, quorum: int) -> int:
-    """What a full batch costs a mote that has ample flash, if so many of `motes` are absent.
+    """The bytes of a mote's share of a full batch, if flash is ample and so many of `motes` are `absent`.
 
-    If nothing can then seal, it is the cost of a page that is only stored.
+    If nothing can then seal, it is the size for a page that is only stored.
     """
     present = max(motes - absent, 1)
     plan = choose_with_slack(present, absent, shape, quorum, PART_BYTES_MAX)
@@ -169,9 +177,9 @@ def batch_bytes(motes: int, absent: int, shape: BatchShape, quorum: int) -> int:
 def choose_unsealed(motes: int, roster: int, shape: BatchShape, quorum: int, most_bytes: int) -> Plan:
     """Choose the plan for a page that can be stored but cannot seal.
 
-    Any quorum of its holders decodes the page, and if possible any half of them. It is as thin as a sealed
-    page in fair weather. But a small part of the roster has as small a part of the readings, so it may spend
-    more on each batch.
+    Any quorum of the motes that store it can decode it, and if possible any half of them. Its shares are
+    usually as small as those of a sealed page in fair weather. But if only a small part of the roster is
+    present, they may be larger, since those motes also have fewer readings.
     """
     usual = min(most_bytes, batch_bytes(max(roster, motes), 0, shape, quorum)) * max(roster // motes, 1)
     return (
@@ -211,9 +219,10 @@ def _thicknesses(shape: BatchShape, is_lean: bool = False) -> list[tuple[int, in
 def _widest(
     motes: int, blind_allowed: int, shape: BatchShape, slices: int, sums: int, has_spares: bool
 ) -> Plan | None:
-    """The plan with these `slices` and `sums` in which most motes share a row, yet few enough can be blind.
+    """The plan with these `slices` and `sums` in which the most motes share a row, while few enough can be
+    blind.
 
-    Return None if there is none. Full rank is the strongest, unless a row each leaves nothing to chance.
+    Returns None if there is none.
     """
 
     def sound(motes_per_row: int) -> Plan | None:

@@ -1,11 +1,12 @@
 """How a mote learns that another device has its id, and gives that id up until its flash is erased.
 
-Seals may have counted the other device, so one proof is enough, and it must be one that no lone device
-can be given. There are two:
+Seals may have counted the other device's votes, so one proof is enough. It must be a proof that a lone device
+can never be given. There are two:
 
-- A page names the id as doubled, though no earlier boot can have been in its waves (pages/stakes.py).
-- A frame under the mote's own id repeats this boot's nonce beside another. Only a device that is running now
-  can have made it, so no recording will do.
+- A round's leader announces that the id joined its round twice, and this mote knows that it joined only once
+  (pages/stakes.py).
+- A frame under the mote's own id repeats this boot's random number beside another. Only a device that is
+  running now can have made it, so no recording will do.
 """
 
 from contextlib import suppress

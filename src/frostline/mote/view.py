@@ -1,6 +1,8 @@
-"""The side of a visit that reads the store: the drone gets a stream's entries as they lie on flash.
+"""Gives the drone's visit access to the mote's flash. The drone gets each log's entries just as they are
+stored.
 
-The mote judges nothing. It does not even know what it has lost, which the drone sees from the items.
+The mote judges nothing. It does not even know what it has lost, which the drone works out from the entries. A
+reading is *fetched* once the drone has archived it.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -40,7 +42,7 @@ from frostline.mote.visit import NO_TIME_S, Visit, cut_entries
 
 
 class MoteView:
-    """The `StoreView` of a real mote. A flash that fails does not stop it giving what it can read."""
+    """The `StoreView` of a real mote. If the flash fails in part, it still gives whatever it can read."""
 
     def __init__(
         self,
@@ -248,11 +250,11 @@ class MoteView:
         return cut_entries(self._own_entries(start), lambda raw: raw[MINUTE_BYTES:])
 
     def _own_entries(self, start: int) -> Iterator[Entry]:
-        """Yield the entries of the mote's own readings from `start` on, and note any damage among them.
+        """Yield the entries of the mote's own readings from position `start` on, and note any damage among
+        them.
 
-        The chip's own note of damage will not do, since it lasts for the boot and covers every stream.
-        Reading begins at the block's start, since only an entry or a header allows a check of the next
-        block's link.
+        The chip's own note of damage will not do, since it lasts for the whole boot and covers every log.
+        Reading begins at the start of the block, so that a loss between it and the next block can be noticed.
         """
         store = self._state.store
         chip, entries = store.chip, store.readings.stream.entries(start - start % BLOCK_BYTES, -1, True)
@@ -290,7 +292,7 @@ def first_copy_since(entries: Iterable[Entry], tick: int) -> int:
 
 
 def last_page_by(entries: Iterable[Entry], tick: int) -> int:
-    """The position of the last share whose page is named for that tick or an earlier one, or 0."""
+    """The position of the last share in `entries` whose page began at the time `tick` or earlier, or 0."""
     position = 0
     for one in entries:
         is_first = one.record and one.record[0] & (KIND_BITS | OPENS_SHARE) == page_log.SHARE | OPENS_SHARE

@@ -1,12 +1,14 @@
-"""The mote's side of a visit (formats/visit.py).
+"""The mote's side of the drone's visit (formats/visit.py).
 
-Every reply is worked out afresh from a `StoreView`, and is read from flash as its frames leave. All that a
-mote remembers of a visit is its nonce, its challenge, its last stamp and the instant of its opening, so the
-drone can vanish at any frame.
+Every reply is worked out afresh from a `StoreView`, and is read from flash as its frames leave. A visit
+begins with an *opening*, to which the mote replies with a random *challenge*. Each later request includes
+that challenge and a *stamp*, the time until which it is valid. The mote remembers little else, so the drone
+can vanish at any frame.
 
 Frames to the drone are outside the transmit budget only if the real drone is known to be asking. A request
 shows that by the challenge and by a new stamp that has not passed, so a visit is over when the drone stops
-sending. A call or an opening cannot show it, so the reply to one is *unproven* and comes out of the budget.
+sending. An opening, or a *probe* for motes in reach, may be a recording. So the reply to one is *unproven*,
+and comes out of the budget.
 
 For the same reason an opening ends no visit. It *waits* until its first request proves it, and only that ends
 those that were opened before it. One that waits gives way only to a later one of its own rank (openings.py).
@@ -72,7 +74,7 @@ class StoreView(Protocol):
     """What a mote has to give the drone, and what it takes from it."""
 
     def note_opening(self, one: Visit) -> None:
-        """Record the time and the roster at the opening of the visit `one`.
+        """Record the mote's time and roster at the opening of the visit `one`.
 
         The opening may be a recording, so nothing else changes.
         """
@@ -107,7 +109,9 @@ class StoreView(Protocol):
         """Whether the flash has raised an error in this visit. Damaged data alone does not count."""
 
     def erased(self, start: int) -> bytes:
-        """The listing that an `ErasedRequest` asks for."""
+        """The packed list of unsealed readings that the mote has erased, from position `start` on, for an
+        `ErasedRequest`.
+        """
 
     def take_erased(self, notice: visit.ErasedNotice) -> None: ...
     def take_archived(self, notice: visit.ArchivedNotice) -> None: ...
@@ -272,7 +276,7 @@ class VisitServer:
 
 
 def _packed(entries: Iterator[Entry]) -> Iterator[bytes]:
-    """Pack `entries` into one page of a reply: their items, and then the position of the last."""
+    """Pack `entries` into one reply: an item for each, and then the position of the last."""
     size = position = 0
     for one in entries:
         item = page_log.pack_item(one.record, one.marks)
@@ -284,9 +288,10 @@ def _packed(entries: Iterator[Entry]) -> Iterator[bytes]:
 
 
 def _abridged(readings: Iterator[Entry], first: int, numbers: int) -> Iterator[Entry]:
-    """Yield the heads of `readings`, but only a summary of sealed ones whose numbers the drone already has.
+    """Yield a short description of each of `readings`, but only a summary of the sealed ones that the drone
+    has.
 
-    The drone has so many `numbers`, from the `first` on.
+    The drone has so many serial `numbers`, from the `first` on.
     """
     run = None
     for one in cut_entries(readings, bytes):
@@ -323,9 +328,10 @@ def cut_entries(entries: Iterator[Entry], part_of: Callable[[bytes], bytes]) -> 
 
 
 def _outline(heads: Iterator[Entry]) -> Iterator[Entry]:
-    """Sum the entries up in sections.
+    """Shorten a list of shares' descriptions (`heads`) to one checksum for each section of it.
 
-    Visits and late votes differ from mote to mote, so they are given as they are. So is the end.
+    Records of visits and of late votes differ from mote to mote, so they are given in full. So is the end of
+    the log.
     """
     section = None
     for one in heads:

@@ -3,6 +3,8 @@
 `Office.take` judges one upload, and `Office.tick` lets time pass. Call `tick` about once a minute, since a
 silence is named by the clock. All that the office remembers between calls is one `Memory`, which the daemon
 saves together with the readings. Times are survey seconds by the office's own clock.
+
+A *batch* is a group of readings under one keyed checksum.
 """
 
 from collections.abc import Iterator
@@ -47,7 +49,9 @@ class Replayed(Refused):
 
 
 class Throttled(Refused):
-    """The gateway has lately sent too many false batches, or too many readings of its own mote."""
+    """An upload is refused because its gateway has lately sent too much that is false, or too many readings
+    of its own.
+    """
 
 
 class Gateway(Struct):
@@ -190,7 +194,7 @@ class Office:
     def _follow_clock(self, now_s: float) -> None:
         """Note the office's time, and drop all news of motes if its clock has been set back.
 
-        News that the fast clock had dated would otherwise stay fresh for too long.
+        That news was dated by a clock that was ahead, and would otherwise seem fresh for too long.
         """
         if now_s < self.memory.at_s - _SET_BACK_S:
             self._forgiven_s.clear()
@@ -225,9 +229,9 @@ class Office:
     def _events_of_motes(
         self, is_silent: Mask, is_cut_off: Mask, is_heard: Mask, now_s: float
     ) -> list[Event]:
-        """The events for motes that were newly lost or heard again.
+        """The events for motes that have newly fallen silent, or are heard again.
 
-        A lost mote is named only once, however often its gateways come and go meanwhile.
+        A silent mote is named only once, however often its gateways come and go meanwhile.
         """
         memory, motes, events = self.memory, self.survey.motes, []
         is_named = np.frombuffer(memory.named.ljust(motes, b"\0"), bool, motes)

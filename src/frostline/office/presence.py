@@ -57,7 +57,7 @@ class Round(Struct, array_like=True):
     def weight(self) -> float:
         """How much a mote's absence from this round counts towards calling it silent.
 
-        It counts less in a storm, when many motes join only after the page is closed.
+        It counts less in a storm, when many motes join a round too late to be listed.
         """
         return 1 if not self.is_stormy else 0 if self.state == uplink.UNDECIDED else 0.5
 
@@ -101,7 +101,11 @@ class Witness(Struct):
             self.since_s = min(self.since_s, found.at_s)
 
     def arrays(self, motes: int) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
-        """`heard_s` and `company` as arrays, padded for any motes that were added since they were stored."""
+        """Two of the fields as arrays by mote: when each was last heard, and how many motes were heard with
+        it then.
+
+        They are padded for any motes that were added since they were stored.
+        """
         heard_s, company = np.full(motes, -inf, _TIMES), np.zeros(motes, _COUNTS)
         known = min(len(self.heard_s) // _TIMES.itemsize, motes)
         heard_s[:known] = np.frombuffer(self.heard_s, _TIMES, known)
@@ -117,7 +121,8 @@ def last_heard_s(witnesses: Collection[Witness], motes: int) -> NDArray[np.float
 def states(
     survey: Survey, current: Collection[Witness], others: Collection[Witness], now_s: float
 ) -> tuple[NDArray[np.uint8], Mask]:
-    """Each mote's `State`, and which of the unknown motes a current gateway has ceased to hear.
+    """Each mote's `State`, and a mask of the unknown motes that a working gateway used to hear and no longer
+    does.
 
     `current` are the gateways that the office still hears.
     """

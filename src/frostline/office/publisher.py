@@ -1,7 +1,8 @@
-"""Sends what the office has stored to one destination, and notes how far that has acknowledged it.
+"""Sends what the office has stored to one destination (a *sink*), and notes how far that has acknowledged it.
 
 So nothing is dropped while a destination is down or when the office is killed, though some messages may then
-come twice. Events go first, then fresh values, and then any backlog in the order in which it came.
+come twice. Events such as alarms go first, then fresh values, and then any backlog in the order in which it
+came.
 """
 
 import logging
@@ -28,10 +29,11 @@ class Publisher:
 
     Call `run` in a thread of its own, and set `news` whenever there may be something to send.
 
-    `reader` returns the present reader of records, and raises `UserError` while the site file cannot be read.
-    `plain` is a reader that needs no site file, so that alarms never wait for one. A publisher reads records
-    only while it holds the lock `turn`, since threads that all compute at once are much slower than the same
-    threads in turn.
+    - `reader` returns the object that turns readings into messages. It raises `UserError` while the site file
+      cannot be read.
+    - `plain` is such an object that needs no site file, so that alarms never wait for one.
+    - `turn` is a lock that publishers hold while they make messages, since threads that all compute at once
+      are much slower than the same threads one at a time.
     """
 
     def __init__(

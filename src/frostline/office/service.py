@@ -1,4 +1,6 @@
-"""The office's core, joined to its file: an upload is acknowledged only once all that follows is on disk."""
+"""Joins the office's rules (core.py) to its file, so that an upload is acknowledged only once it
+is on disk.
+"""
 
 import logging
 import sqlite3

@@ -175,7 +175,9 @@ class Webhook(_Http):
 
 
 class Influx(_Http):
-    """Posts line protocol to the address of a write, which InfluxDB 1, 2 and 3 all have."""
+    """Sends values to InfluxDB, by posting its line protocol to a write address. Versions 1, 2 and 3 all have
+    one.
+    """
 
     takes_notices = False
 
@@ -200,9 +202,10 @@ class Influx(_Http):
 
 
 def lines_of(record: Values) -> Iterator[str]:
-    """A point for each channel. A repeat has the same tags and time, so it overwrites the point with itself.
+    """Yield a line of InfluxDB's protocol for each value of the record.
 
-    A record whose time is unknown or in doubt has no place in a time series.
+    A repeat has the same tags and time, so it does no harm. A record whose time is unknown or in doubt gives
+    no line.
     """
     from influxdb_client.client.write.point import Point  # which is slow to import
 
@@ -224,7 +227,9 @@ def lines_of(record: Values) -> Iterator[str]:
 
 
 def level(name: str) -> str:
-    """A name as one level of a topic. `+`, `#`, `/`, `%` and unprintable characters are percent-encoded."""
+    """Escape a name for use as one level of an MQTT topic. `+`, `#`, `/`, `%` and unprintables are
+    percent-encoded.
+    """
     return _NOT_IN_A_LEVEL.sub(
         lambda found: (
             found[0] if not found[0].isascii() and found[0].isprintable() else quote(found[0], safe="")

@@ -108,12 +108,14 @@ class Store:
         self._run(query, (*done[2:], done.key))
 
     def events_after(self, number: int, count: int) -> list[tuple[int, Event | None]]:
-        """Up to `count` events after this number, each with its own. A damaged event is None."""
+        """Up to `count` events after this number, each with its own number. A damaged event is None."""
         rows = self._run("SELECT * FROM events WHERE number > ? ORDER BY number LIMIT ?", (number, count))
         return [(number, event_in(record)) for number, record in rows.fetchall()]
 
     def arrivals_after(self, number: int, count: int) -> list[tuple[int, Arrival | None]]:
-        """Up to `count` readings that came after this number, each with its own. A damaged one is None."""
+        """Up to `count` readings that came after this number, each with its own number. A damaged one is
+        None.
+        """
         rows = self._run(f"{ARRIVALS} WHERE number > ? ORDER BY number LIMIT ?", (number, count)).fetchall()
         return _numbered(rows)
 
@@ -135,7 +137,10 @@ class Store:
         return next((Arrival(*row[:-2]) for row in rows if is_sound(row)), None)
 
     def earlier_parts(self, number: int, part: Arrival, wanted: int) -> list[Arrival]:
-        """The mote's readings that came before this one, and have its record's time and length."""
+        """For a record that takes several readings: its other parts that arrived before the reading `part`.
+
+        They are the same mote's readings with the same time of measurement and length.
+        """
         query = f"""
             {ARRIVALS} INDEXED BY reading_once WHERE mote = ? AND at_s BETWEEN ? AND ? AND number < ?
             AND substr(payload, 5, 5) = ?"""
@@ -148,7 +153,9 @@ class Store:
     # The archive beside it
 
     def mark_flown(self, archive: Archive) -> None:
-        """Mark the readings that the archive's settled flights have too (office_file.py)."""
+        """Mark the office's readings that finished flights have also put in the archive, so that readers can
+        skip them.
+        """
         head, flights = checked_head(self.path, self._connection), archive.settled_flights()
         has_grown = head.flights <= flights and archive.lineage(head.flights) == head.lineage
         mark, lineage = head.mark + (not has_grown), archive.lineage(flights)
@@ -170,7 +177,9 @@ class Store:
                         self._connection.executemany("UPDATE readings SET mark = ? WHERE number = ?", some)
 
     def add_from(self, other: Path) -> int:
-        """Add the truly signed readings of another office's file. Return how many are new."""
+        """Add the readings of another office's file, if their signatures are right. Return how
+        many are new.
+        """
         added = 0
         try:
             with closing(open_to_read(other)) as theirs:

@@ -2,6 +2,8 @@
 
 A record is read by the same code as in an export, so it has the site file's names, corrections and flags. It
 is judged alone, as it arrives: what later readings or flights show of it is only in the archive.
+
+A *record* is one row of a logger's values, and may take several readings, which are its *parts*.
 """
 
 from collections.abc import Sequence
@@ -166,7 +168,10 @@ class Reader:
         return False
 
     def _read_as_a_profile(self, message: Values, readings: Readings) -> bool:
-        """Fill in the message from a profile at the survey's own depths, and return whether it is one."""
+        """Fill in the message if these readings are a plain temperature profile at the survey's own depths.
+
+        Return whether they are.
+        """
         probe, [reading, *_] = self._metadata.probe, readings.rows()
         with suppress(Malformed):
             if probe:

@@ -1,4 +1,6 @@
-"""Where a plan's gateways should stand, and what they cost in its calm run."""
+"""Where a plan's gateways should stand, and what they cost in its simulated run with no faults (the *calm
+run*).
+"""
 
 from dataclasses import replace
 from typing import NamedTuple

@@ -1,6 +1,7 @@
-"""The promised loss of 40% of the motes: where it would hurt most, and whether sealing would then go on.
+"""Finding where the loss of 40% of the motes would hurt a planned site most, and whether sealing would go on.
 
-Landslides are tried all over the site by the arithmetic of a seal, and the worst is played in the simulator.
+Landslides are tried all over the site by calculation alone, and the worst is then played in the simulator. A
+landslide is *withstood* if the survey would go on sealing after it.
 """
 
 import math
@@ -43,7 +44,7 @@ _CUT_OFF_PERCENT_MAX = 10
 
 
 class Landslide(NamedTuple):
-    """One way to lose 40% of the motes. `joined` is the largest part of the survivors."""
+    """One way to lose 40% of the motes. `joined` is the size of the largest connected group of survivors."""
 
     place_m: Point
     lost: Mask
@@ -117,9 +118,10 @@ def play_landslide(
 class LandslideRun:
     """The result of simulating the worst of `slides`, read from the folder that `play_landslide` wrote.
 
-    `failing` are the landslides that are not withstood, and `stopping` are those that leave too few motes
-    connected for any seal. `percent` is of the readings of the survivors that stay connected.
-    `failing_percent` is of the larger sample of landslides.
+    - `failing` are the landslides that are not withstood, and `failing_percent` is their share of a larger
+      sample.
+    - `stopping` are those that leave too few motes connected for any seal.
+    - `percent` is how many readings of the connected survivors sealed in time.
     """
 
     def __init__(self, slides: Sequence[Landslide], run: Path, failing_percent: float = 0) -> None:

@@ -95,8 +95,9 @@ def sized(
 
 
 def _chip_for(survey: Survey, sampling: Sampling) -> int:
-    """The bytes of the smallest flash chip that is ample, or else of the largest. Chips come in powers of
-    two.
+    """The size in bytes of the smallest flash chip that is ample for the survey, or else of the largest chip.
+
+    Chips come in powers of two.
     """
     size = FLASH_BYTES
     survey = shaped_to_grow(survey)

@@ -1,4 +1,10 @@
-"""What can happen in a run, as seen from outside the motes (docs/formats.md). Times are survey seconds."""
+"""What can happen in a run, as seen from outside the motes (docs/formats.md). Times are survey seconds.
+
+A *run* is a rehearsal of a survey, in the simulator or on the testbed's processes. An *offer* is a sensor's
+attempt to give its mote a reading. A reading is *held* once a quorum of other motes have stored it unsealed,
+and *fetched* once the drone has archived it. The *survey state* is what the drone remembers of rosters, keys,
+clocks and devices.
+"""
 
 from typing import Literal, NamedTuple
 
@@ -38,7 +44,9 @@ class OnTimeRow(NamedTuple):
 
 
 class BoardRow(NamedTuple):
-    """The last columns of a `RadioRow` on the simulated board. The last three count breaches of its rules."""
+    """The last columns of a `RadioRow` on the simulated board. The last three count breaches of its timing
+    rules.
+    """
 
     wake_ups: int  # wake-up frames sent, which are not among `tx_frames`
     acks: int  # acknowledgements sent, which are
@@ -131,7 +139,7 @@ class FaultBegan(Event):
 
 
 class BrownedOut(Event):
-    """This mote lost its power at this time, shortly before the crash fault that began last."""
+    """This mote lost its power in the middle of a write, shortly before the latest crash fault began."""
 
     mote: int
 
@@ -149,7 +157,7 @@ class Drained(Event):
 
 
 class HourClosed(Event, omit_defaults=True):
-    """What the meter counted in one whole hour."""
+    """An hour of the run has ended, with these counts of each mote's frames, energy and flash."""
 
     hour: int
     radio: list[RadioRow]
@@ -190,7 +198,7 @@ class UplinkUsed(Event):
 
 
 class CameHome(Event):
-    """The office has checked and archived these readings, which it had from no gateway before."""
+    """The office has checked and archived these readings, which no gateway had sent it before."""
 
     gateway: int
     readings: list[str]

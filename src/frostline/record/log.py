@@ -1,10 +1,11 @@
-"""A file of events that only grows, one line of JSON at a time.
+"""A log of events, as a file that only grows, one line of JSON at a time.
 
 An event is in the file when `append` returns, so killing the writer loses none. A power cut may leave half a
 line or zeros at the end. Readers ignore that tail, and the next writer cuts it off.
 
-Zeros may also be a sector that has gone bad. A durable log has only its last line to lose to a power cut, so
-`require_no_hole` can tell. In a log whose events stand alone, what follows such a *hole* is kept and read.
+Zeros earlier in the file are a *hole*, such as a sector that has gone bad. A *durable* log syncs each line,
+so a power cut can spoil only its last, and `require_no_hole` can tell the two apart. If a log's events do not
+depend on each other, those after a hole can still be read.
 """
 
 import os
@@ -79,13 +80,15 @@ class LogReader:
 
 
 def read_events(path: Path, kinds: Any, offset: int = 0) -> tuple[list[Any], int]:
-    """The events from `offset` on, each of a class in the union `kinds`, and the offset of the next."""
+    """Read the log's events from the byte `offset` on, as the classes in `kinds`. Return them and the next
+    offset.
+    """
     lines = whole_lines(path, offset)
     return _decode(path, kinds, lines), offset + len(lines)
 
 
 def read_past_holes(path: Path, kinds: Any) -> list[Any]:
-    """The events of every line that is whole."""
+    """Read the event of every whole line in the log, even those after a hole."""
     *lines, _ = path.read_bytes().split(b"\n")
     return _decode(path, kinds, b"\n".join(line for line in lines if b"\0" not in line))
 

@@ -1,9 +1,10 @@
-"""A run's folder (docs/formats.md): its log of events, and the CSV files that are views of that log.
+"""A run's folder (docs/formats.md): its log of events, and the CSV files (*views*) that are made from that
+log.
 
-Events speak survey seconds, and the views survey hours. radio.csv, kinds.csv and flights.csv grow with the
-log. A row of ledger.csv or faults.csv may change later, so those two are written whole, by `refresh_views`.
-run.json comes last, so a folder without it is a run that did not finish. It has each file's number of lines,
-by which a copy that was cut short is known.
+Events are timed in survey seconds, and the views in survey hours. radio.csv, kinds.csv and flights.csv grow
+with the log. A row of ledger.csv or faults.csv may change later, so those two are written whole, by
+`refresh_views`. run.json comes last, so a folder without it is a run that did not finish. It has each file's
+number of lines, by which a copy that was cut short is known.
 """
 
 import fcntl
@@ -132,8 +133,8 @@ class RunFolder:
     ) -> None:
         """Write a flight's folder, with each mote's answer from `pulled`, and log the flight.
 
-        `rosters` is the drone's survey state at take-off, and is written first. `clocks` has what the visits
-        found of the motes' clocks, unless `rosters` has that by then.
+        `rosters` is what the drone remembered of rosters and keys at take-off, and is written first. `clocks`
+        has what the visits found of the motes' clocks, unless `rosters` has that by then.
         """
         folder = self.path / "flights" / str(flight.number)
         shutil.rmtree(folder, ignore_errors=True)  # of a flight that was broken off
@@ -159,9 +160,9 @@ class RunFolder:
         write_rows(self.path / "flights" / str(flight.number) / COVERED, "mote", ([mote] for mote in motes))
 
     def finish(self, end_s: float, lag_s: float = 0.0, **more: object) -> None:
-        """Write the views and run.json, which also gets `more`.
+        """Write the views and run.json, at the end of the run. Any `more` is added to run.json.
 
-        `lag_s` is the furthest that the runner fell behind, in survey seconds.
+        `lag_s` is the furthest that the run fell behind its clock, in survey seconds.
         """
         refresh_views(self.path)
         if self._lost_event:  # a record with a hole must not pass for a whole one

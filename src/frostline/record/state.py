@@ -1,4 +1,7 @@
-"""What the events of a run add up to. A run that resumes, and a client of a live mesh, learn it from here."""
+"""What the events of a run add up to. A run that resumes, and a client of a live mesh, learn it from here.
+
+The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
+"""
 
 from typing import Protocol
 

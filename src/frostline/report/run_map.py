@@ -140,7 +140,9 @@ def run_map(
 
 
 def _pulls(history: History, hour: float) -> NDArray[np.intp]:
-    """What the last flight before `hour` found of each mote, as an index into `_PULLS`."""
+    """What the last flight before `hour` found of each mote, such as `current` or silent, as an index into
+    `_PULLS`.
+    """
     pulls = dead_at(history, hour) * _PULLS.index(DEAD)
     flown = [flight for flight in history.record.flights if flight.at <= hour]
     for mote, is_current in flown[-1].current.items() if flown else ():

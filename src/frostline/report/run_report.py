@@ -37,8 +37,9 @@ _RANK_CHARTS_MAX = 6
 class RunReport:
     """The report of one run, which `write` saves as a web page.
 
-    With `quick` the flights' answers are not opened. An unfinished or recovered run is not judged. What is
-    missing and what is at risk come from the same `View` as the live page's.
+    With `quick`, the flights' answers are not decoded. The promises are not checked for a run that is
+    unfinished, or whose drone had to start afresh with `--recover`. What is missing and what is at risk come
+    from the same `View` as the live page's.
     """
 
     def __init__(

@@ -1,4 +1,4 @@
-"""Always on: the unslotted CSMA-CA of IEEE 802.15.4, for a mote that has power to spare.
+"""A baseline link layer whose radio is always on: the unslotted CSMA-CA of IEEE 802.15.4.
 
 Every frame is a broadcast on the drone's channel. Before each, the mote waits for a random back-off and then
 assesses the channel. The back-off doubles each time that the channel is busy.
@@ -42,8 +42,8 @@ class Csma(DutyCycled):
             self.has_news = True
 
     def note_bytes(self, count: int) -> None:
-        """Count bytes towards the mote's wear. Listening costs every mote the same, so only
-        traffic differs.
+        """Count bytes as a measure of the energy used. Listening costs every mote the same, so only traffic
+        differs.
         """
         self.air_bytes += count
 

@@ -1,4 +1,8 @@
-"""What the rivals share: a link layer that is written as a coroutine."""
+"""The base of the link layers that are kept for comparison (*rivals*), each of which is written as a
+coroutine.
+
+An *order* tells the radio what to send or listen for, and when.
+"""
 
 from collections.abc import Callable, Generator
 from typing import Final
@@ -44,7 +48,7 @@ class DutyCycled(LinkLayer):
         self._give(next(self._steps))
 
     def note_bytes(self, count: int) -> None:
-        """Do nothing, since this layer judges a mote's wear by its radio's time on, and not by bytes."""
+        """Do nothing, since this layer measures the energy used by its radio's time on, and not by bytes."""
 
     def read_clock(self, clock_s: float) -> None:
         self.now = int(clock_s * TICKS_PER_S // 1)

@@ -163,9 +163,9 @@ def _read_text(text: str, path: Path) -> MissionFile:
 
 
 def _item_in(line: str, count: int, where: str) -> Item:
-    """Parse one line of a mission's text.
+    """Parse one line of a mission's text file.
 
-    If spaces or tabs alone part all its values, commas are decimal marks.
+    If only spaces or tabs separate its values, any commas in it are taken as decimal marks.
     """
     fields = line.replace(",", ".").split()
     if len(fields) != _FIELDS or any(one.endswith(".") or one.startswith(".") for one in fields):

@@ -82,7 +82,7 @@ class Mission:
 
     @property
     def visiting_m(self) -> list[Point]:
-        """The part of the round trip that is flown at `speed_m_s`."""
+        """The part of the round trip on which the drone visits motes, and so flies at `speed_m_s`."""
         return self.round_trip_m[1 if self.out_m_s else 0 : -1 if self.home_m_s else None]
 
     @property

@@ -33,9 +33,9 @@ def sweep(
 ) -> list[Point]:
     """A path that brings every mote within reach. Unlike a lawnmower's, it keeps to where the motes are.
 
-    Its lanes have one of a dozen headings, and it begins at the outermost lane or at the nearest to home. Of
-    all those paths it is the one with the shortest round trip from home, which is by default the first mote.
-    A path that `can_be_flown` comes before any other.
+    It tries a dozen headings for its lanes, beginning at the outermost lane or at the nearest to home. It
+    picks the path with the shortest round trip from home, which is by default the first mote. A path that
+    `can_be_flown` is preferred to any other.
     """
     positions = np.array(positions_m)
     home_m = home_m or positions_m[0]
@@ -147,8 +147,9 @@ def where_next(
     untried: Collection[int],
     places: int,
 ) -> list[Point]:
-    """A path over `untried` motes that are far from the tried and from each other, and so hold different
-    sums.
+    """A path over `untried` motes that are far from the `tried` ones and from each other.
+
+    Such motes are the likeliest to hold sums that the drone still lacks.
     """
     chosen = far_apart([positions_m[mote] for mote in untried], [positions_m[mote] for mote in tried], places)
     path = chosen[:1]

@@ -1,7 +1,8 @@
-"""The cc2420 radio (benchmarks/radio.md): it carries out immediate orders, with collisions and a meter.
+"""The simulated CC2420 radios (benchmarks/radio.md), with collisions and a meter of energy.
 
-Nothing here turns a radio on but its mote's own order. The samples of a sleeping radio are not events. They
-are counted by arithmetic, and one is looked at only if a neighbour is sending at that instant.
+A mote gives its radio one *order* at a time: to sleep, listen or send. Nothing else turns a radio on. A
+sleeping radio listens in brief *samples*. Those are not events of the simulation. They are counted by
+arithmetic, and one is looked at only if a neighbour is sending at that instant.
 """
 
 import math
@@ -138,7 +139,10 @@ def check_sampling(radio: Radio, sampling: Sampling) -> None:
 
 
 def _is_taken(order: Sleep, sampling: Sampling, began: int) -> bool:
-    """Whether the sample that `began` then is taken. It is not if it overlaps one of an earlier sampling."""
+    """Whether the sample that `began` at this tick is really taken.
+
+    It is not if it overlaps one from a series that comes earlier in the order.
+    """
     for earlier in order.samplings:
         if earlier is sampling:
             break
@@ -197,7 +201,8 @@ class Air:
     def skew(self, mote: int, jump_s: float) -> None:
         """Make a mote's clock jump by `jump_s`.
 
-        Firmware reads the clock for each sample, so a jump of more than one period ends the sleep as late.
+        If that is more than one period between samples, the radio's sleep ends and is reported as late, as it
+        would be by real firmware.
         """
         radio = self.radios[mote]
         sleep = radio.sleep
@@ -325,7 +330,9 @@ class Air:
             self._finish(radio, NOTHING)
 
     def _await_sample(self, radio: Radio, order: Sleep, signal: Signal) -> None:
-        """Find the first sample of each sampling that this signal overlaps, if any."""
+        """Find the first sample of each of this radio's series that `signal` overlaps, and schedule a look at
+        it.
+        """
         now_s = self._queue.now_s
         tick = radio.tick_at(now_s)
         last = tick + int((signal.end_s - now_s) * TICKS_PER_S * 1.001) + 2
@@ -377,7 +384,7 @@ class Air:
             self._queue.add(self._due_s(radio), Priority.MOTE, self._end_listen, radio, radio.serial)
 
     def _due_s(self, radio: Radio) -> float:
-        """When the present listening is to end. It lasts at least one sample, which it takes to sense
+        """When the radio's present listening is to end. It lasts at least one sample, which it takes to sense
         anything.
         """
         due_s = min(radio.quiet_since_s + radio.quiet_s, radio.last_s)
@@ -431,7 +438,11 @@ class Air:
         self._queue.add(radio.metered_s, Priority.MOTE, self._send_next, radio, radio.serial, place)
 
     def _send_next(self, radio: Radio, serial: int, place: int) -> None:
-        """End the signal that is on the air, and begin the frame at this place. The tone's place is -1."""
+        """End the signal that this radio has on the air, and begin its next frame, which has the index
+        `place`.
+
+        A tone before the frames has the index -1.
+        """
         order = radio.send
         if radio.serial != serial or not order:
             return

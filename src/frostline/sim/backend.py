@@ -1,4 +1,7 @@
-"""What the `Runner` needs of whatever hosts the motes: the simulator's `Mesh`, or a `ProcessBackend`."""
+"""What the `Runner` needs of whatever hosts the motes: the simulator's `Mesh`, or a `ProcessBackend`.
+
+The *meter* counts each mote's frames and energy, and the *record* is the run's log of events.
+"""
 
 import random
 from collections.abc import Callable, Collection, Iterator, Sequence
@@ -23,10 +26,10 @@ def refusal_of_stopped(at_s: float, is_destroyed: bool) -> Receipt:
 
 
 class Backend(Protocol):
-    """What runs the motes for a runner.
+    """The interface of whatever runs the motes for a `Runner`.
 
-    It counts frames in the meter that it was given, and adds `Finalised` events to the record. A backend may
-    have only some of the basin's motes, and then ignores the others.
+    It counts frames in the meter that it was given, and logs a `Finalised` event whenever a mote tells its
+    sensor a reading's fate. A backend may have only some of the site's motes, and then ignores the others.
     """
 
     def now_s(self) -> float: ...
@@ -53,7 +56,7 @@ class Backend(Protocol):
     def flash_bytes(self, mote: int) -> int: ...
 
     def open_hour(self, low_motes: set[int], check_battery: Callable[[int], None]) -> None:
-        """For this hour, call `check_battery` whenever one of `low_motes` may have spent energy."""
+        """Begin an hour. In it, call `check_battery` whenever one of `low_motes` may have spent energy."""
 
     # Every kind of fault is made of the calls below.
 
@@ -93,4 +96,6 @@ class Backend(Protocol):
     def skew(self, motes: Collection[int], jump_s: float) -> None: ...
 
     def change_channel(self, change: Callable[[Channel], None]) -> None:
-        """Apply `change`, which must be a `ChannelChange`, since processes may share the channel out."""
+        """Apply a fault's `change` to the radio links. It must be a `ChannelChange`, so that it can go to
+        other processes.
+        """

@@ -2,6 +2,8 @@
 
 The meter is told what happened and when, and checks each rule by itself. So the code that enforces a rule is
 not also the only witness that it was kept.
+
+An *order* tells the radio what to send or listen for. The board's rules say how soon it may follow the last.
 """
 
 import math

@@ -85,7 +85,10 @@ class Fault(Struct, frozen=True, kw_only=True):
         return FaultBegan(at_s, self.number, self.kind, self.motes, self.until_s, keys)
 
     def preparation(self, quiet_since_s: float) -> tuple[float, Priority] | None:
-        """When to call `prepare`, if ever. No flight or other fault comes after `quiet_since_s`."""
+        """When to call `prepare`, and with what priority among the events of that instant, or None if never.
+
+        No flight or other fault comes between `quiet_since_s` and this fault.
+        """
         return None
 
     def prepare(self, backend: Backend, seed: int) -> None:
@@ -134,13 +137,13 @@ class Crash(Fault, frozen=True):
 
 
 class Freeze(Fault, frozen=True):
-    """The motes are paused, and keep their RAM."""
+    """A fault in which the motes are paused, and keep their RAM."""
 
     takes_down = True
 
 
 class Wipe(Fault, frozen=True):
-    """The motes come back with blank flash."""
+    """A fault after which the motes come back with blank flash."""
 
     takes_down = True
     reboots = True
@@ -151,7 +154,7 @@ class Wipe(Fault, frozen=True):
 
 
 class Rollback(Wipe, frozen=True):
-    """The motes come back with their flash as it was at an earlier hour."""
+    """A fault after which the motes come back with their flash as it was at an earlier hour."""
 
     to: Annotated[Hour, Meta(title="the snapshot's hour; by default, the last")]
 
@@ -166,7 +169,10 @@ class Rollback(Wipe, frozen=True):
 
 
 class Corrupt(Fault, frozen=True):
-    """Bits flip in the written part of each mote's flash, or whole blocks are lost or revert. It runs on."""
+    """A fault in which bits of each mote's flash flip, or whole blocks are lost or go back to older contents.
+
+    The mote keeps running.
+    """
 
     bits: Annotated[Count, Meta(title="how many bits flip")] = 0
     blocks: Annotated[Count, Meta(title="or how many written blocks read as erased")] = 0

@@ -39,8 +39,8 @@ def blank(flash_bytes: int) -> Snapshot:
 
 @cache
 def deployed(protocol: str = DEFAULT_PROTOCOL, flash_bytes: int = FLASH_BYTES) -> Snapshot:
-    """The snapshot of a newly deployed mote's flash. A baseline that is not Frostline's mote gets a blank
-    one.
+    """The flash of a newly deployed mote, as a snapshot. It is blank for a protocol that is only kept for
+    comparison.
     """
     flash = MemoryFlash(blank(flash_bytes))
     if is_a_round(protocol):
@@ -177,8 +177,8 @@ class MemoryFlash:
     def lose_blocks(self, blocks: int, place: float | None, rng: random.Random) -> None:
         """Erase so many written `blocks`, or all if there are fewer, to simulate their loss.
 
-        They are drawn at random, or follow each other at a `place` among the pages, from 0 for the oldest to
-        1 for the newest.
+        They are drawn at random. With `place`, they are instead consecutive blocks of the mote's shares, at
+        that point from 0 (the oldest) to 1 (the newest).
         """
         written = [block for block, held in enumerate(self._blocks) if len(held) > 1]  # more than a probe
         blocks = min(blocks, len(written))

@@ -56,7 +56,7 @@ def with_gateways(factory: MoteFactory, disks: Mapping[int, Disk], now_s: Callab
 
 
 class Uplinks:
-    """Steps each gateway's uploader.
+    """Runs each gateway's uploader, a step at a time.
 
     Construct this before any fault is in force, and call `start` once the motes have booted.
     """

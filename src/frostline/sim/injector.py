@@ -22,7 +22,8 @@ _log = logging.getLogger(__name__)
 class FaultInjector:
     """Begins and ends faults, and logs each step before taking it. A mote runs when no fault holds it down.
 
-    Whoever resumes a run sets `flash_as_of_s`: the flash already shows what faults did to it by then.
+    When a run is resumed, set `flash_as_of_s`. Faults before that time have already changed the flash, and do
+    not change it again.
     """
 
     def __init__(

@@ -1,7 +1,8 @@
-"""Whether a frame passes a link: in bursts, and with a gain for each channel, as on the board.
+"""Deciding whether a simulated frame gets over a link. Losses come in bursts, and differ by channel.
 
-A link's draw is looked at only when a frame needs it. Its life is exponential, so a draw that has run out
-can be renewed then, and nothing is lost by skipping those in between.
+Each link has a random number, its *draw*, which lasts for an exponentially distributed time. It is looked at
+only when a frame needs it. One that has run out is renewed then, and nothing is lost by skipping those in
+between.
 """
 
 import math

@@ -1,8 +1,9 @@
-"""The motes of a finished run, as one of its flights found them.
+"""Replaying the motes of a finished run, as one of its flights found them, so that a drone can visit them
+again.
 
 The motes themselves are gone, and one booted from saved flash would rightly be `behind`. So each is played by
-the mote's own `VisitServer` over all that it gave that flight, and has the horizon that the flight found.
-Time stands still, a mote that gave no answer is silent, and what the drone tells one changes nothing.
+the mote's own `VisitServer`, from the *answer* that it gave that flight, and is judged as that flight judged
+it. Time stands still, a mote that gave no answer is silent, and what the drone tells one changes nothing.
 """
 
 import random
@@ -76,7 +77,10 @@ def _flights_of(run: Path) -> list[dict[str, str]]:
 
 
 def _clocks_in(folder: Path) -> Clocks:
-    """What the run's visits had found of the motes' clocks. A replay may stop before it meets such a mote."""
+    """What the run's own flights had found of the motes' clocks, read from `folder`.
+
+    A replay cannot find all of that again, since it may stop before it meets a mote with a wrong clock.
+    """
     path = folder / CLOCKS
     return msgspec.json.decode(path.read_bytes(), type=Clocks) if path.exists() else Clocks()
 
@@ -84,7 +88,7 @@ def _clocks_in(folder: Path) -> Clocks:
 class ReplayedMotes:
     """Stands in for the motes of one recorded flight.
 
-    `setup` is for a `Flight`, and `serve` and `now_s` are for a `DroneLink`.
+    Give its `setup` to a `Flight`, and its `serve` and `now_s` to a `DroneLink`.
     """
 
     def __init__(self, run: Path, flight: int | None = None) -> None:

@@ -19,7 +19,7 @@ from frostline.sim.meter import Meter
 
 
 class Runner:
-    """Plays a queue of events on a backend, from the meter's open hour on.
+    """Plays a queue of events on a backend, from the hour that the meter has reached.
 
     Events happen in the queue's order, however late they are.
     """

@@ -1,4 +1,7 @@
-"""Playing a scenario: its folder, and its offers, faults and flights as commands to a `Runner`."""
+"""Playing a scenario: its folder, and its offers, faults and flights as commands to a `Runner`.
+
+An *offer* is a sensor's attempt to give its mote a reading.
+"""
 
 from collections.abc import Callable, Container
 from pathlib import Path

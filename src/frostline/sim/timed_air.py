@@ -1,8 +1,12 @@
-"""The radios as they carry out timed orders (mote/link/timed_orders.py), on the cc2420 or on the board.
+"""The simulated radios as they carry out timed orders (mote/link/timed_orders.py), on the cc2420 or the
+board.
 
-As in air.py, samples are counted by arithmetic, and one is looked at only if a neighbour is sending then.
-A sequence of wake-up frames is one `Emission`, whose frames are looked at only while a neighbour listens.
-An action's ticks are turned into true time as it begins, so no jump of the clock can lengthen it.
+A *timed order* has the radio take brief listens (*samples*), and then do one *action*, which is to send or
+receive at a given tick. It ends with an *outcome*.
+
+As in air.py, samples are counted by arithmetic, and one is looked at only if a neighbour is sending then. A
+sequence of wake-up frames is one `Emission`, whose frames are looked at only while a neighbour listens. An
+action's ticks are turned into true time as it begins, so no jump of the clock can lengthen it.
 """
 
 import math
@@ -134,7 +138,8 @@ class TimedAir(BoardAir):
     def _is_busy(self, mote: int) -> bool:
         """Whether the radio is in the middle of an action, so that a new order must wait.
 
-        The radio takes the order afterwards, unless an outcome has voided it by then.
+        The radio takes the order afterwards, unless the old one has ended with an outcome by then, which
+        cancels it.
         """
         timed = self.timed[mote]
         return timed.order is not None and timed.state != SAMPLING
@@ -182,7 +187,9 @@ class TimedAir(BoardAir):
         self._report(timed.radio, outcome)
 
     def _hop(self, timed: TimedRadio, action: Action) -> bool:
-        """Move the radio's copy of the action on to its next channel. Return whether that can be in time."""
+        """Move the radio's action on to its next channel, for a repeat. Return whether that can begin in
+        time.
+        """
         action.at, action.channel, action.hops = action.at + HOP_TICKS, action.channel + 1, action.hops - 1
         if isinstance(action, Receive):
             action.give_up, action.until = action.give_up + HOP_TICKS, action.until + HOP_TICKS
@@ -331,7 +338,9 @@ class TimedAir(BoardAir):
         self._plan(timed, order)
 
     def _plan(self, timed: TimedRadio, order: TimedOrder) -> None:
-        """Schedule the end of the order's samples, and any sample among them that noise will set off."""
+        """Schedule the end of the order's samples, and any sample among them that noise will wake the radio
+        at.
+        """
         now_s = self._queue.now_s
         timed.plan += 1
         if action := order.action:
@@ -377,7 +386,9 @@ class TimedAir(BoardAir):
             self._wake(timed, sampling, number, start_s, self._queue.now_s)
 
     def _watch_samples(self, timed: TimedRadio, sampling: Sampling, emission: Emission, number: int) -> None:
-        """Find the first sample from this number on that the emission overlaps, if any."""
+        """Find the first sample, from this `number` on, that `emission` overlaps, and schedule a
+        look at it.
+        """
         now_s = self._queue.now_s
         radio = timed.radio
         if timed.next_sample_s + sampling.window_s <= now_s:

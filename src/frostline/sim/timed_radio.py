@@ -1,4 +1,7 @@
-"""The state of one radio that carries out timed orders, and of what it puts on the air."""
+"""The state of one radio that carries out timed orders, and of what it puts on the air.
+
+A *timed order* tells the radio what to send or listen for, and when. An *emission* is what it then sends.
+"""
 
 import math
 from typing import Final

@@ -1,4 +1,8 @@
-"""A station's series as CSV: for `tsp`, for GTN-P, and raw with its flags."""
+"""A station's series as CSV: for `tsp`, for GTN-P, and raw with its flags.
+
+A *station* is a borehole or another sensor, and a *record* is one row of its values. `tsp` is the permafrost
+community's Python library, and GTN-P is its database.
+"""
 
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -52,9 +56,10 @@ def write_series(history: History, about: About, path: Path) -> None:
 
 
 def _as_fact(text: str) -> str:
-    """The text, made safe for a `# key=value` line.
+    """The text, made safe for a `# key=value` line of a CSV file.
 
-    `tsp` fails on a second "=", and on a name such as 1E5. A separator begins a spreadsheet's cell.
+    `tsp` fails on a second "=", and on a name such as 1E5. A comma or the like would begin a new cell in a
+    spreadsheet.
     """
     text = " ".join(re.sub(r'[=,;"]', " ", text).split())
     return (

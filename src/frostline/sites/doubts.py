@@ -1,4 +1,9 @@
-"""Warnings of mistakes in the site file, as shown by the loggers and revisions that the records name."""
+"""Warnings of mistakes in the site file, as shown by the loggers and revisions that the records name.
+
+A *station* is a borehole or another sensor, and a *record* is one row of its values. A station's *revision*
+is a number that each record carries, by which a correction can apply only to the records that were submitted
+before it.
+"""
 
 from collections.abc import Iterator
 from itertools import pairwise
@@ -52,9 +57,9 @@ def _of_loggers(station: Station, raw: Raw, flags: NDArray[np.int8], withdraw: s
 
 
 def _of_taken_until(one: Correction, raw: Raw, withdraw: str) -> Iterator[str]:
-    """Yield warnings that a correction with `taken_until` may reach other records than the user meant.
+    """Yield warnings that a correction with `taken_until` may apply to other records than the user meant.
 
-    The motes' stamps decide nothing here, and only prompt the warning.
+    They go by the motes' clocks, which may be wrong, so they change no value.
     """
     is_named, is_reached = (raw.revisions != UNNAMED) & one.covers(raw.times_s), reach_of(one, raw).is_open
     may_be_sound = raw.taken_s >= one.taken_until_s if one.discard else True

@@ -1,10 +1,13 @@
-"""How the rows of revision 0 are read: those of 0.5.0 and before, and those without a site file.
+"""How a station's records are read if they have *revision 0*: from 0.5.0 and before, or sent with no site
+file.
 
-These rows name no logger and no revision. They keep the meaning that 0.5.0 gave them, so nothing here should
-change, and nothing here touches a later record. `taken_until` and `keep` go by the motes' stamps, within what
-the drone's visits allow:
+Later records name their logger, and a revision by which corrections apply to them. These name neither. They
+keep the meaning that 0.5.0 gave them, so nothing here should change, and nothing here touches a later record.
 
-- Consecutive numbers prove an order.
+A correction's `taken_until` and `keep` go by the motes' *stamps*, the times at which the motes took the
+records. Those are believed only as far as the drone's visits allow:
+
+- Consecutive serial numbers prove an order.
 - No reading was taken after the flight that brought it home had landed. A reading with a later stamp is from
   before any boot whose clock that flight found right.
 - A reading whose stamp is in doubt is from after the last visit that did not bring it.
@@ -132,7 +135,7 @@ def _sides_of(
     until_s: float,
     written_s: float | None,
 ) -> Sides:
-    """The sides of `until_s` on which the records of one mote were taken."""
+    """For each record of one mote, whether it was taken before `until_s`, and whether it may have been."""
     latest_s = np.maximum(stamps_s, by_s)
     is_under, is_past = latest_s < until_s, latest_s >= until_s
     was_home = is_past & (by_s < (until_s if written_s is None else min(written_s, until_s)))
@@ -144,11 +147,10 @@ def _sides_of(
 
 
 def may_be_of_two_loggers(station: Station, raw: Raw, has_a_value: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """For each record, whether it is in a stretch with more records than one logger gives, on a mote with
-    several.
+    """For each record, whether it may be from either of two loggers that the same mote has had.
 
-    Such a stretch passes for one logger's only if it was taken in order, and does not reach the swap of
-    loggers.
+    That is so in a stretch with more records than one logger gives, unless they were taken in order and end
+    before the loggers were swapped.
     """
     found = np.zeros(len(raw.times_s), bool)
     for place, one in enumerate(station.deployments):

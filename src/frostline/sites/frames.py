@@ -62,9 +62,8 @@ class SiteData:
         return _frame(history, history.series.values)
 
     def raw(self, name: str) -> pd.DataFrame:
-        """A station's uncorrected values by time.
-
-        Records with no place in the series, as if in doubt, are included.
+        """A station's uncorrected values by time. It includes the records that the series leaves out, as when
+        in doubt.
         """
         history = self._history(name)
         return _with_the_rest(history, history.series.raw, history.raw.values, np.nan)
@@ -79,8 +78,8 @@ class SiteData:
     def means(self, name: str, every: str) -> pd.DataFrame:
         """A station's mean for each period in UTC, such as "1D", "MS" or "YS".
 
-        A mean is NaN unless every slot has a good value. All stations share the periods, which count from the
-        first day of any.
+        A mean is NaN unless every measurement that was due has a good value. All stations have the same
+        periods, which count from the first day of any.
         """
         history = self._history(name)
         try:

@@ -1,13 +1,15 @@
-"""What a station's series lacks, and what the archive knows of the cause.
+"""Finding the gaps in a station's series, and what the archive knows of their causes.
 
-A *slot* is a time at which the declared interval makes a record due. Two things show a gap: a slot that has
-no value, and readings that the mote's numbers prove to be lost (proven.py). The second holds whatever
-interval is declared.
+A *station* is a borehole or another sensor, and a *record* is one row of its values. A *deployment* is one
+logger's time on one mote. A *slot* is a time at which its declared interval makes a record due. Two things
+show a gap: a slot that has no value, and readings that the mote's serial numbers prove to be lost
+(proven.py). The second holds whatever interval is declared.
 
-A gap is in the sensor's time, and a mote's account is in the time at which it took readings. A logger's rows
-are offered in order, so what a gap lacks was due between the readings on either side of it. But an older file
-may go in at any time, so any reading that is missing since may be of the gap too. So may any that a mote has
-refused since, or taken in a silence, or since its last visit if a flight has missed it.
+Causes come from the mote's *account* of its lost and refused readings, and of its *silences*, in which it may
+have lost some. A gap is in the sensor's time, but an account is in the time at which the mote took the
+readings. A logger's rows are offered in order, so what a gap lacks was due between the readings on either
+side of it. But an older file may be submitted at any time. So any later loss, refusal or silence of the mote
+may be a cause too, and so may the time since its last visit if a flight has missed it.
 """
 
 from collections.abc import Iterable, Iterator
@@ -41,7 +43,7 @@ LATE = 1.5  # intervals. A step so long has skipped a slot, and a shorter one is
 
 
 class Gap(NamedTuple):
-    """Slots in a row that have no value. Times are seconds since 1970."""
+    """A run of consecutive slots that have no value. Times are seconds since 1970."""
 
     from_s: int  # the first of them
     until_s: int  # the slot after the last
@@ -56,7 +58,7 @@ class UnplacedGap(Gap):
 
 
 class UncountedGap(UnplacedGap):
-    """A gap whose `records` are only its empty slots. More rows than those may be lost in it."""
+    """A gap whose count of `records` is only a lower bound: the number of its empty slots."""
 
 
 def may_lack_more(gaps: Iterable[Gap]) -> bool:
@@ -159,10 +161,10 @@ def gaps_in(deployment: Deployment, arrivals: NDArray[Any], causes: Causes, due_
         return Gap(int(from_s), int(until_s), int(records), cause, deployment.mote, deployment.logger)
 
     def after_record(slot: int, found: Gap) -> Gap:
-        """The gap `found`, widened back to the record at `slot` if the logger was measuring faster than
+        """Widen the gap `found` back to the record at `slot`, if the logger was then measuring faster than
         declared.
 
-        Lost rows may then follow that record at once.
+        The first lost row may then have come straight after that record.
         """
         is_dense = (np.diff(times_s[max(slot - 1, 0) : slot + 3]) < DENSE * every_s).any()
         if is_dense and not found.cause.startswith("not_offered_then"):
@@ -205,7 +207,8 @@ def with_proven_losses(
     start_s: float,
     due_s: float,
 ) -> list[Gap]:
-    """A deployment's gaps, widened or added to wherever its mote lost more than their slots can hold.
+    """A deployment's gaps, widened or added to wherever its mote has lost more readings than the gaps have
+    slots.
 
     `readings` are all of that mote's, and `start_s` is the survey's hour 0 in the sensor's time.
     """

@@ -1,4 +1,8 @@
-"""All that has come home of a *station*, which is a borehole or another sensor, from its motes' readings."""
+"""All that has come home of a *station*, which is a borehole or another sensor, from its motes' readings.
+
+A *record* is one row of its values, and a *deployment* is one logger's time on one mote. A record's *origin*
+is the logger and the revision of the site file that it names. A *flag* says why a value is not in the series.
+"""
 
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -195,7 +199,9 @@ def doubts_of(history: History, holdings: Holdings) -> Iterator[str]:
 
 
 def _with_flagged(gap: Gap, set_aside_s: NDArray[np.int64]) -> Gap:
-    """The gap, with the cause `flagged` if records in it were withdrawn or in doubt, and so were offered."""
+    """The gap, with the cause `flagged` if records of its time did come home, but were withdrawn or are in
+    doubt.
+    """
     first, end = set_aside_s.searchsorted([gap.from_s, gap.until_s])
     if first == end or "flagged" in gap.cause:
         return gap
@@ -283,10 +289,10 @@ def _survey_profiles(
 
 
 def _is_anothers(site: Site, mote: int, holdings: Holdings) -> bool:
-    """Whether the mote's records or its name belong to a borehole that the site file does not put on it.
+    """Whether the mote's records or its name belong to a borehole that the site file does not put on that
+    mote.
 
-    Then the file may have the wrong mote, and cannot say whose the mote's profiles at the survey's depths
-    are.
+    The file may then have the wrong mote, so the mote's profiles that name no borehole are not given to any.
     """
     owners = [site.station_of(mote, layout) for layout in np.unique(holdings.layouts_of(mote)).tolist()]
     owners.append(site.stations.get(holdings.metadata.geography.name_of(mote) or ""))

@@ -1,4 +1,8 @@
-"""Reading a logger's file into records, for the deployments that a site file has on one mote."""
+"""Reading a logger's file into records, for the deployments that a site file has on one mote.
+
+A *record* is one row of a logger's values. A *deployment* is one logger's time on one mote. A record's
+*layout* binds it to its borehole, its logger and a revision of the site file (records.py).
+"""
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -33,9 +37,11 @@ _Option = TypeVar("_Option")
 
 
 class SiteLogger:
-    """Reads the files of one logger. `names` are its own or its station's, where the mote has several.
+    """Reads the files of one logger. If the mote has several, `names` picks one, by its own name or its
+    station's.
 
-    A row that the mote has `taken` under an earlier name, label or revision is new only with `again`.
+    A row that the mote has already `taken`, even under an earlier name or revision, is offered again only
+    with `again`.
     """
 
     def __init__(
@@ -77,9 +83,9 @@ class SiteLogger:
             )
 
     def read(self, path: Path, text: list[str] | None = None) -> Logged:
-        """Read a file, and pack each row for the deployment of its time.
+        """Read a logger's file, and pack each row for the deployment in whose time it falls.
 
-        A deployment with no row need not fit.
+        The file need not fit a deployment for which it has no row.
         """
         read: dict[Deployment, Values] = {}
         failures: dict[Deployment, UserError] = {}
@@ -257,7 +263,9 @@ class SiteLogger:
     def _bodies_at_once(
         self, one: Deployment, channels: list[Channel], rows: list[list[float | None]]
     ) -> list[bytes]:
-        """The rows packed together, or an empty list unless they are profiles that can all be packed."""
+        """Pack all the rows in one step, which is quicker. Returns [] unless they are profiles that can all
+        be packed.
+        """
         if self._station.kind != "borehole":
             return []
         values_c = np.full((len(rows), len(one.channels)), np.nan)
@@ -270,7 +278,7 @@ class SiteLogger:
 def _without_noise(value: float | None, median: float) -> float | None:
     """The value, rounded if it is only arithmetic noise, as when a program prints 0.1 + 0.2 - 0.3 as 5.6e-17.
 
-    The rounding is reported, and costs no row.
+    The user is told of the rounding, and the row is kept.
     """
     return round(value, records.DIGITS_MAX) if value and abs(value) < _NOISE * median else value
 

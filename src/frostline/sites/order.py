@@ -1,10 +1,10 @@
-"""The order of a station's readings, by which a correction's `keep` chooses.
+"""The order in which a station's readings were submitted, by which a correction's `keep` picks among
+duplicates.
 
-No mote's clock has a part in it.
-
-Readings are ordered by their revision, then by the visit that brought them home, and then by their numbers.
-Consecutive numbers make a *run*. A restart begins a new run, and nothing orders two runs between the same
-two visits, so rival values from those stay a conflict.
+No mote's clock has a part in it. Readings are ordered by the revision of the site file that they name, then
+by the visit that brought them home, and then by their serial numbers. Consecutive numbers make a *run*. A
+restart begins a new run, and nothing orders two runs between the same two visits, so differing values from
+those stay a conflict.
 """
 
 from typing import NamedTuple
@@ -21,8 +21,10 @@ _VISITS_MAX = 1 << 20  # to one mote
 
 
 class Order(NamedTuple):
-    """Each reading's place in the order, with the stage and the run that say how far that place
-    is certain.
+    """Each reading's place in the order, and what shows how certain that is.
+
+    Two readings are surely in order if they have different *stages* (revision and visit), or are in the same
+    run.
     """
 
     turns: NDArray[np.intp]  # its place in the order
@@ -35,7 +37,8 @@ def order_of(
 ) -> Order:
     """Put a station's readings in order.
 
-    `by_s`, from `earlier.taken_by_s`, orders only those of revision 0.
+    Readings of revision 0, which name none, are ordered by `by_s`: when each was taken
+    (`earlier.taken_by_s`).
     """
     motes, flights = np.array(readings.mote, np.int64), np.array(readings.flight, np.int64)
     numbers = np.fromiter(map(number_in, map(salt_of, readings.reading)), np.int64)

@@ -1,7 +1,9 @@
-"""Which periods of a series have a mean (promise 4).
+"""Which periods of a series, such as days or months, are complete enough to have a mean (promise 4).
 
-A period needs a good value in each slot of the interval, and its mote's numbers must prove no loss in it.
-A period in which a channel's interval changes is judged in parts, and each part counts by its length.
+A period needs a good value for each *slot*, or time at which a measurement was due. Its mote's serial numbers
+must also prove no loss in it. A *channel* is one depth or field, and a *deployment* is one logger's time on a
+mote. If a channel's interval changes within a period, the period is judged in parts, and each part counts by
+its length.
 """
 
 from collections.abc import Sequence
@@ -52,7 +54,7 @@ def whole_means(
 
 
 def _serving(station: Station, channel: Channel) -> list[tuple[float, float, Deployment]]:
-    """From and until when each deployment serves the channel, as declared or as corrected."""
+    """From and until when each deployment measures this channel, by the site file and its corrections."""
     spans = [(one.from_s, one.until_s, one) for one in station.deployments if channel in one.channels]
     for move in station.corrections:
         moved = {old for old, new in move.changes.items() if old != new.moved_to == channel}

@@ -69,10 +69,11 @@ class Lost(NamedTuple):
 def lost_records(
     account: Account, readings: Readings, logger: Logger, others: Sequence[Logger] = ()
 ) -> list[Lost]:
-    """What `logger` lacks, the shortest stretch first. `others` are the other loggers on its mote.
+    """The stretches in which `logger` lacks records, the shortest first. `others` are the other loggers on
+    its mote.
 
-    A number does not say whose reading it was, so each loss is charged to every logger on the mote. Rows that
-    another logger has made good count for this one only once its own file has gone in again too.
+    A serial number does not say whose reading it was, so each loss counts against every logger on the mote.
+    It ends for this logger only once its own file has been submitted again.
     """
     if not len(logger.places):
         return []
@@ -97,7 +98,10 @@ def lost_records(
 def _losses_by_turn(
     account: Account, readings: Readings
 ) -> tuple[NDArray[np.intp], list[tuple[float, int, str]]]:
-    """Each reading's turn in the order in which the mote took them, and each loss's turn, count and cause."""
+    """Rank the mote's readings and losses in the order in which it took them.
+
+    Returns each reading's rank, and each loss's rank, count and cause.
+    """
     salts, ats_s = list(map(salt_of, readings.reading)), np.array(readings.at_s, float)
     taken = np.fromiter(map(numbers.number_in, salts), np.int64)
     by_number = np.argsort(taken, kind="stable")
@@ -142,11 +146,11 @@ class _Timeline:
         return float(self._times_s[step]), float(self._times_s[step + 1])
 
     def parts_at_the_ends(self, step: int) -> int:
-        """How many of the step's lost readings are parts of the records at its two ends."""
+        """How many of the step's lost readings are just missing parts of the records at its two ends."""
         return int(self._parts[step, 1] + self._parts[step + 1, 0])
 
     def records_within(self, step: int) -> int:
-        """How many records of the step's time another submission has brought."""
+        """How many records from within the step's time have come home by another submission."""
         after_s, before_s = self.ends_s(step)
         return int(self._records_s.searchsorted(before_s) - self._records_s.searchsorted(after_s, "right"))
 
@@ -162,7 +166,9 @@ class _Timeline:
         return all(end_s in later_s for end_s in self.ends_s(step) if end_s > -inf)
 
     def make_good(self, turn: float, count: int) -> int:
-        """Return how many of `count` readings, lost at that turn, this logger's later rows can stand for."""
+        """How many of `count` readings, lost at the rank `turn`, this logger's later rows can be replacements
+        for.
+        """
         step = self.step_at(turn)
         home = max(self.records_within(step), 0) * self.parts_max + self.parts_at_the_ends(step)
         self._made_good[step] += (found := min(count, home - self._made_good[step]))

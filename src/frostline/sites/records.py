@@ -4,6 +4,9 @@ A payload says by itself how its numbers are scaled, and its check has the *layo
 what each value is, the logger's label and the station's revision. So no edit of a site file can make it read
 as other values, or as another logger's. At worst it is not read.
 The same record always gives the same parts, so those of a second attempt complete those of the first.
+
+A long record takes several payloads, which are its *parts*. A *station* is a borehole or another sensor, and
+its *revision* is a number by which corrections apply only to earlier records.
 """
 
 import hashlib
@@ -53,10 +56,10 @@ def layout_of(name: str, channels: Iterable[str]) -> int:
 
 
 def layouts_in(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
-    """The layout number of each payload.
+    """The layout number that each payload's check gives.
 
-    All payloads of one `ProbeLayout` give the same number too, since a CRC is linear. Any other payload gives
-    a random one.
+    All payloads of a plain profile with the same depths (one `ProbeLayout`) give one number too. Any other
+    payload gives a random one.
     """
     raw = _as_rows(payloads)
     return np.asarray(raw[:, _CHECK].view(">u4").ravel() ^ crcs_of(raw[:, _CHECK.stop :]))
@@ -79,7 +82,7 @@ def split(layout: int, time: datetime, body: bytes) -> list[bytes]:
 
 
 def relabelled(payloads: Iterable[bytes], layout: int, other: int) -> list[bytes]:
-    """The payloads of one layout, as another layout would have them."""
+    """Rewrite payloads that were packed under `layout` as they would be under the `other` layout."""
     return [
         (int.from_bytes(one[_CHECK]) ^ layout ^ other).to_bytes(4) + one[_CHECK.stop :] for one in payloads
     ]
@@ -99,7 +102,8 @@ def _parts_of(body: bytes) -> list[bytes]:
 def join(payloads: Sequence[bytes]) -> Records:
     """Join payloads of one layout into records.
 
-    A record is known by its time, its last part's number, and then its body or the checksum of that.
+    Parts belong together if they have the same time, the same count of parts, and the same checksum of the
+    whole record.
     """
     raw = _as_rows(payloads)
     times_s = raw[:, _TIME].view(">u4").ravel().astype(np.int64)

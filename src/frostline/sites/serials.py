@@ -1,4 +1,8 @@
-"""Serial numbers in loggers' files, by which a new logger's file is refused under the old logger's label."""
+"""Reading loggers' serial numbers from their files, so that a replaced logger is not mistaken for the old
+one.
+
+A *deployment* is one logger's time on one mote, as the site file declares it.
+"""
 
 import re
 from collections.abc import Callable, Sequence
@@ -21,7 +25,7 @@ _SERIAL = re.compile(
 def serials_in(lines: Sequence[str]) -> set[str]:
     """The serial numbers that a file's first lines state.
 
-    That is one or none, unless it joins HOBO loggers.
+    There is one or none, unless the file joins the data of several HOBO loggers.
     """
     matches = (match for line in lines[:_HEAD_LINES] for match in _SERIAL.finditer(line))
     return {_plain("".join(match.groups(""))) for match in matches} - {""}

@@ -1,4 +1,9 @@
-"""Finds and reads a site file, and refuses what contradicts itself."""
+"""Finds and reads a *site file*, which describes a survey's boreholes and other sensors, and checks it.
+
+A *deployment* is one logger's time on one mote. A logger's *label* tells it from the one that it replaced. A
+station's *revision* is a number that each record carries, by which a correction can apply only to the records
+that were submitted before it.
+"""
 
 import re
 import unicodedata
@@ -54,9 +59,9 @@ def folders_of(source: Path, archive: Path) -> list[Path]:
 
 
 def _is_a_scenario(path: Path) -> bool:
-    """Whether the file is a scenario that has a site file's name.
+    """Whether the file is a simulator's scenario that happens to have a site file's name.
 
-    A file with a slip is left for its reader.
+    A file that cannot be parsed counts as no scenario, so that its error is reported as a site file's.
     """
     try:
         return _has_a_basin(read_text(path, megabytes_max=MEGABYTES_MAX), path)
@@ -130,10 +135,10 @@ def _station(table: schema.BoreholeTable | schema.SensorTable, where: str) -> St
 
 
 def _with_every_label(deployments: Sequence[Deployment], where: str) -> tuple[Deployment, ...]:
-    """Give each deployment all the earlier labels of its logger.
+    """Give each deployment all the labels that its logger's rows may carry, including earlier ones.
 
-    A logger needs no label until it is replaced. So the rows without one belong to the first logger that
-    had their mote and channels, unless another has "" in `formerly`.
+    A logger needs no label until it is replaced. So rows without one belong to the first logger that had
+    their mote and channels, unless another claims them with "" in `formerly`.
     """
     owners: dict[tuple[int, tuple[Channel, ...], str], str] = {}
     for one in deployments:
@@ -155,7 +160,7 @@ def _with_every_label(deployments: Sequence[Deployment], where: str) -> tuple[De
 def _plain(name: str) -> str:
     """The name with its spaces and accents normalised.
 
-    Payloads are bound to names, so editors must not matter.
+    Payloads are bound to names, so a text editor's choice of characters must not change one.
     """
     return unicodedata.normalize("NFC", " ".join(name.split()))
 
@@ -284,9 +289,10 @@ def _correction(
 
 
 def _up_to_revision(table: schema.CorrectionTable, earlier: Sequence[Correction], where: str) -> int | None:
-    """The last revision that a correction reaches, or None if it reaches all.
+    """The last revision of records to which a correction applies, or None if it applies to all.
 
-    A correction of 0.5.0 with `taken_until` ends a revision too: the first that no earlier correction ends.
+    A correction that has 0.5.0's `taken_until` instead gets the first revision that no earlier correction
+    has.
     """
     ended = [one.up_to_revision for one in earlier if one.up_to_revision]
     current = 1 + max(ended, default=0)

@@ -1,8 +1,11 @@
 """What a site file declares, once it has been checked. Times are seconds since 1970.
 
-A *station* is a borehole or another sensor, and a *channel* is one of its depths or fields. A record's
-*layout* is a number that binds it to its station's name, its channels, its logger and a revision
-(records.py).
+A *station* is a borehole or another sensor, a *channel* is one of its depths or fields, and a *record* is one
+row of its values. A *deployment* is one logger's time on one mote. A station's *revision* is a number that
+each record carries, by which a correction can apply only to the records that were submitted before it.
+
+A record's *layout* is a number that binds it to its station's name, its channels, its logger and its revision
+(records.py). The last three are its *origin*.
 """
 
 import math
@@ -113,7 +116,9 @@ class Correction(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Station:
-    """A borehole or another sensor. Its record outlives any mote, logger or string."""
+    """A borehole or another sensor. Its series goes on when a mote, a logger or a thermistor string is
+    replaced.
+    """
 
     kind: Literal["borehole", "sensor"]
     name: str
@@ -137,14 +142,17 @@ class Station:
 
     @property
     def revision(self) -> int:
-        """The revision of the rows that go in now. No correction with `up_to_revision` reaches it."""
+        """The revision that newly submitted records get. It is above that of every correction with
+        `up_to_revision`.
+        """
         return 1 + max((one.up_to_revision or 0 for one in self.corrections), default=0)
 
     @cached_property
     def origins(self) -> dict[int, Origin]:
         """Every origin that the station's records may have, by layout.
 
-        The next revision is among them, since a board may have a newer site file than the office.
+        The next revision is included, since the computer in the field may have a newer site file than this
+        one.
         """
         origins = [Origin(one.channels, None, UNNAMED) for one in self.deployments]
         origins += (
@@ -213,7 +221,7 @@ class About(NamedTuple):
 
 
 class Traffic(NamedTuple):
-    """What the site offers its motes at its busiest."""
+    """The load of readings that the site's loggers give their motes at the busiest time."""
 
     readings_per_hour: float
     payload_bytes: int  # their mean, without trailing zeros
@@ -223,7 +231,7 @@ class Traffic(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Site:
-    """A site file."""
+    """The checked contents of a site file: its stations, and what a data centre wants to know of them."""
 
     about: About
     stations: dict[str, Station]  # by name
@@ -239,9 +247,9 @@ class Site:
         return {layout: station for station in self.stations.values() for layout in station.origins}
 
     def station_of(self, mote: int, layout: int) -> Station | None:
-        """The station that has this layout, or None.
+        """The station whose records have this layout, or None.
 
-        The mote's own come first, since two layouts may be equal.
+        The stations on `mote` are tried first, since two stations' layouts may be equal by chance.
         """
         own = (station for station, _ in self.by_mote.get(mote, []) if layout in station.origins)
         return next(own, self.by_layout.get(layout))
@@ -256,8 +264,9 @@ class Site:
 
     @cached_property
     def probes(self) -> dict[int, ProbeLayout]:
-        """The packings that the strings' files get with no site file in a survey with no depths, by
-        `layouts_in`.
+        """The packings of plain profiles that these strings' files would get if submitted with no site file.
+
+        That applies in a survey that declares no depths. The keys are as `layouts_in` gives them.
         """
         boreholes, found = (one for one in self.stations.values() if one.kind == "borehole"), {}
         for depths_m in {one.channels for station in boreholes for one in station.deployments}:
@@ -289,7 +298,9 @@ class Site:
         return name_stations(self.stations.values())
 
     def lacking_for_data_centres(self) -> list[str]:
-        """The keys that the site file lacks and that ACDD asks for, which only the user can give."""
+        """The keys that the site file lacks and that ACDD, a convention for data centres'
+        metadata, asks for.
+        """
         optional = "summary", "contributors", "program", "references"
         lacking = [key for key, text in self.about._asdict().items() if not text and key not in optional]
         boreholes = [one for one in self.stations.values() if one.kind == "borehole"]

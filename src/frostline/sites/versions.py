@@ -3,6 +3,8 @@
 Only a flight may write to the archive. So each command that uses a survey's site file leaves a copy of a new
 version in the folder `site-versions` beside it, and each flight adds those copies to the archive's table
 `site_files`. Merges pool that table. Where the file is lost, commands use the newest version in either place.
+
+The *site file* describes the survey's boreholes and other sensors, and is needed to read their records.
 """
 
 from collections.abc import Callable, Iterable
@@ -76,7 +78,9 @@ def versions_in(archive: Archive) -> list[Version]:
 
 
 def keep_versions(source: Path, archive: Archive, tell: Callable[[str], None]) -> None:
-    """Add the survey's site file and its copies to the archive. A slip in the file must not stop a flight."""
+    """Add the survey's site file and its copies to the archive. An error in the file is reported, and stops
+    no flight.
+    """
     versions = versions_of(source, archive.path, archive)
     if file := find_site(source, archive.path):
         try:

@@ -116,9 +116,10 @@ def _readings_of(former: FormerMote, fates: tuple[int, ...], now_s: int) -> list
 
 
 def _least_that_fits(store: Store, *streams: list[_Entry]) -> tuple[int, int]:
-    """The lowest (worth, time) of the entries to keep, such that all from there up fit the new store.
+    """How much of the old flash fits the new store: the lowest (priority, time) of the entries that can be
+    kept.
 
-    One segment stays free, and one more for a roster.
+    All entries from there up fit, with one segment of flash left free, and one more for a roster.
     """
     segment_blocks = store.pages.segment_bytes // BLOCK_BYTES
     room = len(store.chip.free) - 1 - (not store.roster.segments)

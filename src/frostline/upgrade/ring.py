@@ -45,10 +45,10 @@ def unused_from(image: bytes) -> int:
 
 
 def ends_in(block: bytes, place: int) -> list[int] | None:
-    """The offsets at which the entries of the block at that place stop, for good or after a torn write.
+    """The offsets at which the entries of one block stop, at their end or after an interrupted write.
 
     Each offset is where the marker of a further entry would be. The result is None if the block has any bytes
-    that neither a checksum nor a torn write explains.
+    that neither a checksum nor an interrupted write explains.
     """
     number, room, ends, offset = _number_of(block, place), block[:_ROOM_END], [], _HEADER_BYTES
     while offset + OVERHEAD_BYTES < _ROOM_END:
@@ -112,7 +112,7 @@ def _number_of(block: bytes, place: int) -> int | None:
 
 
 def _entries_in(room: bytes, base: int) -> Iterator[tuple[int, bytes]]:
-    """Yield each entry of one block's `room`, with its position in the log.
+    """Yield each entry in `room`, the part of one block that holds entries, with its position in the log.
 
     While searching past damage, a flipped bit is repaired only behind a perfect commit marker.
     """

@@ -1,4 +1,7 @@
-"""The shape of a former survey's batches, before the upgrade and after it."""
+"""The *shape* (number and size of symbols) of the batches of readings in a survey that is being upgraded.
+
+A *former* survey is one that an earlier release made. Its motes change to a new shape as they are upgraded.
+"""
 
 from dataclasses import replace
 from functools import lru_cache
@@ -21,9 +24,11 @@ _MARGIN_S = HOUR_S + 480
 
 
 def config_in(survey: Survey, mote: int) -> MoteConfig:
-    """What a mote is provisioned with. In a former survey it has the shape that upgraded motes have taken.
+    """The settings to provision this mote with. In a former survey they have the shape that upgraded motes
+    use.
 
-    It has the first window, since a mote must prepare its flash for a longer one (mote/store/ages.py).
+    They have the survey's first window, since a mote must prepare its flash for a longer one
+    (mote/store/ages.py).
     """
     config = replace(survey.config_of(mote), window_s=int(survey.windows.first_s))
     return reshaped(config) if survey.is_former else config
@@ -55,7 +60,7 @@ def former_shape(survey: Survey) -> BatchShape:
 def readings_in(batches: int, config: MoteConfig) -> int:
     """A low estimate of the readings in so many `batches` of a round from before the upgrade.
 
-    Upgraded settings lack the old shape, so this takes the narrower of two likely ones.
+    The upgraded settings no longer have the old shape, so this assumes the smaller of two likely ones.
     """
     each = min(_usual_shape(config).readings, shape_of(config).readings)
     return batches and (batches - 1) * each + 1

@@ -63,7 +63,7 @@ _BY_DEPTH: Figure = {
 def hours_figure(view: View) -> Figure:
     """The chart of each hour's readings by their state.
 
-    It is drawn as steps and a strip, and not as bars, so that a year of hours is still a few shapes.
+    It is drawn as a stepped area, and not as bars, so that a year of hours is still only a few shapes.
     """
     starts = [*(step.hour for step in view.steps), len(view.hours)]
     edges, lengths = [_on_axis(view, hour) for hour in starts], list(map(sub, starts[1:], starts))

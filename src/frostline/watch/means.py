@@ -14,7 +14,7 @@ _SHARE_KEPT = 0.7  # of the shared time. A sensor whose gaps would leave the oth
 
 
 def _durations(series: Series) -> NDArray[np.float64]:
-    """The time that each profile stands for, so that a spell of hourly rows does not outweigh daily ones."""
+    """How long a time each profile stands for in a mean, so that hourly rows do not outweigh daily ones."""
     return np.gradient(series.times) if len(series.times) > 1 else np.ones(len(series.times))
 
 

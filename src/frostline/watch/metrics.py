@@ -217,7 +217,9 @@ def _gauge(name: str, meaning: str, value: float) -> Metric:
 
 
 def _counts(name: str, meaning: str, label: str, words: Iterable[str], counts: Mapping[Any, int]) -> Metric:
-    """A gauge with a series for every word, so that an alert sees a 0 and not an absence."""
+    """A Prometheus gauge with a series for each of `words`, even if its count is 0, so that alerts see no
+    absence.
+    """
     family = GaugeMetricFamily(f"frostline_{name}", meaning, labels=[label])
     for word in words:
         family.add_metric([word], counts.get(word, 0))

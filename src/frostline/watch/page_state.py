@@ -95,7 +95,9 @@ def page_state(
 
 
 def _mote_of_station(view: View, name: str) -> str:
-    """The id of the mote that last served the station `name`, so that picking a borehole picks its mote."""
+    """The id of the mote that the borehole or sensor `name` was last on, so that picking it also picks that
+    mote.
+    """
     status = station_named(view, name)
     return str(status.station.deployments[-1].mote) if status else ""
 

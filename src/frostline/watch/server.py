@@ -57,7 +57,7 @@ def application(watcher: Watcher, token: str | None) -> Flask:
     def require_the_token() -> Response | None:
         """Refuse any request that lacks the token, except for the page's scripts.
 
-        Those hold nothing of the survey, and a page's tags could not give the token for them.
+        Those hold nothing of the survey, and the browser cannot add the token when it loads them.
         """
         if token is None or request.endpoint == "script":
             return None

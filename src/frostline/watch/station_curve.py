@@ -18,7 +18,7 @@ WHOLE = -inf, inf
 
 
 class StationCurve(NamedTuple):
-    """A series to draw, and whether any of its points inside the window is a mean of several records."""
+    """A series to draw, and whether any of its points in the zoomed range is a mean of several records."""
 
     series: Series
     has_means: bool
@@ -62,8 +62,8 @@ def _periods(times_s: NDArray[np.int64]) -> NDArray[np.int64]:
 def _breaks_s(history: History) -> NDArray[np.float64]:
     """The times at which to put empty points, so that the chart breaks at each gap.
 
-    A gap has one near each end, so that the cells beside it keep their width. A gap in which another logger
-    has records needs none, since those records lack its values.
+    A gap has one near each end, so that the colours beside it keep their width. A gap in which another logger
+    has records needs none, since those records already lack its values.
     """
     times_s, breaks_s = history.series.times_s, list[float]()
     for gap in history.gaps:

@@ -364,10 +364,9 @@ class Members(Struct):
             self.retirement_marks |= team.retirement_marks
 
     def note_disputed(self, motes: set[int]) -> None:
-        """Finish merging the teams' retirements. `motes` are retired by one team, but another may have heard
-        them since.
+        """Finish merging the teams' retirements, given the `motes` that only some of the teams had retired.
 
-        They count as newly retired. Any mote that ends up retired also loses its record of having been
+        Those count as newly retired. Any mote that ends up retired also loses its record of having been
         reinstated.
         """
         self.reinstated = {mote: count for mote, count in self.reinstated.items() if mote not in self.retired}

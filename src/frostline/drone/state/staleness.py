@@ -166,7 +166,7 @@ class Staleness(Struct):
         return self.upholders
 
     def lose_witnesses(self, motes: set[int]) -> None:
-        """Start collecting upholders afresh, if any of `motes` has lost its flash before it became one.
+        """Start collecting upholders afresh, if any of `motes` is lost or wiped before it has become one.
 
         Such a mote can no longer show what it held, and may have passed a newer roster to the upholders.
         """

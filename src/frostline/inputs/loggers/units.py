@@ -83,7 +83,9 @@ def names_another_unit(heading: str, unit: str) -> bool:
 
 
 def celsius(value: float, unit: str) -> float | None:
-    """A temperature in °C, or None for an error code that would become a likely temperature."""
+    """Convert a temperature from `unit` to °C. An error code that would become a plausible temperature gives
+    None.
+    """
     if unit == "C":
         return value
     if value in _CODES[unit] or (unit == "F" and value <= _COLDEST_F):

@@ -1,11 +1,13 @@
 """The transmit budget (promise 6): how many frames a mote may send in any hour.
 
-Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent.
-While the flash takes no reservation, the budget counts as spent. So it does on a board that is not the mote.
-*Bulk* frames carry readings or codewords, and may not take the last of the budget. *Unproven* frames
-answer what may be the drone or a recording of it (mote/visit.py), and have a few kept for them.
-Only time earns the replies to calls and recordings, so these take a fifth of the budget at most, and they
-can take none of those that are kept for requests that the mote has never heard.
+Frames are *reserved* on flash before they go, a few at a time, so no crash can forget one that was sent. The
+budget counts as spent while the flash takes no writes, and on a duplicate board.
+
+- *Bulk* frames carry readings or shares. They may not take the last of the budget.
+- *Unproven* frames answer the drone's call, its *probe* for motes in reach, or its request to open a visit.
+  Any of those may be a recording (mote/visit.py). So answers to calls and to known recordings go only at a
+  slow rate, and take a fifth of the budget at most. A few more frames are kept for requests that the mote has
+  never heard before.
 """
 
 from math import ceil
@@ -47,7 +49,7 @@ _LAST_AT_ONCE = 4  # of the frames beyond the mesh's budget, for a drone that he
 class TxBudget:
     """Counts the frames that the mote has sent, by the minute, and says whether another may go.
 
-    `backbone_frames` is what a relay needs to pass on an hour's batches whole.
+    `backbone_frames` is what a relay needs to pass on all of an hour's readings.
     """
 
     def __init__(self, store: "State", backbone_frames: float, telemetry: Telemetry) -> None:
@@ -166,10 +168,10 @@ class TxBudget:
         return True
 
     def _can_spare_another(self, last_s: float) -> bool:
-        """Whether one more frame beyond the mesh's budget may go to the drone, the last having gone at
-        `last_s`.
+        """Whether one more frame may go to the drone although the budget for the mesh is spent.
 
-        Such frames go ever more slowly, so that they outlast the drone's approach.
+        The last such frame went at `last_s`. They go ever more slowly, so that some are left when the real
+        drone comes.
         """
         apart_s = min((self.spent() - _BUDGET - _LAST_AT_ONCE) * _ANSWER_EVERY_S, _UNPROVEN_EVERY_S)
         return self._clock.monotonic_s >= last_s + apart_s
@@ -177,10 +179,11 @@ class TxBudget:
     def take_unproven(
         self, is_new: bool, is_probe: bool = False, is_latest: bool = True, is_due: bool = False
     ) -> bool:
-        """Whether the budget allows a reply to a probe, or to a visit's opening. If so, the frame is charged.
+        """Whether the budget allows a reply to the drone's probe, or to its request to open a visit. If so,
+        count it.
 
-        mote/openings.py defines `is_new` and `is_latest`. `is_due` means that the request came at the drone's
-        own pace.
+        `is_new` says that the mote has not heard this request before, and `is_latest` that it is the newest
+        so far (mote/openings.py). `is_due` says that it came at the pace at which a real drone asks.
         """
         if not is_new:
             return self._take_earned(_LEFT_BY_OLD_PROBE if is_probe else _LEFT_BY_OLD_OPENING)
@@ -259,8 +262,9 @@ class TxBudget:
             self._save()
 
     def _resume_for_the_drone(self) -> None:
-        """Try a failed flash again at once, since the drone may be gone before the next heartbeat
-        tries it.
+        """Try again at once to write to a flash that has failed, so that the mote can answer the drone.
+
+        The drone may be gone before the next regular try.
         """
         if self._unsaved_from is not None and self._clock.monotonic_s >= self._resumes_s:
             self._resumes_s = self._clock.monotonic_s + _UNPROVEN_EVERY_S

@@ -1,4 +1,7 @@
-"""Neighbour discovery: the Hellos by which motes find each other and tell how well they hear each other."""
+"""Neighbour discovery: the Hellos by which motes find each other and tell how well they hear each other.
+
+A *Hello* is a short broadcast that lists the sender's links.
+"""
 
 from frostline.coding.primitives import Random
 from frostline.formats.frames import HELLO_ALL, HELLO_NEW, Hello

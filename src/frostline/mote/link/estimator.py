@@ -1,7 +1,7 @@
-"""How well the link with one neighbour works, in each direction: its packet reception ratio, or PRR.
+"""Estimating what share of frames gets over the link with one neighbour: its packet reception ratio, or PRR.
 
-Gaps in the neighbour's sequence numbers or trains measure the link from it. Its reports say what it has
-measured of the link to it, since hearing a neighbour does not mean that it hears us.
+The way in is measured from gaps in the neighbour's sequence numbers, or in its bursts of frames. The way out
+is taken from the neighbour's own reports, since hearing a neighbour does not mean that it hears this mote.
 """
 
 from math import log, sqrt
@@ -78,7 +78,9 @@ class LinkEstimator:
 
     @property
     def is_in_step(self) -> bool:
-        """Whether the last frame was a new one, as far as its number shows."""
+        """Whether the last frame's sequence number followed on from the earlier ones, so that it is no
+        replay.
+        """
         return self._stray is None
 
     def note_sequence(self, sequence: int) -> None:

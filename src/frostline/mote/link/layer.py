@@ -2,6 +2,10 @@
 
 The rest of the mote hands it frames, says whom each is for, and tells it when to expect calls. It assumes
 only that a frame may be lost, delayed or repeated. The implementations are in mote/link_layers/ and rivals/.
+
+A radio that sleeps listens only in brief *samples* of the channel. An *order* tells the radio what to send or
+listen for, and when. A *parcel* is a frame with its options for delivery, and a *car* is a fragment of a long
+message. The *host* is the program that runs the mote, and gives it a radio, a flash and a clock.
 """
 
 from collections.abc import Callable, Sequence
@@ -51,7 +55,7 @@ class LinkLayer:
     def start(self, deliver: Callable[[int, bytes], None]) -> None:
         """Start the layer after a boot.
 
-        `deliver` takes a sender and its frame, and may send frames in reply.
+        `deliver` is to be called with each frame that arrives and its sender, and may send frames in reply.
         """
 
     def send(self, frame: bytes, kind: type, to: Sequence[int]) -> None:
@@ -64,7 +68,9 @@ class LinkLayer:
         self.send(parcel.frame, parcel.kind, (to,))
 
     def withdraw(self, parcel: Parcel, to: int) -> None:
-        """Drop a parcel that need no longer go. Nobody is told of its end."""
+        """Take back a queued `parcel` for the neighbour `to`, since it need no longer go. Its callback is not
+        called.
+        """
 
     def expect_calls(self, reason: str, period_s: float, in_s: float, for_s: float) -> None:
         """Ask the radio to sample the channel about every `period_s`, starting in `in_s` and for `for_s`."""
@@ -91,7 +97,7 @@ class LinkLayer:
         """Send the fragments `cars` once for all of `motes`. Each mote gets them with its next parcel."""
 
     def note_bytes(self, count: int) -> None:
-        """Add `count` bytes that the mote has sent or heard to the tally by which its wear is judged."""
+        """Count bytes that the mote has sent or heard, as an estimate of the energy that it has used."""
         self.air_bytes += count
 
     def read_clock(self, clock_s: float) -> None:
@@ -108,10 +114,12 @@ class LinkLayer:
         self.outbox.clear()
 
     def allow_for_line(self, s_per_byte: float) -> None:
-        """Allow for a serial line to the radio, which orders and their outcomes take time to cross."""
+        """Tell the layer that the radio is at the end of a serial line, on which each byte takes
+        `s_per_byte`.
+        """
 
     def expects_jumps(self) -> bool:
-        """Whether the layer reads the clock so often that a late result more likely shows a jump than a
+        """Whether the layer reads the clock so often that a sudden gap in it more likely means a jump than a
         pause.
         """
         return False
@@ -127,8 +135,9 @@ class LinkLayer:
         """Give the frame last queued for `neighbour` only a try or two."""
 
     def failures(self, neighbour: int) -> int:
-        """How many times in a row the layer has given up on `neighbour`. It is 0 unless the layer
-        `is_addressed`.
+        """How many messages in a row the layer has failed to deliver to `neighbour`.
+
+        It is always 0 for a layer that only broadcasts.
         """
         return 0
 
@@ -148,7 +157,9 @@ class LinkLayer:
         return None
 
     def renew_hint(self, peers: Sequence[int]) -> None:
-        """Put these `peers` in the next saved timing (`time_hint`), which is to be written anyway."""
+        """Include the timing of these `peers` when the layer's timing is next saved for a reboot
+        (`time_hint`).
+        """
 
     def resume_time(self, hint: tuple[int, ...]) -> bool:
         """Restore the timing that was saved before a reboot. Return whether it is recent enough

@@ -1,7 +1,10 @@
 """A mote's table of the neighbours in range, and how good the link to each is.
 
 A link's quality is its packet reception ratio (PRR). It is rated against the mote's better links: *good*,
-*sound* (enough for promise 7), *usable*, or *grey* (a last resort).
+*sound* (enough for the deadlines of promise 7), *usable*, or *grey* (a last resort).
+
+Neighbours report their links to each other in *Hellos* and *beacons*. A link may be better on some radio
+channels than on others, but a mote on *standby*, between rounds, listens only on the drone's channel.
 """
 
 from collections.abc import Sequence
@@ -108,7 +111,8 @@ class NeighbourTable:
     def _make_room(self, lost: Sequence[int]) -> bool:
         """Make room in the table for one more neighbour, by dropping the worst. Return whether there is room.
 
-        A dead neighbour keeps its last estimate, so the `lost` may have only half of a full table.
+        A dead neighbour keeps its last good estimate. So the `lost` ones, which no longer answer, may fill
+        only half of a full table.
         """
         if len(self.table) >= self.capacity:
             are_many_lost = 2 * len(lost) > self.capacity
@@ -163,14 +167,18 @@ class NeighbourTable:
         return any(abs(link.prr_in - link.told) > _NEWS for link in self.table.values())
 
     def have_improved(self) -> bool:
-        """Whether its links on the whole are much better than the neighbours think, as after heavy loss."""
+        """Whether this mote's links are on the whole much better than it last told its neighbours, as after
+        bad weather.
+        """
         gains = [link.prr_in - link.told for link in self.table.values() if link.told >= _WORTH_TELLING]
         return len(gains) >= _LINKS_FOR_A_TREND and sum(gains) > _NEWS * len(gains)
 
     # Judging
 
     def refresh(self) -> None:
-        """Work out the typical PRR afresh, from the better links. Faint ones say nothing of it."""
+        """Work out again the PRR of a typical link, against which each link is rated. Only the better links
+        count.
+        """
         links = sorted((link.prr_in for link in self.table.values()), reverse=True)
         links = [prr for prr in links if 2 * prr >= links[0]]
         better = links[: len(links) // 2 + 1]
@@ -183,8 +191,8 @@ class NeighbourTable:
         return self[mote].prr_min >= _USABLE * self.typical_prr
 
     def is_good(self, mote: int) -> bool:
-        """Whether the link is good, on the drone's channel too, so that its silence says something of the
-        weather.
+        """Whether the link is good, even on the drone's channel. If such a link fails, the weather is
+        probably bad.
         """
         return self[mote].prr_min * self[mote].asleep_share >= _GOOD * self.typical_prr
 
@@ -199,7 +207,9 @@ class NeighbourTable:
         return self[mote].prr_min * self[mote].asleep_share >= min(_GOOD * self.typical_prr, _PROMISED)
 
     def is_only_awake(self, mote: int) -> bool:
-        """Whether the link owes its rating to channels that a neighbour on standby does not sample."""
+        """Whether the link is good only on channels on which the neighbour does not listen while it is on
+        standby.
+        """
         return self[mote].asleep_share < _ASLEEP_SHARE and not self.is_sound_asleep(mote)
 
     def usable(self) -> list[int]:
@@ -208,7 +218,8 @@ class NeighbourTable:
     def worth_calling(self) -> list[int]:
         """The neighbours whose links are usable or have once been sound, or else the best few.
 
-        Where only use measures a link, one that was once sound must be tried again after a bad spell.
+        A link is measured only when it is used, so one that was once sound must be tried again after bad
+        weather.
         """
         usable = _USABLE * self.typical_prr
         links = self.table.items()
@@ -220,10 +231,11 @@ class NeighbourTable:
         return stably_sorted(self.table, lambda mote: (not self[mote].frames, self.link_cost(mote)))[:count]
 
     def link_cost(self, mote: int) -> float:
-        """What this link costs beyond a typical one, in hops. It is like ETX, but weighs the way in more.
+        """The extra cost of routing over this link, compared with a typical link, in hops.
 
-        A grey link is a last resort. Under heavy loss only the links that are used are seen to fall, and the
-        poor ones would seem the best. So then each counts as it was before.
+        It is like the expected count of transmissions (ETX), but weighs the way in more. A grey link is a
+        last resort. In bad weather each link counts as it was before, since only the links in use are seen to
+        get worse, and the poor ones would then seem the best.
         """
         link = self[mote]
         typical, prr_in, prr_out = self.typical_prr, link.prr_in, link.prr_out

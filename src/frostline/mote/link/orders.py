@@ -5,6 +5,8 @@ radio has stayed on. Otherwise it is off, and must wake first. Times are ticks o
 An order's `purpose` only labels its energy in the meter.
 
 These are plain classes because the simulator makes millions of them.
+
+A *sample* is a brief listen to the channel, to sense whether anybody is sending.
 """
 
 from math import ceil
@@ -78,7 +80,7 @@ class Sampling:
 
 
 class Order:
-    """What the radio is to do next."""
+    """The base of the orders, each of which tells the radio what to do next."""
 
     purpose: str = ""
 

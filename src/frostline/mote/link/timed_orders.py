@@ -1,12 +1,14 @@
-"""Orders that a radio carries out alone, so that no code of the mote runs in a turnaround.
+"""*Timed orders*: instructions that a radio carries out alone, too quickly for the mote's own code to take
+part.
 
-A `TimedOrder` says: take these samples, and at a given tick do one thing, `Transmit` or `Receive`. It ends
-with one `Outcome`, after which the radio is off until the next order. Times are ticks of the mote's own
-clock, and everything is on the drone's channel unless an order says otherwise.
+A `TimedOrder` says: take these *samples* (brief listens to the channel), and at a given tick do one *action*,
+`Transmit` or `Receive`. It ends with one `Outcome`, after which the radio is off until the next order. Times
+are ticks of the mote's own clock, and everything is on the drone's channel unless an order says otherwise. A
+*wake-up frame* is a short frame that tells a sampling neighbour when the real one will come.
 
-An order may be replaced by another, which takes effect once the processor has got it to the radio. If the
-old one has begun its action or a reception by then, or has ended, the new one is dropped. So every outcome
-names its order, and voids any other that was given before the mote learned of it.
+An order may be replaced by another, which takes effect once the processor has got it to the radio. If the old
+one has begun its action or a reception by then, or has ended, the new one is dropped. So every outcome names
+its order, and cancels any other that was given before the mote learned of it.
 
 These are plain classes because the simulator makes millions of them.
 """
@@ -101,13 +103,15 @@ class Receive(Action):
 
 
 class TimedOrder(Order):
-    """Take the samples until the `action` is due, or until the tick `until` if there is none.
+    """An order to take samples until the `action` is due, or until the tick `until` if there is no action.
 
     A sample that senses something keeps the radio on until a frame arrives, or the channel has been quiet for
-    WOKEN_QUIET_TICKS, or two of the longest frames could have passed. A frame or a wake-up frame for this
-    mote or for anyone ends the order, and its action is not begun. A frame that asks for it is first answered
-    with `ack`, unless that is None. A frame for another mote is given up at its address, and the samples go
-    on. So they do if no frame comes at all. But either ends an order that `tells_busy`.
+    WOKEN_QUIET_TICKS, or two of the longest frames could have passed. Then:
+
+    - A frame or a wake-up frame for this mote, or for anyone, ends the order, and its action is not begun. A
+      frame that asks for an acknowledgement is first answered with `ack`, unless that is None.
+    - After a frame for another mote, or no frame at all, the samples go on. But either ends an order that
+      `tells_busy`.
 
     A sample that would run into the action is left out. If a reception does, the action is missed.
     """

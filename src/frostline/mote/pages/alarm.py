@@ -54,7 +54,9 @@ class Alarm:
             self._want(_SURGE)
 
     def note_joined(self, wave: Wave) -> None:
-        """Note that the mote has joined `wave`, which will take its readings unless its page is closed."""
+        """Note that the mote has joined the round of the flood `wave`, which will take its readings if there
+        is still time.
+        """
         mote = self._mote
         if wave.is_closed:
             return
@@ -69,7 +71,7 @@ class Alarm:
         mote.timers.cancel(self._look)
 
     def _check_page(self) -> None:
-        """Ask for one more turn if the page of this mote's urgent readings failed, or is undecided."""
+        """Ask for one more round if the page with this mote's urgent readings has not sealed by now."""
         outcome, self._page = self._stakes.outcome_of(self._page), b""
         has_failed = not outcome or (not outcome.is_sealed and bool(self._timetable.forecast.can_seal))
         if has_failed and self._cause != _URGENT:

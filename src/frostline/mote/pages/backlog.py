@@ -4,6 +4,8 @@ A reading that travels to the leader and is then left out of the page has wasted
 relays. So each source holds readings back and counts them by age, and the leader admits just one page of them
 to the next round, the oldest first. Readings that nobody has counted yet may fill the rest of the page.
 journal/filling-the-round.md has the measurements.
+
+The *forecast* is what the last round found of the mesh's load and weather.
 """
 
 from typing import Final

@@ -1,7 +1,8 @@
 """A parent's record of one child in a round's tree: what the child's subtree needs, and sending that.
 
-The child sends *reports* up. The parent sends *offers* down, with the page's batches or with single motes'
-shares (*pieces*).
+The child sends *reports* up. The parent sends *offers* down, with the page's *batches* of readings or with
+single motes' shares (*pieces*). The leader *closes* a page by fixing its readings and its coding, which are
+its *terms*.
 """
 
 from collections.abc import Callable
@@ -99,11 +100,11 @@ class Child:
         return KEY_BYTES * count
 
     def lacks_percent(self, passed_weight: int) -> int:
-        """At most what percentage of the page the child lacks, given the readings that it sent up and keeps.
+        """An upper bound on the percentage of the page that must be sent to the child.
 
-        Those readings are in the page only if the parent passed them on, and `passed_weight` is the bytes
-        that it did. A little more than a page may have been sent up, and the keys that replace readings take
-        room too.
+        The child need not be sent the readings that it sent up and still keeps. But they are in the page only
+        if the parent passed them on, and `passed_weight` is the bytes that it did. A margin allows for
+        readings that did not fit the page.
         """
         return 100 - 80 * min(len(self.kept) * self._kept_weight, passed_weight) // self._mote.page_weight
 
@@ -125,9 +126,9 @@ class Child:
         return self.is_ready and not (self._transfer and now_s >= self._stalls_s)
 
     def note_crowd(self, children: int, now_s: int) -> None:
-        """Wait longer before calling this child stalled, since it is one of many that share a burst.
+        """Give this child longer to answer, since it is one of so many `children` that share a broadcast.
 
-        Most of those `children` have yet to answer. Each that was left behind would need a burst of its own.
+        If it were left behind, it would need a broadcast of its own.
         """
         self._stalls_s = now_s + _STALLED_S + _CROWD_TRIES * SHARER_MS * children // 1_000
 
@@ -194,7 +195,7 @@ class Child:
     def choose(self) -> None:
         """Pick this child to get the whole page, for a gateway below it.
 
-        If the child has the page already, it is told by being sent the list of motes.
+        It will also be sent the leader's list of the motes that were heard, even if it has the page already.
         """
         self.is_chosen, self._heard = True, b""
 
@@ -344,9 +345,7 @@ class Child:
             )
 
     def _has_heir(self, terms: Terms | None) -> bool:
-        """Whether the next round's leader is in the child's subtree. Its flood will tell all motes the
-        decision.
-        """
+        """Whether the next round's leader is in the child's subtree."""
         return terms is not None and any(one % PLACES_MAX in terms.heirs[:1] for one in self.candidates)
 
     def _fill_with_batches(self, offer: Offer, page: Page, shared: bytes) -> None:

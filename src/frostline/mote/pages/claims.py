@@ -1,7 +1,9 @@
-"""Lets a source ask leaders to seal its held pages late (journal/late-seal.md).
+"""Lets a source ask the leaders of later rounds to seal pages that were stored but not sealed.
 
 A page is *held* if a quorum stored it while nothing could seal. The source's request is a *claim*. The leader
-answers it with a *list* of such pages, on which all motes vote again.
+answers it with a *list* of such pages, on which all motes vote again (journal/late-seal.md). A *wave* is one
+flood from the round's leader, which builds a tree. A *stripe* is one of the groups into which a very large
+survey's motes are divided.
 """
 
 from typing import Final
@@ -19,10 +21,12 @@ _HIGHEST: Final = b"\xff"  # above every key
 
 
 class Claims:
-    """The claims of one source under one roster. No seal rests on any of this.
+    """Chooses which held pages one source asks to have sealed, under one roster. No seal's safety depends on
+    it.
 
-    A *pass* goes down the source's held pages from the newest, a list at a time, and through the stripes in
-    turn. After the last pass the source rests, and sends the readings that it still has in new pages.
+    A *pass* goes through the source's held pages from the newest, a list at a time, and through the stripes
+    in turn. After the last pass the source stops asking, and sends the readings that it still has in new
+    pages.
     """
 
     def __init__(self, mote: Context, roster_version: int) -> None:

@@ -1,4 +1,7 @@
-"""What every part of the round may use of its mote, and the sizes that follow from the survey."""
+"""What every part of the round may use of its mote, and the sizes that follow from the survey.
+
+A page is made of *batches* of readings, whose size is their `shape`.
+"""
 
 from collections.abc import Callable
 from math import sqrt
@@ -106,7 +109,7 @@ class Context:
     def has_twin(self) -> bool:
         """Whether another device is known to use this mote's id.
 
-        It is false on a board that the drone has dismissed, since that board claims no id.
+        It is false on a board that the drone has found to be the duplicate, since that board uses no id.
         """
         return self.state.is_disowned and not self.state.is_on_another_board
 

@@ -9,6 +9,8 @@ takes the whole message and delivers it in the same way. The origin is not told,
 pace. If many motes wait and no helper is found, the sender searches for a longer route (search.py).
 
 A message may arrive twice, out of order or never, and the round allows for each.
+
+A *hop* is one link of the route. A message's *bulk* is its readings or shares.
 """
 
 from collections.abc import Callable, Sequence
@@ -210,11 +212,15 @@ class Courier:
             transfer.stop()
 
     def rounds(self) -> int:
-        """How many rounds of tries each hop gets."""
+        """How many times to go through the tries of each hop: three when all links are lossy, and otherwise
+        once.
+        """
         return 3 if self.ways.is_foggy else 1
 
     def slack_s(self) -> int:
-        """The extra seconds for which a silence may last, where answers take seconds."""
+        """The extra seconds to wait before giving up on a neighbour, on a radio whose answers
+        take seconds.
+        """
         return 0 if self.radio.layer.acknowledges else _SLACK_TRIES * (self.patience_ms // 1_000)
 
     def note_tries(self, tries: int, memory: int) -> None:
@@ -223,7 +229,9 @@ class Courier:
         )
 
     def is_calm(self) -> bool:
-        """Whether a neighbour that has acknowledged a call will get an answer through."""
+        """Whether the weather is calm, so that a neighbour which has acknowledged a call will get its answer
+        through.
+        """
         is_steady = self.ways.slowness == 1 and not self.ways.is_sparse and self.usual_tries < _HUSHED_TRIES
         return self.radio.layer.acknowledges and is_steady
 
@@ -249,7 +257,8 @@ class Courier:
         """Whether this mote will relay a message of so many `fragments` as a helper. If so, it listens for
         it.
 
-        A busy relay agrees only if the request `is_pressed`, since its frames limit the size of the page.
+        A busy relay agrees only if the request `is_pressed` (urgent), since its frames limit the size of the
+        page.
         """
         if not is_pressed and self.radio.budget.spent() + self.owed_frames() > _BUSY_FRAMES:
             return False
@@ -321,10 +330,11 @@ class Courier:
         return not radio.layer.acknowledges
 
     def _take_answer(self, sender: int, body: bytes) -> None:
-        """Pass an answer to its transfers, and adjust how long the courier waits for answers.
+        """Pass a neighbour's answer to the transfers that wait for it, and adjust how long to wait for
+        answers.
 
-        An answer that is no longer wanted may show a message that was repeated too soon, or be an echo. Only
-        the answer to a message that has gone once shows how long answers take.
+        An answer that nobody waits for suggests that a message was repeated too soon, so the wait grows. The
+        delay is measured only on messages that were sent once.
         """
         digest = body[:DIGEST_BYTES]
         answered = [one for one in self.transfers if one.digest == digest and sender in (one.to, one.hop)]
@@ -448,13 +458,14 @@ class Courier:
 class Transfer:
     """One message on its way to a neighbour, with its retries and detours.
 
-    `on_end` is told whether the neighbour or a helper has the message, unless the transfer is stopped.
+    What arrives is `message` and then `bulk`. `on_end` is told whether the neighbour or a helper has it,
+    unless the transfer is stopped. The options are:
 
-    One that `is_brief` takes no detour and makes no pause, and with no `on_end` it is sent only once.
-    What arrives is `message` and then `bulk`. `period_s` and `tries` are a `Parcel`'s.
-    If it `is_last`, nothing waits for its end, so its last few fragments need no answer unless some are lost.
-    A bulk that `is_of_the_page` is one of its batches, which takes no more RAM.
-    A helper gives the frame that the message `came_by`.
+    - `is_brief`: take no detour and make no pause. With no `on_end`, send it only once.
+    - `period_s` and `tries`: how hard the link layer tries, as in a `Parcel`.
+    - `is_last`: nothing waits for its end, so its last few fragments need no answer unless some are lost.
+    - `is_of_the_page`: the bulk is a part of the page that the mote holds anyway, and so takes no more RAM.
+    - `came_by`: for a helper, the frame in which the message came.
     """
 
     def __init__(
@@ -545,9 +556,9 @@ class Transfer:
             )
 
     def note_found(self) -> None:
-        """Take up the route to the target that a search has just found.
+        """Start sending along the route to the target that a search has just found.
 
-        That route may need all the helpers that a message is allowed.
+        The count of helpers used so far is reset, since that route may need all that a message is allowed.
         """
         self.helpers, self._before = min(self.helpers, 1), self._before[:1]
         for via in self._courier.search.via(self.to):
@@ -696,9 +707,11 @@ class Transfer:
         courier.radio.post(parcel, self.hop)
 
     def _hasty_effort(self) -> tuple[float, int]:
-        """How hard the link layer should try where links fade, as a `Parcel`'s `period_s` and `tries`.
+        """How hard the link layer should try in weather in which links fade, as a `Parcel`'s `period_s` and
+        `tries`.
 
-        Where links drop out only briefly, a link that has failed gets a single try in each pass.
+        Where links drop out only briefly, a link that has just failed gets a single try before the next route
+        is tried.
         """
         courier, passes = self._courier, self._passes + 1 if self.hop == self.to else 1
         sleepy = _SLEEPY_PASSES * (_WATCHED_TIMES * (1 + self._is_awaited) if courier.is_flickering() else 1)
@@ -727,9 +740,11 @@ class Transfer:
         self._courier.timers.after(wait_s, self._look)
 
     def _usual_tries(self) -> int:
-        """How many tries a call usually takes, in hundredths, as this transfer reckons it.
+        """How many tries a call usually takes, in hundredths. This sets how soon the transfer gives a link
+        up.
 
-        A long message must not give up a poor link too soon, or it would have to cross that link once more.
+        For a long message the link's own quality counts too, since giving up would waste the fragments
+        already sent.
         """
         courier = self._courier
         on_link = cost_of(courier.ways.percent(self.hop)) if self.count and self.hop >= 0 else 0

@@ -2,6 +2,8 @@
 
 Whoever calls a mote first becomes its parent. So a worn or busy mote waits before it calls (its *toll*), and
 thereby gets fewer children.
+
+A *quiet* round is one that has time to spare, and uses it to save energy.
 """
 
 from collections.abc import Callable
@@ -104,8 +106,8 @@ class Flood:
     def start(self, wave: Wave, peers: list[int], owed_frames: int) -> None:
         """Choose the neighbours to call with `wave` and when, and begin calling.
 
-        `peers` are this mote's neighbours in the last tree. They are called however poor their links seem,
-        since that tree spanned the mesh.
+        `peers` are this mote's parent and children in the last round. They are called however poor their
+        links seem, since those links then reached the whole mesh.
         """
         mote, ways, forecast = self._mote, self._courier.ways, wave.forecast
         have_dozed = forecast.is_early or ((wave.repeat or wave.is_closed) and not ways.is_fading)
@@ -231,10 +233,10 @@ class Flood:
         self._settle(neighbour)
 
     def _passes_for(self, neighbour: int) -> int:
-        """How many times to go round calling `neighbour` before giving up.
+        """How many times to try calling `neighbour` before giving up.
 
-        Where links fade, a neighbour that shares other neighbours with this mote has mostly joined through
-        them.
+        Where links fade, it is fewer if the two have many neighbours in common, since one of those has
+        probably reached it.
         """
         ways = self._courier.ways
         if ways.slowness == 1 or ways.is_foggy or (shared := ways.in_common(neighbour)) < _WELL_LINKED // 2:

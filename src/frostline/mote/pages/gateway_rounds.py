@@ -1,17 +1,18 @@
-"""A gateway's part in the round of pages (journal/gateway.md).
+"""A gateway's part in a round: it collects each whole page for the office (journal/gateway.md).
 
-Its reports ask for the whole page, and for the leader's list of the motes that it has heard. Each relay
-passes that wish on, and sends the page once it has the frames to spare (branch.py).
-No vote or seal depends on any of this.
+Its reports to its parent in the round's tree ask for the whole page, and for the leader's list of the motes
+that it has heard. Each relay passes that request on, and sends the page once it has the frames to spare
+(branch.py). No vote or seal depends on any of this.
 
 Under a heavy load a page goes to one gateway only, and one whose uplink works goes first. If that uplink
 fails, the gateway says so in a report, and the nearest relay that knows a better gateway serves that too.
 
-Motes keep a round until the next begins, so a gateway has that long to make up for what it has missed:
-- If a round is overdue, it asks its neighbours for their wave, and joins late.
-- If the page is closed and does not come, it asks them too, and takes the one that answers as its parent.
+Motes keep a page until the next round begins, so a gateway has that long to make up for what it has missed:
+- If a round is overdue, it asks its neighbours for the leader's flood (the *wave*), and joins late.
+- If the page does not come, it asks them too, and takes the one that answers as its parent.
 
-It tells a later round of any page that it still lacks, and those readings are offered again (resends.py).
+It tells a later round of any page that it still lacks, and those readings are sent again (resends.py). A
+*batch* is a group of a page's readings that are coded together.
 """
 
 from collections.abc import Callable
@@ -137,7 +138,9 @@ class GatewayRounds(PageRounds):
             self._keep(items)
 
     def _take_from(self, branch: Branch, terms: Terms, taken: _Taken) -> list[Item]:
-        """Note what the branch has of the round, and return its new batches."""
+        """Take whatever has arrived of the page from `branch`, the gateway's state in the tree. Return the
+        new batches.
+        """
         batches = branch.page.batches[taken.batches :] if branch.page else []
         if taken.came_late and not taken.terms:
             taken.began_s = min(taken.began_s + terms.sooner_s, taken.progress_s)
@@ -160,7 +163,7 @@ class GatewayRounds(PageRounds):
         return items
 
     def _news_of(self, taken: _Taken) -> list[Item]:
-        """The news of this round for the office (its decision, and which motes were heard), or [] if
+        """A report of this round for the office (whether it sealed, and which motes were heard), or [] if
         unchanged.
         """
         terms, outcome = taken.terms, self._stakes.outcome_of(taken.name)

@@ -20,9 +20,9 @@ def take_census(
 ) -> Census:
     """Build the leader's census from `counts`, with the groups that best match the motes present first.
 
-    A round that stores a page founds `new_group`, unless an old group is near enough. It is near enough if
-    the motes that have come or gone number at most two thirds of `spared`, the strangers that the page's code
-    tolerates.
+    A round that stores a page starts `new_group`, unless an old group is nearly the same. `spared` is how
+    many strangers the page's code tolerates, and a group is nearly the same if at most two thirds of that
+    many motes have come or gone.
     """
     census = Census(present, counts)
     changes = sorted(

@@ -1,8 +1,8 @@
-"""A mote's part in sealing pages late, which were stored at a time when nothing could seal.
+"""A mote's part in sealing pages that earlier rounds stored at a time when nothing could seal.
 
-The leader sends a *list* of such pages, and each mote votes once for all of them that it has. A source asks
-for a list with a *claim*. journal/late-seal.md has the rules that the comments here name, and model/late.pml
-checks them.
+Such a page is *held*. The leader of a later round sends a *list* of them, and each mote votes once for all of
+them that it has. A source asks for a list with a *claim*. journal/late-seal.md has the numbered rules that
+the comments here name, and model/late.pml checks them.
 """
 
 from contextlib import suppress
@@ -43,11 +43,15 @@ class LateSeals:
         return b""
 
     def awaits_a_list(self) -> bool:
-        """Whether the source has a held page to claim. Meanwhile it does not send held readings again."""
+        """Whether this mote's readings are in a held page that a list could seal. Meanwhile it does not send
+        them again.
+        """
         return bool(self._claims.next_key)
 
     def take_list(self, name: bytes, packed: bytes) -> None:
-        """Keep the list that came with the close of this round. Most are empty. May raise `Malformed`."""
+        """Keep the list of held pages that the leader sent in this round, which is usually empty. May raise
+        `Malformed`.
+        """
         if name != self._round:
             parse_list(packed)
             self._round, self._list, self._lacking, self._is_settled = name, packed, _LACKS_ALL, False
@@ -71,7 +75,9 @@ class LateSeals:
         return self._lacking if name == self._round else _LACKS_ALL
 
     def settle(self, outcome: Outcome) -> None:
-        """Seal those pages of the round's list that the outcome names as sealed (L6)."""
+        """Record as sealed those pages of the round's list that the leader's decision (`outcome`) names (rule
+        L6).
+        """
         mote = self._mote
         if not outcome.has_late or self._is_settled or not (names := parse_list(self.list_of(outcome.name))):
             return

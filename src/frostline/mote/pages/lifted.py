@@ -3,6 +3,8 @@
 A relay then pays for each reading once, up or down. Such an *abridged* batch is its head, a bit for each
 reading that is left out, each reading or else a short key to it, and its tail. A digest of the whole batches
 comes first, so that the child can check what it rebuilds.
+
+A *batch* is a group of a page's readings that are coded together.
 """
 
 from typing import Final

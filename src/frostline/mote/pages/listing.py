@@ -1,8 +1,12 @@
-"""The leader's part in late seals: which pages are held, which it lists, and which of those have sealed.
+"""The leader's part in sealing earlier rounds' pages: which it puts to the vote, and which of those have
+sealed.
 
-A page is *open* if it could not seal in its own round. Its *bound* is a number that each mote stores with its
-share, from which a later leader knows how many votes the page needs. journal/late-seal.md has the rules that
-the comments here name, and model/held.pml checks them.
+A page is *open* if it could not seal in its own round, and *held* if a quorum has stored it all the same. A
+source asks for a new vote with a *claim*, and the leader then sends a *list* of open pages. A page's *bound*
+is a number that each mote stores with its share, from which a later leader knows how many votes the page
+needs. A *blind set* is a set of motes that cannot decode the page.
+
+journal/late-seal.md has the numbered rules that the comments here name, and model/held.pml checks them.
 """
 
 from collections.abc import Iterable
@@ -40,7 +44,9 @@ def _held_blind_max(others: int, quorum: int) -> int:
 
 
 def can_hold(config: "MoteConfig", voters: int) -> bool:
-    """Whether so many voters are enough to hold a page, though one may be a reading's own source (H1)."""
+    """Whether so many `voters` are enough for a page to count as held, given that one may be a reading's own
+    source (H1).
+    """
     return voters > max(config.quorum, config.holders)
 
 
@@ -61,10 +67,11 @@ def blind_allowed(present: int, quorum: int) -> int:
 
 
 class Listing:
-    """The pages that a leader puts to the vote for a claim: the claimed one, and the open ones before it.
+    """The list of pages that a leader puts to the vote for a claim: the claimed page, and the open ones
+    before it.
 
-    `stored` has the name, the bound and the flag of each open page on the leader's flash. If the leader has
-    the claimed page as sealed, the source has missed an outcome, so sealed pages are listed again.
+    `stored` has each such page on the leader's flash: its name, its bound and whether it has sealed. If the
+    claimed page has sealed, its source must have missed that news, so sealed pages are listed again too.
     """
 
     def __init__(self, claim: bytes, stored: Iterable[tuple[bytes, int, bool]]) -> None:

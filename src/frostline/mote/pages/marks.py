@@ -4,6 +4,9 @@ Each mote has a *place* in the bitmaps, and a *mark* is one flag for it, such as
 merge by union, so a vote counts once however often it is repeated. A union would hide two devices with one
 id. So `HERE` alone is moved and never copied, and where two of them meet the place is marked `DOUBLED`.
 model/sets.pml checks these rules.
+
+A *wave* is one flood from the round's leader, which builds a tree. A set of places is kept in *chunks* of a
+fixed size.
 """
 
 from typing import Final

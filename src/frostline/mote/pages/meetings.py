@@ -4,6 +4,8 @@ In any other round a mote listens for anybody, so that it is ready to relay. In 
 standby once the flood has passed. It then listens only for a parent or child from which it expects a call, on
 the channel that the two have agreed. Both ends work out how often from what they have told each other. If
 they differ, the caller falls back on the standby samples. journal/quiet-turns.md has the reasons.
+
+The leader's *flood* builds the round's tree. On *standby* a radio listens as seldom as it can.
 """
 
 from typing import Final

@@ -1,9 +1,12 @@
 """The leader's side of one round: when to close the page, when to flood again, and whether it has sealed.
 
-In the code the leader is the *owner*, a round is a *turn*, and a flood with its tree is a *wave*. The
-leader's one repair is to flood again, which mends a dead relay, a reboot and a lost subtree alike. A new
-flood can also bring in a new roster, but only before the page closes. A page is counted under the roster that
-stood then, or is given up.
+In the code the leader is the *owner*, and a round is a *turn*. It begins with a flood (a *wave*) that builds
+a tree, up which readings come. To *close* the page is to fix its readings and its coding. The *forecast* is
+what the last round found of the mesh's load and weather.
+
+The leader's one repair is to flood again, which mends a dead relay, a reboot and a lost subtree alike. A new
+flood can also bring in a new roster, but only before the page closes. A page's votes are counted under the
+roster that stood then, or the page is given up.
 """
 
 from collections.abc import Callable
@@ -36,10 +39,10 @@ _LATE_SHARE: Final = 100  # of the members, as promise 7 has it of the readings
 
 
 class Owner:
-    """The leader's side of one turn.
+    """Leads one round.
 
-    `join` makes the mote's own branch of a wave, which has yet to be started. The turn `is_asked` if it is
-    not due, and the mote starts it for its own readings (alarm.py).
+    `join` is called with each of its floods, and makes this mote the root of that tree. The round `is_asked`
+    if it was not due, and the mote starts it for its own readings (alarm.py).
     """
 
     def __init__(
@@ -106,9 +109,9 @@ class Owner:
         branch.start()
 
     def _note_twins(self, tally: Tally) -> list[int]:
-        """The ids that two devices share, as found in all of this turn's waves.
+        """The mote ids that two devices are using, as found in all of this round's floods.
 
-        If they are many, a few are drawn at random, so that none hides another for long.
+        If they are many, a few are drawn at random, so that each is announced sooner or later.
         """
         found = sorted(set(tally.twins() + list(self._twins)))
         self._twins = tuple(self._mote.rng.sample(found, TWINS_MAX) if len(found) > TWINS_MAX else found)
@@ -121,7 +124,9 @@ class Owner:
         return self._listing.held_bytes() if self._listing and self._wave else 0
 
     def look(self) -> None:
-        """See how the wave is going, and take the next step. Call this after each event, and now and then."""
+        """Check how the round is going, and take its next step. Call this after each event, and
+        now and then.
+        """
         if not self._wave or self._wave[0].is_stopped or self._wave[0].is_over():
             self._wave = None
             return
@@ -252,7 +257,7 @@ class Owner:
         return 100 * len(branch.cargo) >= 97 * admitted or 100 * weight_of(branch.cargo) >= 97 * most_weight
 
     def _has_found_more(self, closing: Closing, tally: Tally) -> bool:
-        """Whether many more motes have reported than the flood's forecast said, as when a partition ends.
+        """Whether many more motes have joined than the flood's forecast said, as when a partition ends.
 
         Sources have then held back readings that are worth sending at once, since the newcomers may not stay.
         """
@@ -288,8 +293,8 @@ class Owner:
     def _lacks_holders(self, tally: Tally, page: Page) -> bool:
         """Whether too many of the motes present have failed to store a page that is to be sealed later.
 
-        They may use up half of the missing votes that its code tolerates. The other half is left for motes
-        that are wiped or silent by then.
+        The page's code tolerates some missing votes. These motes may use up half of those, and the other half
+        is left for motes that are wiped or silent by then.
         """
         config, holders = self._mote.config, tally.holders()
         lacking, spared = page.terms.census.present - holders, config.quorum - 1 - self._blind_max

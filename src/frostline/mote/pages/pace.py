@@ -1,8 +1,9 @@
-"""How soon one round (*turn*) may follow another, and the period that the load of readings calls for.
+"""How soon one round (a *turn* in the code) may follow another, and how that follows the load of readings.
 
-A mesh that is offered far more than its k closes a page whenever a usual page's readings have gathered. A
-reading then costs the same frames and flash as at the usual rate, and only waits less. The period shrinks at
-once, and grows back by half in each round. journal/rounds-follow-the-load.md has the reasons.
+When the sensors give far more than the survey's usual rate, a round starts whenever a usual page of readings
+has gathered. A reading then costs the same frames and flash as at the usual rate, and only waits less. The
+*period* between rounds shrinks at once, and grows back by half in each round. The *forecast* is what the last
+round found of the mesh's load and weather. journal/rounds-follow-the-load.md has the reasons.
 """
 
 from typing import TYPE_CHECKING, Final
@@ -58,9 +59,9 @@ class Pace:
         self._store = parts.state.store
 
     def note_turn(self, now_s: int, is_next: bool, is_asked: bool) -> None:
-        """Count a turn that the mote has joined.
+        """Count a round that the mote has joined, towards the limit on how often rounds may come.
 
-        `is_next` is false if the mote has missed turns before it.
+        `is_next` is false if the mote has missed rounds before it.
         """
         self._elapsed_s = (now_s - self.joined_s) * (is_next and self.joined_s >= 0)
         self.joined_s, self._asked_s = now_s, now_s if is_asked else self._asked_s
@@ -76,10 +77,10 @@ class Pace:
         return max(self.joined_s + gap_s, self._paid_s - _BURST_TURNS * self._shortest_s)
 
     def is_quiet(self, forecast: "Forecast", now_s: int) -> bool:
-        """Whether a turn that starts now, with that forecast, may take its time to save energy.
+        """Whether a round that starts now may be *quiet*: slower than usual, to save energy.
 
-        The last turn must have met no trouble and called for no hurry. A slow turn must also be over before
-        an heir would take it to have failed, which is after the hurried period.
+        It must start on time, after a round that met no trouble and called for no hurry. It must also be able
+        to end before the next leader would take it to have failed.
         """
         has_trouble = forecast.is_fading or forecast.is_foggy or forecast.is_sparse or not forecast.can_seal
         is_hurried = forecast.is_early or forecast.is_asked or forecast.is_overloaded or forecast.period_s
@@ -88,9 +89,9 @@ class Pace:
         return is_on_time and has_time and not (has_trouble or is_hurried)
 
     def has_spare_flash(self) -> bool:
-        """Whether the flash has room for extra turns.
+        """Whether the flash has room for the pages of extra rounds.
 
-        They must leave the window's room free, and half of the rest for thick shares and pending readings.
+        They must leave room for a whole window, and half of the rest for larger shares and pending readings.
         """
         room = self._store.room
         return self._store.spare_bytes() > max(room.spare_bytes // 2, room.hour_bytes)

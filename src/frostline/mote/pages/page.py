@@ -1,7 +1,10 @@
-"""A closed page in a mote's RAM: all its batches, or the *pieces* that the mote's branch wants.
+"""A page of readings in a mote's RAM, on its way down the round's tree.
 
-A piece is all that one mote needs of a page: its id in two bytes, the count of its receipts, its sums
-of each batch, and a *receipt* for each of its readings that the page has.
+The mote has either all of the page's *batches*, which are groups of readings that are coded together, or only
+the *pieces* for the motes below it. The page's *terms* give its size and coding.
+
+A piece is all that one mote needs of a page: its id in two bytes, the count of its receipts, its weighted
+sums of each batch, and a *receipt* for each of its own readings, which proves that the page has that reading.
 """
 
 from typing import TYPE_CHECKING, Final

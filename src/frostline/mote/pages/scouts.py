@@ -27,10 +27,11 @@ _NEWS_S: Final = 6  # after a way is found. Later news of the same scouts is of 
 
 
 class Scouts:
-    """Keeps the ways round links that have lately worked, and finds new ones.
+    """Remembers the detours that have lately worked, and finds new ones.
 
-    `post` sends a scout to a neighbour, and may be given whom to tell whether it arrived. `will_help` is
-    given a scout's fragments and whether it is pressing. `on_found` is given a target and the way to it.
+    - `post` sends a scout to a neighbour, and may be given a callback that learns whether it arrived.
+    - `will_help` says whether this mote would relay a message, given its fragments and whether it is urgent.
+    - `on_found` is called with a target and the neighbour through which it can be reached.
     """
 
     def __init__(
@@ -76,11 +77,11 @@ class Scouts:
         return bool(self._way_within(target, 3 * _TRUSTED_S))
 
     def send(self, scout: Scout, before: list[int], is_awaited: bool) -> None:
-        """Look for a way for a message that this mote holds, and that the motes `before` have had.
+        """Send scouts to find a detour for a message that this mote holds.
 
-        Those are left out at first, since their own links have just failed. A pressing scout always asks the
-        last of them, who may be the only one to know a way. Unless the message `is_awaited` by many motes,
-        frames matter more than seconds, and fewer are asked at once.
+        The motes `before` have already had the message. They are left out at first, since their own links
+        have just failed. But an urgent scout always asks the last of them, which may be the only one to know
+        a way. Fewer neighbours are asked at once unless the message `is_awaited` by many motes.
         """
         most = _ASKED_MAX + scout.is_pressing - (not is_awaited)
         if scout.is_pressing:

@@ -1,8 +1,13 @@
 """A mote's own part in each page (its *stake*): the readings that it sends, its share, and its vote.
 
 All of the round's reads and writes of flash are here, and their order is what makes a seal safe. A share is
-synced and read back before each vote for it. A reading is sealed only on a receipt that shows it to be in a
-page, together with the news that this page has sealed.
+synced and read back before each vote for it. A reading is sealed only on a *receipt* that shows it to be in a
+page, together with the leader's *decision* that this page has sealed.
+
+The mote *offers* readings by sending them up to the leader, and on that way they are called *cargo*. The
+leader *closes* the page by fixing its readings. A *fresh* reading is one that is not part of a backlog. A
+*wave* is one flood from the round's leader, which builds a tree. A *stripe* is one of the groups into which a
+very large survey's motes are divided.
 """
 
 from collections.abc import Callable
@@ -86,11 +91,10 @@ def fresh_in(cargo: list[bytes]) -> int:
 
 
 def affordable(cargo: list[bytes], affords: int, lifted: int = 0, lifted_fresh: int = 0) -> list[bytes]:
-    """The first readings of `cargo` that a relay can afford to send up.
+    """The first readings of `cargo` that a relay has the frames to send up.
 
     The relay `affords` so many bytes in all, and has sent `lifted`, of which `lifted_fresh` were fresh. Old
-    readings may take only half of what fresh ones leave, over all its reports, since fresh ones may need the
-    frames next. The leader would take no more of them anyway.
+    readings may take only half of what fresh ones leave, since more fresh ones may yet need the frames.
     """
     fresh = fresh_in(cargo)
     most = max(fresh, (affords + fresh + lifted_fresh) // 2 - lifted)
@@ -212,12 +216,13 @@ class Stakes:
         return sorted(cargo)
 
     def _ranked(self, forecast: Forecast, sums: list[int]) -> "list[tuple[int, OwnReading]]":
-        """The readings to offer, the best first, each with the kind of its rank. Relays keep that order.
+        """The readings to offer in this round, in order of priority, each with its class of priority.
 
-        Fresh readings go first: the oldest of them, or the newest if not all can be in time. While nothing
-        can seal, that is so only of those which no other mote has, and every such reading goes before any
-        repeat, however fresh that is. Before all go the newest urgent ones, up to the mote's part of a page.
-        One that the drone has fetched is safe, so it goes after every fresh one, and never counts as one.
+        - First go the newest urgent readings, up to the mote's fair part of a page.
+        - Then go the fresh ones, the oldest first, or the newest if not all can seal in time.
+        - While nothing can seal, every reading that no other mote has goes before any that is only being
+          repeated.
+        - A reading that the drone has fetched is safe, so it goes after every fresh one.
         """
         mote = self._mote
         chosen, left_out = self._chosen(forecast)
@@ -279,9 +284,9 @@ class Stakes:
                 stake.offered, stake.receipted = [], None if stake.receipted is None else []
 
     def _chosen(self, forecast: Forecast) -> "tuple[list[OwnReading], int]":
-        """Pick the pending readings to offer. Return them, and how many young ones were left out.
+        """Pick the pending readings to offer. Return them, and how many recent ones were left out.
 
-        A backlog is sent for its seal only while the flash has room for it.
+        Old readings are sent to be sealed only while the flash has room for their shares.
         """
         source, state, can_seal = self._mote.source, self._mote.state, bool(forecast.can_seal)
         has_room = not forecast.can_seal or state.store.can_take_backlog(state.now_s)
@@ -339,9 +344,10 @@ class Stakes:
         return self.can_vote(wave) and bool(self.order.votes or not wave.is_closed)
 
     def note_joined(self, wave: Wave) -> None:
-        """Record when this mote joined `wave`, which helps it to tell later whether its id is duplicated.
+        """Record when this mote joined `wave`, so that it can later tell whether another device is using its
+        id.
 
-        A page is closed within a quarter of an hour, so whatever the mote did an hour ago was in other pages.
+        Only the last hour matters, since a page is closed within a quarter of an hour.
         """
         state, stake = self._mote.state, self._stake_in(wave.name)
         if wave.rank() <= self._last_rank:  # so it has dropped a wave, and cannot tell which it was in
@@ -434,12 +440,12 @@ class Stakes:
         self._settle(stake)
 
     def _note_fresh(self, name: bytes, terms: Terms) -> None:
-        """Add the page's count of fresh readings to the store's total, by which it judges the age of its
-        shares.
+        """Add the page's count of fresh readings to the store's total, from which the store judges how old
+        its shares are.
 
-        This is done even if no share is stored, or a full flash could never show that its pages are old. A
-        page counts once, however often it comes. A page that was closed before this boot may have been
-        counted already.
+        This is done even if no share is stored, or else a full flash could never learn that its pages are
+        old. A page counts once, however often it comes. One that was closed before this boot is not counted,
+        since it may have been already.
         """
         state, stake = self._mote.state, self._stake_in(name)
         is_first_time = not stake.is_counted and (stake.is_echoed or self._has_counted)

@@ -1,6 +1,7 @@
 """The election timer: when the next round (*turn*) is due, and when this mote would lead it.
 
-Each leader names a few successors (*heirs*), who start the next round in order. All times are relative.
+A leader (*owner*) starts its round with a flood (*wave*). It names a few successors (*heirs*), who start the
+next round in that order of precedence. All times are relative, and the *period* is the time between rounds.
 
 Nothing that other motes have said puts a round off for long, unless they go on saying it. A flood puts it off
 by one period (callers.py handles floods that come to nothing). A mote whose clock seems fast holds its rounds
@@ -41,12 +42,13 @@ _LINK_POINTS: Final = 3  # for each of those. A hop from the middle costs two
 
 
 def passed_on(candidates: list[int], motes: int, reach: int, excess_frames: int) -> list[int]:
-    """The candidates for the next owner, rescored by a mote whose branch has so many `motes`.
+    """Update the scores of the candidates for next leader, as a mote with so many `motes` below it passes
+    them up.
 
-    Hops count against a candidate until it reaches the middle of the tree, from where a turn takes half as
-    long as from an end. But the first few hops are free, so that the next owner may lie clear of this trunk,
-    whose relays will have no frames for another turn. What those first relays have spent beyond the usual
-    counts instead, since they are the candidate's neighbourhood.
+    A leader near the middle of the mesh is best, since its round takes half as long as one from the edge. So
+    each hop costs a candidate points until it reaches the middle of the tree. The first few hops are free, so
+    that the next leader can be away from this round's busiest relays. Instead they cost points for the
+    `excess_frames` that their relays have spent, since those are the candidate's neighbours.
     """
     near, far = -(max(excess_frames, 0) // _LINK_FRAMES), -2 if reach < _WIDE_MOTES else -1
     step = PLACES_MAX * (
@@ -102,9 +104,9 @@ class Timetable:
         return self.turn, self.due_s, self._delay_s
 
     def resume(self, hint: tuple[int, ...]) -> None:
-        """Restart the timer after a short outage, from the `hint` that was saved before it.
+        """Restart the timer after a short outage, from the time (`hint`) that was saved before it.
 
-        The hint is trusted no more than a neighbour's word.
+        Like a time that a neighbour gives, it may still be corrected.
         """
         mote = self._mote
         self.turn, due_s, delay_s = max(hint[0], 0), hint[1], max(hint[2], 0)
@@ -135,20 +137,20 @@ class Timetable:
         self._watch(wave, wave.forecast, max(self._rank - 1, 0) if self._rank >= 0 and wave.depth else -1)
 
     def compare(self, turn: int, due_in_s: int) -> None:
-        """Adopt a neighbour's time for the turn after `turn`, if it is earlier than this mote's.
+        """Adopt a neighbour's time for the round after `turn`, if it is earlier than this mote's.
 
-        A call that was slow to arrive has told too late a time.
+        This mote's time may be too late, if the message that told it was slow to arrive.
         """
         if turn == self.turn and 0 < due_in_s < self.due_in_s() - _LEAD_S:
             self.due_s = self._mote.now_s() + due_in_s
             self._wait(self._delay_s)
 
     def _watch(self, wave: Wave, forecast: Forecast, rank: int) -> None:
-        """If this mote is a successor, set a timer to start the next round early should the leader die.
+        """If this mote is a successor, set a timer to start the next round early in case the leader dies.
 
-        `rank` is its position among the successors. The timer is cancelled when the round is seen to go on:
-        the previous successors look for the page to close, and the first of the new ones for the decision.
-        No timer is set if the period leaves a round too little time, or each early round would cause another.
+        `rank` is its position among the successors. The timer is cancelled when the round is seen to go on.
+        The previous leader's successors watch for the page to be fixed, and the first of the new ones for the
+        decision. No timer is set if the period is very short, or each early round would cause another.
         """
         mote = self._mote
         in_s = self.due_in_s() - mote.sooner_s + rank * mote.crossing_s
@@ -213,9 +215,9 @@ class Timetable:
         return max(int(_ELECTION_CROSSINGS * mote.crossing_s * share), 0)
 
     def _wait(self, delay_s: int) -> None:
-        """Set the timer to start a turn `delay_s` after it is due.
+        """Set the timer to start a round `delay_s` after it is due.
 
-        A part of the mesh that cannot seal yields precedence to one that can.
+        Where two leaders compete, one in a part of the mesh that cannot seal gives way to one that can.
         """
         mote = self._mote
         longest_s = (HEIRS + _ELECTION_CROSSINGS) * mote.crossing_s
@@ -273,9 +275,9 @@ class Timetable:
         self._lopsided = (largest_percent - _USUAL_LARGEST_PERCENT) // _LINK_PERCENT * self._mote.is_busy
 
     def candidacy(self, forecast: Forecast) -> list[int]:
-        """This mote's bid to lead the next turn, as a report has it, or [] if it does not stand.
+        """This mote's bid to lead the next round, as a list of one packed score, or [] if it does not bid.
 
-        A mote that cannot trust its roster or its clock does not stand.
+        A mote that cannot trust its roster or its clock does not.
         """
         mote, neighbours = self._mote, self._mote.radio.neighbours
         if mote.roster.is_in_doubt or mote.state.is_failing or mote.state.is_disowned or self._is_fast:

@@ -49,10 +49,10 @@ class Ways:
         self.is_sparse, self.slowness = bool(forecast.is_sparse), _FADING_SLOWNESS if self.is_fading else 1
 
     def take_sums(self, sums: list[int]) -> None:
-        """Update this mote's view of the weather from its subtree's counts (`sums`), if the subtree is large.
+        """Update this mote's view of the weather from its subtree's counts of calls and failures (`sums`).
 
-        The relay has to pay for this round's weather. Its `slowness` stays as its neighbours have it, so that
-        it does not stop listening for them.
+        Only a large subtree's counts are used. The mote's `slowness` is left as its neighbours know it, so
+        that it does not stop listening for them.
         """
         was_sparse = self.is_sparse
         self.is_sparse, self.is_foggy = is_sparse(sums, was_sparse), is_foggy(sums, was_sparse)
@@ -120,8 +120,9 @@ class Ways:
             self.forget(sorted(self._lists)[self._rng.randrange(len(self._lists))])
 
     def unlisted(self) -> list[int]:
-        """The neighbours to ask for their lists of links. Over lossy links, many such calls would jam the
-        rest.
+        """The neighbours to ask for their lists of links.
+
+        If all links are lossy it picks only a few, since many such calls would crowd out the round's own.
         """
         links = self._radio.neighbours
         found = [mote for mote in links.table if mote not in self._lists and links.is_sound_asleep(mote)]
@@ -131,7 +132,7 @@ class Ways:
         return self._rng.sample(found, _LOSSY_ASKS_MAX) if is_too_many else found
 
     def in_common(self, neighbour: int) -> int:
-        """How many neighbours the two are known to have in common."""
+        """How many neighbours this mote and `neighbour` are known to have in common."""
         return len([one for one in self._lists if self._between(one, neighbour)])
 
     def has_list(self, neighbour: int) -> bool:

@@ -1,6 +1,7 @@
-"""Judges the weather from a subtree's counts of calls and failures (its *sums*).
+"""Judges the radio weather from a subtree's counts of calls and failures, which are called its *sums*.
 
-The leader puts its judgement in the forecast for the next round.
+The leader passes its judgement on to the next round. Many links may be out (*sparse*), links may come and go
+(*fading*), or all may be lossy (*foggy*).
 """
 
 from typing import TYPE_CHECKING, Final
@@ -22,7 +23,7 @@ _LOSSY_PRR: Final = 0.65  # of a typical link, below which each call takes sever
 
 
 def is_lossy_ground(radio: "Transceiver") -> bool:
-    """Whether this mote's links lose much in any weather, so that every turn is slow."""
+    """Whether this mote's links lose many frames in any weather, so that every round is slow."""
     return radio.layer.acknowledges and radio.neighbours.typical_prr < _LOSSY_PRR
 
 
@@ -31,7 +32,10 @@ def has_poor_links(sums: list[int]) -> bool:
 
 
 def is_sparse(sums: list[int], was_sparse: int) -> bool:
-    """Whether many good links are out. A wave that finds the motes asleep counts no calls."""
+    """Whether many links that are usually good are out.
+
+    If the round counted no calls, it goes by the number of detours, and by the last round (`was_sparse`).
+    """
     if not sums[CALLS]:
         return bool(was_sparse) or _SPARSE_SHARE * (sums[DETOURED] - 1) > sums[MOTES]
     share = _LASTING_SHARE if was_sparse and has_poor_links(sums) else _SPARSE_SHARE
@@ -39,7 +43,7 @@ def is_sparse(sums: list[int], was_sparse: int) -> bool:
 
 
 def is_fading(sums: list[int], was_sparse: int) -> bool:
-    """Whether links come and go within a turn."""
+    """Whether links come and go within one round."""
     return is_sparse(sums, was_sparse) and _FADING_SHARE * sums[DETOURED] > sums[MOTES]
 
 

@@ -1,11 +1,15 @@
-"""The age of a segment of pages, as far as it can be proved (journal/what-may-free-room.md).
+"""Proving how old a mote's stored pages are, so that none is erased while it is still in the window.
 
-Every doubt makes a page younger: it is only as old as two independent measures both show. One is the mote's
-clock. The other is the time between the drone's visits, plus the count of fresh readings before and after
-them, of which an hour has k at most. Each fresh reading *earns* some bytes (room.py), and that count is kept
-in earned bytes.
+Pages are erased a *segment* of flash at a time. Every doubt makes a page younger: it is only as old as two
+independent measures both show (journal/what-may-free-room.md).
 
-A visit to another mote counts too, less exactly. An outage counts once two visits and the clock agree on it.
+- One is the mote's clock.
+- The other is the time between the drone's visits, plus the count of new (*fresh*) readings before and after
+  them, of which an hour has k at most. That count is kept as the bytes that those readings usually take,
+  which are called *earned* bytes (room.py).
+
+A visit to another mote counts too, less exactly. Time in which the mote was off counts once two visits and
+the clock agree on it.
 """
 
 from contextlib import suppress
@@ -33,8 +37,8 @@ def _earned_in(note: int, position: int) -> int:
 
 
 class _Visit:
-    """A visit of the drone: its latest possible true time, the mote's two times, and the page segments so
-    far.
+    """One visit of the drone: its latest possible true time, the mote's two clocks then, and its count of
+    segments.
     """
 
     def __init__(self, true_s: int, hardware_s: int, stream_s: int, pages: int) -> None:
@@ -78,7 +82,7 @@ class Ages:
                 self._visits = self._visits[1 - _VISITS_MAX :] + [one]
 
     def pack(self) -> bytes:
-        """The visits, as bytes for a register. The zeros stand where format 9 had fields."""
+        """Pack the visits as bytes, to be saved on flash. Zeros fill the fields that only format 9 used."""
         fields = [self._visited_s, self._visited_earned, 0] if self._visits else []
         for one in self._visits:
             fields += [one.true_s, one.hardware_s, one.stream_s, one.pages, 0]
@@ -109,10 +113,11 @@ class Ages:
         self._room = room
 
     def keep_old(self, kept_s: int) -> None:
-        """Before the window grows to `kept_s`, see that the pages which have left it stay old.
+        """Before the window grows to `kept_s`, make sure that the pages which had already left it can still
+        be erased.
 
-        Proofs of a greater age were dropped as needless, so such pages might fill the flash for all of the
-        new window. A visit from before that window stands for those proofs.
+        The mote has not kept proof of any greater age, so they might otherwise fill the flash for all of the
+        new window. It records a made-up visit from before that window in place of such proof.
         """
         if kept_s > self._room.kept_s and (old := len(self.old())):
             ago_s, pages = kept_s + HOUR_S, self._pages.segments[old].number + 1
@@ -126,7 +131,7 @@ class Ages:
     # Ages
 
     def opened_s(self, segment: Segment) -> int:
-        """How many seconds ago this segment of pages is proved to have been opened."""
+        """The least number of seconds that must have passed since this segment got its first page."""
         later = [one for one in self._visits if segment.number < one.pages]
         by_clock_s = self.now_s - min([segment.stamp_s] + [one.stream_s for one in later])
         earned = _earned_in(segment.note, self._pages.start_of(segment))
@@ -144,10 +149,11 @@ class Ages:
         return max(min(by_clock_s, shown_s), 0)
 
     def _by_visits_s(self, earned: int, first: _Visit) -> int:
-        """A page's age by the drone's visits.
+        """A lower bound on a page's age in seconds, from the drone's visits. It is the sum of three times:
 
-        It adds the time that fresh readings show up to the visit `first`, the drone's time from there to the
-        last visit, and the time that fresh readings show since.
+        - from the page to the visit `first`, going by the count of fresh readings;
+        - from that visit to the last, by the drone's clock;
+        - from the last visit to now, going by the count of fresh readings.
         """
         pages, before_s = self._pages, 0
         at = min(first.pages - pages.segments[0].number, len(pages.segments)) - 1

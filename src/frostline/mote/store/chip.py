@@ -1,9 +1,12 @@
-"""The flash chip, divided into 64 *segments* whatever its size, and the header that gives each block's
-stream.
+"""The flash chip, divided into 64 *segments* whatever its size. Each segment belongs to one log (*stream*).
 
-A block begins with the format's stamp, and has its header at both ends of its entries. Each call to the chip
-is tried several times, since most work takes many calls and a flaky chip would be taken for a dead one.
-A block that fails while others work is *bad*. It is passed over, and costs only what it holds.
+A segment has one or more *blocks*. A block begins with the format's stamp, and has a *header*, which names
+its stream, at both ends of its *entries*. One stream has the *registers*, which are small values such as
+keys.
+
+Each call to the chip is tried several times, since most work takes many calls and a flaky chip would be taken
+for a dead one. A block that fails while others work is *bad*. It is skipped, and costs only what it holds. A
+segment that takes no writes is *worn*.
 
 A read can also be wrong with no error. So nothing is taken for blank without a *probe*, which clears some
 bits of a byte that no format uses and sees them cleared in the same read.
@@ -98,9 +101,8 @@ class Header:
         return pack(_HEADER, self.stream, self.block, self.link, self.stamp_s, self.note)
 
     def is_plausible(self) -> bool:
-        """Whether the block number and the time are within a mote's reach.
-
-        Counting on from more would overflow.
+        """Whether the header's block number and time are small enough to be real. Larger ones would soon
+        overflow.
         """
         return self.block < _BLOCKS_MAX and self.stamp_s < _STAMP_S_MAX
 
@@ -246,9 +248,9 @@ class Chip:
         return after in (mask, _PASSED_OVER) or before != after == before & mask
 
     def is_empty(self, address: int) -> bool:
-        """Whether the block is proven to have no entry. One read must show a probe, and a blank after it.
+        """Whether the block is proven to have no entry: one read shows both a probe and blank bytes after it.
 
-        Any cleared bit will do as the probe, since a flash that is a file may have spoilt an earlier one.
+        Any cleared bit counts as the probe, since an earlier probe may have been written wrongly.
         """
         start = address + ROOM_START
         if self.written_end(start, address + ROOM_END) > start:
@@ -259,9 +261,10 @@ class Chip:
         return data[0] != 0xFF and data.endswith(b"\xff\xff")
 
     def is_free(self, place: int, may_have_readings: bool) -> bool:
-        """Whether a probe proves that the segment is empty, or has only what a torn erase leaves.
+        """Whether a probe proves that the segment is empty, or has only the remains of an interrupted erase.
 
-        Misread readings can look like a torn erase, so a segment that `may_have_readings` must be empty.
+        Misread readings can look like such remains, so a segment that `may_have_readings` must be truly
+        empty.
         """
         address, header = self.address_of(place, 0), self.header_in(place, may_have_readings)
         if header and header.block % self.blocks_each:
@@ -283,7 +286,7 @@ class Chip:
         return False
 
     def pass_over(self, place: int) -> bool:
-        """Mark any registers in the segment at `place` as out of date.
+        """Mark the segment at `place`, so that any registers in it count as out of date.
 
         Return whether the segment reads correctly.
         """
@@ -296,17 +299,19 @@ class Chip:
             return False
 
     def _is_steady(self, address: int) -> bool:
-        """Whether the block reads the same twice. Stray bits can spoil every record and miss the probe."""
+        """Whether two reads of the block give the same bytes. A noisy read could hide every record and still
+        pass a probe.
+        """
         starts = range(address, address + BLOCK_BYTES, entry.ENTRY_BYTES_MAX)
         return all(
             self.read(at, entry.ENTRY_BYTES_MAX) == self.read(at, entry.ENTRY_BYTES_MAX) for at in starts
         )
 
     def is_passed_over(self, place: int) -> bool:
-        """Whether the segment has the mark of `pass_over`, which says that its registers are out of date.
+        """Whether `pass_over` has marked this segment, so that its registers are out of date.
 
-        A flash that is a file, and was misread as it took the mark, may have cleared more bits than the mark
-        has.
+        A mark with too many bits cleared counts too, since a flash that is a file may have been misread as it
+        was marked.
         """
         address = self.address_of(place, 0)
         with suppress(BadBlock):
@@ -315,8 +320,10 @@ class Chip:
         return False
 
     def misread_failure(self, address: int) -> OSError:
-        """The error for a block that does not show what was written: `BadBlock` only if another
-        block does.
+        """Choose the error to raise for a block that does not read back as it was written.
+
+        It probes other blocks. If one works, only this block is at fault, and the error is `BadBlock`.
+        Otherwise the whole flash is failing, and it is a plain `OSError`.
         """
         for step in range(_PROBES):
             with suppress(BadBlock):
@@ -432,7 +439,7 @@ class Chip:
         """Set aside a segment that the boot took for free but may have misread, and return the error to
         raise.
 
-        The segment stays free if the whole flash is failing.
+        If the whole flash is failing, the segment is not at fault, and stays free.
         """
         error = self.misread_failure(self.address_of(place, 0))
         if isinstance(error, BadBlock):

@@ -1,13 +1,14 @@
-"""How one record lies on flash: a flag, a length, the record and a CRC-32.
+"""How one record lies on flash, as an *entry*: a flag, a length, the record and a CRC-32.
 
 The checksum also covers a *seed*, which says where the entry belongs. So bytes that are left from an earlier
 use of a block, or are quoted inside another record, are never taken for an entry. It does not cover the flag,
-which is written blank and may be set later, to a value that neither zeros nor ones can give.
+which is written blank and may be set later, to a value that neither all zeros nor all ones can give.
 
-Noise can, so a reading is sealed by a *mark*: the flag and 19 more bits, all right but one. Those take
-the place of its source's id, which is *common* to its segment, and is in that segment's headers instead.
-The first of those bits is the reading's flag of urgency, which the checksum gives back.
-The checksum is of the record as it was given, and so holds whatever becomes of the mark.
+Noise could still give that value. So a reading's seal is recorded by a longer *mark*: the flag and 19 more
+bits, of which at most one may be wrong. Those bits take the place of its source's id, which is *common* to
+all readings of a segment of flash, and is kept in that segment's headers instead. The first of them
+overwrites the reading's flag of urgency, which the checksum gives back. The checksum is of the record as it
+was given, and so holds whatever becomes of the mark.
 """
 
 from frostline.coding.primitives import crc32
@@ -37,7 +38,7 @@ def pack(record: bytes, seed: int) -> bytes:
 
 
 def is_cleared(flag: int) -> bool:
-    """Whether at most one bit of the byte is still 1. Until format 8, that was how a flag was set."""
+    """Whether at most one bit of the byte is still 1. That is how a flag was set up to format 8."""
     return flag & (flag - 1) == 0
 
 
@@ -74,7 +75,7 @@ def _mark_of(record: bytes, seed: int) -> int:
 def marked(record: bytes, seed: int) -> bytes:
     """The first bytes of the record's entry once it is marked as sealed.
 
-    Writing them again ends a torn mark.
+    If a power cut interrupts the marking, writing them again completes it.
     """
     return with_common(FLAG_SET + bytes((len(record),)) + record, _mark_of(record, seed))[:_COMMON_END]
 
@@ -121,10 +122,12 @@ def mend(data: bytes, seed: int, common: int = NOTHING_COMMON) -> bytes | None:
 
 
 def flipped_bit(syndrome: int, size: int) -> int | None:
-    """Which one bit of the last `size` bytes would explain the syndrome, if any.
+    """The position of the one flipped bit, in the last `size` bytes, that would explain a CRC's error
+    (`syndrome`).
 
-    A CRC is linear, so a flip changes it by an amount that depends only on its distance from the end. A table
-    of those amounts would be quicker, but it would have 2,032 entries, and damage is rare.
+    Returns None if no single bit would. A CRC is linear, so a flip changes it by an amount that depends only
+    on its distance from the end. A table of those amounts would be quicker, but it would have 2,032 entries,
+    and damage is rare.
     """
     change = _POLYNOMIAL
     for bit in range(8 * size - 1, -1, -1):

@@ -1,11 +1,12 @@
-"""Erasing a segment of the mote's own readings, which takes proof (promise 3).
+"""Erasing a *segment* of flash that holds the mote's own readings, without losing any (promise 3).
 
-A fresh read must find no hole in the segment, and each of its readings sealed, held, fetched or *moved*.
-A move writes a reading again at the stream's end, unless the same record has been read there. So it may be
-cut short and repeated at any point. A tally from an earlier read only chooses the segment.
+A fresh read must show that each of its readings is sealed, held, fetched or *moved*, and that it has no
+*hole*, or damaged place that may hide a reading. A reading is *held* once a quorum of other motes have stored
+it unsealed, and *fetched* once the drone has archived it. A *receipt* on flash proves that it is held.
 
-A reading is *held* once a quorum of other motes have stored it unsealed, and *fetched* once the drone has
-archived it. A *hole* is a place on flash that may hide a reading.
+A move writes a reading again at the end of the log, unless the same record is there already. So a move may be
+cut short and repeated at any point. The counts from an earlier read (a *tally*) serve only to choose the
+segment. The *marks* are the bookkeeping that the store saves for its next boot.
 """
 
 from collections.abc import Callable, Iterator
@@ -59,9 +60,10 @@ class Erasure:
         return [one for one in self._whole() if self._readings.tally_of(one).has_sealed]
 
     def _with_held(self) -> list[Segment]:
-        """The segments in which to erase held readings would free room.
+        """The segments in which erasing the held readings would free some room.
 
-        A move always takes a segment's first pending reading, so a single held reading may free none.
+        A move always copies a segment's first pending reading, so erasing a single held reading may free
+        none.
         """
         tallies = [(one, self._readings.tally_of(one)) for one in self._whole()]
         return [one for one, tally in tallies if tally.held > 1 or 0 < tally.held == tally.pending]
@@ -104,10 +106,11 @@ class Erasure:
         return (one for one in self._readings.entries_of(segment) if not one.is_flagged)
 
     def _may_go(self, segment: Segment) -> Callable[[Entry], bool]:
-        """A test of which unsealed readings of the segment need not be moved, since a receipt names them.
+        """A function that says which unsealed readings of the segment may be erased without a move, since
+        they are held.
 
-        If any reading must be moved, so must the first. By its copy a boot knows of a move that was cut
-        short.
+        If any reading must be moved, the first must be too, since its copy shows a later boot that a move was
+        cut short.
         """
         is_held = proof_for(self._unsealed(segment), self._pages, self._saved)
         if all(is_held(one) for one in self._unsealed(segment)):
@@ -125,7 +128,9 @@ class Erasure:
         return False
 
     def finish(self, now_s: int) -> None:
-        """End a move or an erase that was cut short, before any new reading takes the room that it needs."""
+        """Finish any move or erase that a power cut interrupted, before new readings take the room that it
+        needs.
+        """
         readings = self._readings
         for segment in self._stream.segments[:-1] if readings.moves or self._marks.erasing else []:
             is_half_erased = self._is_half_erased(segment)  # so its holes hide nothing that must stay
@@ -181,7 +186,7 @@ class Erasure:
         """Erase the newest segment if it has only copies from this move, and return whether that freed a
         segment.
 
-        Torn writes can use up the room that a move needs.
+        The move can then start again. That is needed if interrupted writes have used up its room.
         """
         newest = self._stream.segments[-1]
         start, copies = self._stream.start_of(newest), 0
@@ -196,7 +201,7 @@ class Erasure:
     def _drop(self, segment: Segment, saves_marks: bool = True) -> None:
         """Erase a segment, after recording in the marks that it is going.
 
-        Without that record, whatever a torn erase leaves would have to be kept.
+        Without that record, the remains of an interrupted erase might be readings, and would have to be kept.
         """
         if self.before_drop is not None:
             self.before_drop(segment)

@@ -4,6 +4,8 @@ The drone's notice has a digest of the readings that it has archived. The mote r
 believes the notice only if it gets the same digest. From that same read it keeps a digest of each segment.
 A reading is *fetched* only while its segment still reads with that digest. So the proof names the readings
 by their contents, and no rollback, misread or stale register can stretch it over another.
+
+A *segment* is the part of the flash that is erased at one time. A *digest* is a checksum.
 """
 
 from frostline.coding.primitives import crc32

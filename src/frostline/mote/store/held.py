@@ -75,7 +75,7 @@ class HeldReadings:
 
     def are_free(self, first: int) -> bool:
         """Whether this boot may number its readings from `first` on, without reusing a pending or held
-        reading's serial.
+        reading's number.
         """
         for one in self._readings.pending():
             if (serial_in(one.record) - first) % numbers.NUMBERS < _BOOT_NUMBERS:
@@ -131,7 +131,10 @@ class HeldReadings:
     # Seals
 
     def open_receipts(self) -> Iterator[tuple[bytes, int]]:
-        """The name and the `fits` of each held page that has a reading which has not sealed, oldest first."""
+        """Yield each held page that has an unsealed reading of this mote, oldest first.
+
+        Each comes as its name, and the number (`fits`) that was given to `add` with it.
+        """
         for receipt in receipts_in(self._store.pages, self._open_from):
             if receipt.is_open:
                 yield receipt.name, receipt.fits
@@ -157,7 +160,9 @@ class HeldReadings:
             after = positions[-1]
 
     def note_sealed_at(self, positions: list[int], now_s: int) -> None:
-        """Note that the readings at `positions` have sealed in a new page, and so need no list."""
+        """Note that the readings at `positions` have sealed in a new page, so that their held pages need not
+        seal.
+        """
         table = Ranges()
         for one in self._entries_at([at for at in positions if self._readings.held.has(at)]):
             table.put(serial_in(one.record), serial_in(one.record) + 1)
@@ -187,9 +192,11 @@ class HeldReadings:
     # The drone's word
 
     def erased(self, start: int) -> tuple[int, list[tuple[bytes, int, int]]]:
-        """Some spans of held readings that were erased and have met no fate, each with the name of its page.
+        """List some of the held readings that were erased, and are neither sealed nor known to be in the
+        archive.
 
-        They are of the receipts from position `start` on. First comes the start for the next call, or 0.
+        It reads the receipts from position `start` on. Returns the start for the next call, or 0 at the end,
+        and the readings as ranges of serials, each with its page's name.
         """
         receipts = receipts_in(self._store.pages, max(self._open_from, start))
         found = list(islice((one for one in receipts if one.is_open and one.position >= start), _LISTED_MAX))
@@ -224,7 +231,9 @@ class HeldReadings:
     # Counting
 
     def refresh(self) -> None:
-        """Count the held readings again if the flash has changed, and close the receipts that have sealed."""
+        """Count the held readings again if the flash has changed, and flag the receipts whose readings have
+        all sealed.
+        """
         if not self._is_stale:
             return
         readings, sealed, table = self._readings, Ranges(), Ranges()
@@ -258,9 +267,9 @@ class HeldReadings:
         self.count, table.edges = self.count + table.size(), []
 
     def tidy(self) -> None:
-        """Finish marking and reporting seals, and forget the receipts once none is open.
+        """Finish recording and reporting seals, and forget the receipts once all their readings have sealed.
 
-        Call this now and then, when the host has taken every notice.
+        Call this now and then, when every earlier notice has been passed to the sensor.
         """
         store = self._store
         if self._has_untold_seals or self._has_unmarked_seals:

@@ -13,7 +13,9 @@ from frostline.mote.store.watch import Watch
 
 
 class Held:
-    """One share of one page, which is `records` records from `position` on in `stream`."""
+    """One share of one page, as it lies on flash: so many `records`, from `position` on in the
+    log `stream`.
+    """
 
     def __init__(self, name: bytes, stream: Stream, position: int, tick: int) -> None:
         self.name = name
@@ -39,14 +41,14 @@ class Holdings:
         self.watch.note_entry()
 
     def withhold(self) -> None:
-        """Keep neighbours from copying any share so far, since those were stored under a key that was given
-        up.
+        """Stop neighbours from copying the shares stored so far, since those came under a mesh key that was
+        given up.
         """
         store = self._store
         store.registers.put(registers.LATE, pack_integers([store.pages.end, store.copies.end]))
 
     def since(self, since_s: int, is_for_others: bool = False) -> Iterator[Held]:
-        """Yield the whole shares of pages that may have sealed, from the last block opened by
+        """Yield the complete shares of recent pages that may have sealed, from about the time
         `since_s` on.
         """
         store = self._store

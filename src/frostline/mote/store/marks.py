@@ -1,4 +1,7 @@
-"""The store's bookkeeping between boots, such as which segments have readings. It is kept in one register."""
+"""The *marks*: the store's bookkeeping between boots, such as which segments of the flash have readings.
+
+They are saved together, as one of the mote's small values (a *register*).
+"""
 
 from collections.abc import Iterable
 from struct import calcsize, pack, unpack
@@ -21,7 +24,7 @@ def bitmap_of(places: Iterable[int]) -> int:
 class Marks:
     """The positions and bitmaps that the store saves for its next boot.
 
-    An older value is as true as the newest, since no position that the marks have named is ever given again.
+    An out-of-date copy does no harm, since no position that the marks have named is ever used again.
     """
 
     def __init__(self, saved: registers.Registers) -> None:

@@ -1,7 +1,12 @@
-"""Finding the *open* pages, which were stored and have not sealed, for a late seal (journal/late-seal.md).
+"""Finding the *open* pages on a mote's flash: those that were stored and have not sealed
+(journal/late-seal.md).
 
-RAM has no table of them, however long they wait. Each function reads the stream from the position `first` on,
-and what cannot be read counts as absent. That may put a seal off, and never makes one.
+A later round may seal them by a *late vote*. A page's *bound* is a number from which that round's leader
+knows how many votes it needs, and a share's *flag* says that it has sealed.
+
+RAM has no table of open pages, however long they wait. Each function reads the log of pages (the `stream`)
+from the position `first` on, and what cannot be read counts as absent. That may put a seal off, but never
+causes one.
 """
 
 from collections.abc import Iterator
@@ -29,9 +34,10 @@ def _opens_share(record: bytes) -> bool:
 
 
 def listable(stream: Stream, first: int) -> Iterator[tuple[bytes, int, bool]]:
-    """The name, the bound and the flag of each open page that has a bound.
+    """Yield the name, the bound and the flag of each open page that has a bound.
 
-    A bound holds to the end of its block, or up to bytes that cannot be read, which may be a newer one.
+    A record of a bound applies to the rest of its block, but not past unreadable bytes, which may hide a
+    newer one.
     """
     bound = block = 0
     for one in stream.entries(first, skips_unread=True):
@@ -62,7 +68,7 @@ def _entries_since(stream: Stream, first: int, oldest: bytes) -> Iterator[Entry]
 
 
 def _page_of(one: Entry) -> bytes:
-    """The name of the page of which this entry is a share, or b"" if it is no sure record of a share."""
+    """The name of the page of which this entry is a share, or b"" if the entry is no share or is in doubt."""
     return name_in(one.record) if one.record and one.is_sure and one.record[0] & KIND_BITS == SHARE else b""
 
 

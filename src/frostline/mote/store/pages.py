@@ -1,10 +1,12 @@
-"""Writing a mote's log of pages, so that the drone can tell in which stretches the mote has lost nothing.
+"""Writing a mote's log of pages, from which the drone can tell in which times the mote has lost nothing.
 
-The first record of each boot says so. Nothing else is remembered of a loss: stream.py finds the rest as the
-drone reads.
+The log has the mote's shares, the *outcomes* of their rounds, and the drone's visits. The first record after
+each boot is marked as such. Nothing else is recorded of a loss, since stream.py finds the rest as the drone
+reads.
 
-A *late vote* is for pages that were stored earlier and that a round *lists* again. A page's *bound* tells
-that round's leader how many votes it needs.
+A *late vote* is for pages that were stored earlier, and that a later round puts on a *list* to be voted on
+again. A page's *bound* tells that round's leader how many votes it needs. A *batch* is a group of a page's
+readings that are coded together.
 """
 
 from collections.abc import Iterator
@@ -66,7 +68,7 @@ class Pages:
     def add_private(self, record: bytes, now_s: int) -> int:
         """Add a record that the drone never gets, such as a bound or a receipt, and return its position.
 
-        Such a record cannot carry the mark of a boot, which the drone must see.
+        It does not count as the first record after a boot, since the drone must see that mark.
         """
         expected, self._stretch_end = self._stretch_end, -1
         position = self._store.add_to_pages(record, now_s)
@@ -77,8 +79,8 @@ class Pages:
         return position
 
     def _note_bound(self, bound: int, share_bytes: int, now_s: int) -> None:
-        """Write the page's `bound` in the same block as the next share, unless the records before it already
-        have it.
+        """Write the page's `bound` in the same block as its share will be, unless the same bound already
+        applies there.
         """
         record = bytes((page_log.BOUND,)) + pack_integers([bound])
         self._stream.keep_together(len(record), share_bytes)
@@ -96,11 +98,11 @@ class Pages:
         bound: int = 0,
         has_list: bool = False,
     ) -> list[int]:
-        """Store all that the mote will ever have of the page `name`, and return the records' positions.
+        """Store the mote's whole share of the page `name`, and return the records' positions.
 
-        Once this returns, the mote may vote for the page. `is_vote` is false if the share lacks batches for
-        which no seal will allow, and it is then kept only for its sums. `bound` is kept if the page cannot
-        seal, and 0 says that the page is never to be listed for a late seal.
+        Once this returns, the mote may vote for the page, unless `is_vote` is false. Such a share is
+        incomplete, and is kept only because its sums may help the drone. `bound` is stored if the page cannot
+        seal now, and 0 says that it is never to be listed for a late vote.
         """
         self._note_name(name)
         positions = []
@@ -122,9 +124,10 @@ class Pages:
         return open_pages.listable(self._stream, self._first_listed())
 
     def _first_listed(self) -> int:
-        """The position from which shares may be listed.
+        """The position in the log from which shares may get a late vote.
 
-        Earlier shares may be a twin's, or were stored under a key that had been given up.
+        Earlier ones were stored while another device had this mote's id, or under a mesh key that was given
+        up.
         """
         withheld = unpack_integers(self._store.registers.get(LATE))
         return max(self._disowned_until(), withheld[0] if withheld else 0)
@@ -163,8 +166,8 @@ class Pages:
     def note_visit(self, latest_s: int, now_s: int) -> None:
         """Record a visit of the drone, which took place at `latest_s` or before.
 
-        A visit that directly follows another is left out. It would date nothing better, unless the earlier
-        drone's clock was fast.
+        A visit is left out if nothing has been stored or lost since the last, unless its time is earlier,
+        which shows that the last drone's clock was fast.
         """
         self.visits += 1
         if not (0 <= self._dated_s <= latest_s and self._is_sound_from(self._dated_at)):
@@ -186,10 +189,10 @@ class Pages:
         return int.from_bytes(self._store.registers.get(DISOWNED), "big")
 
     def entries(self, start: int) -> Iterator[Entry]:
-        """The entries from `start` on, as the drone gets them.
+        """Yield the log's entries from position `start` on, as the drone gets them.
 
-        A boot that has yet to write anything ends the last run too. Bounds and receipts are left out, so that
-        motes with the same pages have the same sections.
+        If the mote has written nothing since it booted, the end of the log is marked as a boot. Bounds and
+        receipts are left out, so that motes with the same pages give the same list.
         """
         disowned, before = self._disowned_until(), NOTHING
         for one in self._stream.entries(start, skips_unread=True):

@@ -61,12 +61,14 @@ def serial_in(record: bytes) -> int:
 
 
 def lead_s(record: bytes, now_s: int) -> int:
-    """The seconds until the minute stored in `record` begins, or begins again once the count has wrapped."""
+    """The seconds by which the minute stored in `record` lies ahead of `now_s`. The stored count
+    wraps round.
+    """
     return max(-age_s(record, now_s) % (60 * _MINUTES) - now_s % 60, 0)
 
 
 class Tally:
-    """What one read found in a segment. The counts are of its readings that have not settled."""
+    """The counts from one read of a segment of readings. They leave out the readings before `settled`."""
 
     def __init__(self) -> None:
         self.pending = 0
@@ -79,7 +81,7 @@ class Tally:
 
 
 class Readings:
-    """The stream of readings, and which of them are pending, fetched and settled."""
+    """The log of the mote's own readings, and which of them are pending, fetched and settled."""
 
     def __init__(self, chip: Chip, stream: Stream, saved: Registers, marks: Marks) -> None:
         self.stream = stream
@@ -104,9 +106,10 @@ class Readings:
         self._find_pending()
 
     def _find_pending(self) -> None:
-        """Count the pending readings at a boot, and find any move that was cut short.
+        """Count the pending readings at a boot, and find any move of readings that a power cut interrupted.
 
-        A move was cut short if a segment's first pending reading comes again in a later segment.
+        A move copies a segment's pending readings before it is erased. So one was interrupted if a segment's
+        first pending reading comes again in a later segment.
         """
         firsts: dict[int, int] = {}  # by the checksum of such a record: its segment's number
         for segment in self._unsettled():
@@ -123,9 +126,11 @@ class Readings:
                 self._chip.is_damaged = was_damaged
 
     def note_move(self, number: int, position: int) -> None:
-        """Note that the copies of segment `number` begin at `position`.
+        """Note that the readings of segment `number` are being copied to `position`, before that segment is
+        erased.
 
-        Only `MOVES_MAX` moves are remembered. One that is forgotten may leave second copies.
+        Only `MOVES_MAX` such moves are remembered. One that is forgotten may leave a reading on the flash
+        twice.
         """
         if number not in self.moves and len(self.moves) == MOVES_MAX:
             del self.moves[min(self.moves)]
@@ -177,9 +182,8 @@ class Readings:
     # Counting
 
     def counting(self, segment: Segment, is_whole: bool = False) -> Iterator[Entry]:
-        """Yield the segment's readings that have not settled.
-
-        At the end, store a new tally from this very read.
+        """Yield the segment's readings that are not settled, and store new counts (a `Tally`) from this same
+        read.
         """
         since, until = self.unsettled_from(segment), self.fetched.until
         tally, digest, unsealed, listed, needs_proof = Tally(), 0, 0, 0, False
@@ -224,7 +228,7 @@ class Readings:
                 self.recount(segment)
 
     def take_back(self, segment: Segment) -> None:
-        """Count a segment that the boot could not read, and have each later boot read all of it."""
+        """Take in a segment that the boot could not read: count its readings, and mark it as doubted."""
         self._doubted.add(segment.number)
         self.recount(segment)
 
@@ -305,9 +309,10 @@ class Readings:
     # Which are held
 
     def note_held(self, serials: Ranges, start: int) -> None:
-        """Mark the readings with these `serials` as held. None of them lies before the block at `start`.
+        """Mark the readings with these serial numbers as held. None of them lies before the block at `start`.
 
-        A range also takes in the sealed readings before a held one, but never bytes that cannot be read.
+        They are kept as ranges of positions, which may include sealed readings, but never bytes that cannot
+        be read.
         """
         stream, since = self.stream, -1
         starts = [self.unsettled_from(one) for one in stream.segments if self.pending_in(one)]
@@ -334,9 +339,9 @@ class Readings:
     # The drone's notice
 
     def is_fetched(self, one: Entry, tally: Tally) -> bool:
-        """Whether the reading is in the drone's archive.
+        """Whether the reading `one` is in the drone's archive.
 
-        That is proved only if one read gave `one` and `tally`.
+        This is proof only if `one` and its segment's counts (`tally`) came from the same read.
         """
         return one.is_fetched or (tally.proof >= 0 and one.position < self.fetched.until)
 
@@ -349,7 +354,9 @@ class Readings:
         return tally is not None and self.is_fetched(one, tally)
 
     def lacks_a_proof(self) -> bool:
-        """Whether a pending reading from before the drone's last notice is not fetched."""
+        """Whether some pending reading that the drone last said it had archived cannot be shown to be
+        fetched.
+        """
         until, stream = self.fetched.until, self.stream
         for segment in [one for one in stream.segments if stream.start_of(one) < until]:
             tally = self.tally_of(segment)
@@ -404,10 +411,10 @@ class Readings:
                         yield one
 
     def _skipped(self, tally: Tally, skips_held: bool) -> int:
-        """How many of a segment's readings a search may count as held, and so skip, if it `skips_held`.
+        """How many of a segment's readings a search that `skips_held` may skip.
 
-        That is 0 once a range was forgotten, since a reading that is then held again counts twice in the
-        tally.
+        That is 0 once RAM has dropped some ranges of held readings, since the count of them may then be too
+        high.
         """
         return tally.held if skips_held and not self.held.has_forgotten else 0
 

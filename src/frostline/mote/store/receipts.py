@@ -1,16 +1,18 @@
-"""A source's receipt records: which of its readings are in which held page (journal/held-readings.md).
+"""A source's *receipts*: records of which of its readings are in which held page (journal/held-readings.md).
 
-They lie in the pages stream, so they last as long as the pages do. They name readings by their serials
-(formats/numbers.py), and so outlast the readings too. A record is a byte of marks, and then:
+A page is *held* if a quorum has stored it but it has not sealed. Receipts lie in the log of pages, so they
+last as long as the pages do. They name readings by their serial numbers (formats/numbers.py), and so outlast
+the readings too. A record is a byte of marks, and then:
 
-    name      of its page. It is left out if that is the page of the last share
-    fits      a number that the round keeps with the page. It is left out if the last receipt has the same
-    serials   pairs of a gap and a count. The first gap is from the last receipt's end, or else from 0
+- the page's name, which is left out if that is the page of the last share;
+- `fits`, a number that the round keeps with the page, which is left out if the last receipt has the same;
+- the serials, as pairs of a gap and a count. The first gap is from the last receipt's end, or else from 0.
 
 "The last" is always of the same block, with no unreadable bytes between. A busy source needs 3 bytes a page.
-A record with the mark `_SETTLES` has no name, and gives its readings the fate that stands in place of `fits`.
-It is their durable seal, or says that the drone has fetched them since they were erased. The flag of any
-other record says that its readings have all sealed. No checksum covers a flag, so it only saves work.
+
+A record with the mark `_SETTLES` has no name, and gives its readings a *fate* in place of `fits`: they have
+sealed, or the drone has fetched them since they were erased. The flag of any other record says that its
+readings have all sealed. No checksum covers a flag, so it only saves work.
 """
 
 from collections.abc import Callable, Iterator
@@ -72,7 +74,9 @@ def _parse(record: bytes, last_named: bytes, last: Receipt | None) -> Receipt | 
 
 
 def first_receipt(saved: Registers) -> int:
-    """A position before every receipt that still matters, or -1 if there is none."""
+    """The position in the log from which to look for receipts, from its `saved` form, or -1 if there are
+    none.
+    """
     if saved.may_be_stale(RECEIPTS):
         return 0
     return int.from_bytes(saved.get(RECEIPTS), "big") if saved.get(RECEIPTS) else -1

@@ -1,12 +1,18 @@
-"""Small values, of which only the newest of each kind counts. RAM has them all.
+"""*Registers*: small values on flash, such as keys and the clock, of which only the newest of each kind
+counts.
 
-Each block of their stream begins with a copy of every one, so a boot reads only its last few. An entry's flag
-is set once it is durable, which tells damage from a torn write.
+RAM has them all. Each block of their log begins with a copy of every one, so a boot reads only its last few
+blocks. An entry's flag is set once it is durable, which tells damage from an interrupted write.
 
-A boot that finds no registers begins a new *history* of them, which the note in its headers names. The old
-one may only be hidden. So that boot marks every segment that could have it as *passed over*, and since such a
-segment may take no write, it also names its own history in a block of the roster, as a *witness*. A history
-that is passed over, or is not the one named, is *outdated*: all its values may be stale.
+A boot that finds no registers begins a new *history* of them, which its blocks' headers name. But the old
+history may only be unreadable for now, and must not be believed if it comes back. So that boot does two
+things:
+
+- It marks every segment of flash that could hold the old history as *passed over*.
+- Since such a segment may take no write, it also names its own history in a block of the roster, as a
+  *witness*.
+
+A history that is passed over, or is not the one named, is *outdated*: all its values may be stale.
 """
 
 from collections.abc import Iterator
@@ -51,9 +57,8 @@ _BLOCKS_READ = 3  # the newest may have been cut short in its copying, and the o
 
 
 def witness_of(history: Stream) -> int:
-    """The note with which a block of the roster names this history of the registers.
-
-    A note of 0 names none.
+    """The number with which a block of the roster names this history of the registers. A 0 there
+    names none.
     """
     return history.note | _LATER_HISTORY
 
@@ -113,8 +118,8 @@ class Registers:
         self._stale, self.is_damaged, self._chip.is_damaged = list(self._values), True, True
 
     def outdate(self) -> None:
-        """At a boot, treat every value as possibly stale: a later history may be hidden, along with its
-        witness.
+        """At a boot, treat every value as possibly stale, because a later history and its witness may both be
+        unreadable.
         """
         self._is_outdated = True
         self._doubt_all()
@@ -137,10 +142,7 @@ class Registers:
             self._chip.release(place)
 
     def may_lack_keys(self) -> bool:
-        """Whether newer keys may be on the flash but unreadable.
-
-        A change of key leaves no older keys in its own history.
-        """
+        """Whether newer mesh keys than the ones found may be on the flash, but unreadable."""
         may_have_had = not self._stream.segments or self.is_damaged or self._stream.note >= _LATER_HISTORY
         is_lost = may_have_had and KEYS not in self._values
         return is_lost or self._is_outdated or bool(self.get(KEYS_IN_DOUBT))
@@ -194,9 +196,9 @@ class Registers:
             self.tidy()
 
     def discard(self, kind: int) -> None:
-        """At a boot, empty a value that a later boot might believe.
+        """At a boot, empty the value of this kind, so that no later boot believes it.
 
-        Any `put` or `update` makes this durable.
+        The next `put` or `update` writes that to the flash.
         """
         if self.get(kind):
             self._values[kind], self._blocks[kind], self._has_discarded = b"", -1, True
@@ -225,7 +227,9 @@ class Registers:
         self._stream.open_block(0)
 
     def is_cornered(self) -> bool:
-        """Whether the registers may need a new segment, and have no older segment to give up for it."""
+        """Whether the registers may soon need a new segment of flash, and have no older one of their own to
+        erase for it.
+        """
         return len(self._stream.segments) < SEGMENTS_KEPT and self._stream.needs_segment(RECORD_BYTES_MAX)
 
     def has_lost_a_copy(self) -> bool:

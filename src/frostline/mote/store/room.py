@@ -1,8 +1,11 @@
 """How much of the flash a window of shares takes, and what that leaves for larger shares and for readings.
 
-The usual load brings `hour_bytes` an hour. What the pages of the window take beyond that is their *excess*.
-While it is under `spare_bytes`, the flash cannot fill within a window. Each fresh reading *earns* the bytes
-that it takes in fair weather, so at no more than k an hour, earnings show that time has passed.
+The usual load brings `hour_bytes` of shares an hour. What the pages of the window take beyond that is their
+*excess*. While it is under `spare_bytes`, the flash cannot fill within a window.
+
+Each new (*fresh*) reading is said to *earn* the bytes that its shares take in fair weather. An hour has at
+most k readings, so earned bytes show that time has passed. A *batch* is a group of a page's readings that are
+coded together. A share has a *head*, which describes it, and its *sums*.
 """
 
 from frostline.formats.limits import BLOCK_BYTES, HOUR_S
@@ -24,8 +27,8 @@ class Room:
     """A survey's budget of flash: the bytes for a window of shares, for pending readings, and to spare.
 
     `batch_bytes` is what a mote stores in fair weather of a full batch, which has `batch_readings` readings.
-    If the survey's records are short, a batch of as many takes only `filled_bytes`. Ten hours have
-    `ten_hours_pages` pages, and one more that was not planned.
+    If the survey's records are short, a batch of as many takes only `filled_bytes`. `ten_hours_pages` is how
+    many pages ten hours usually have, and one more is allowed for.
     """
 
     def __init__(
@@ -72,7 +75,9 @@ class Room:
 
     @property
     def _shared_bytes(self) -> int:
-        """The bytes that pages and readings share. Each of those two streams has a partly written segment."""
+        """The bytes of flash that pages and readings can use together, less the partly written segment that
+        each has.
+        """
         return (DATA_SEGMENTS - 1) * self.segment_bytes
 
     def earned_bytes(self, fresh_readings: int) -> int:
@@ -89,10 +94,10 @@ class Room:
         return self._hours_at(self.least_hour_bytes)
 
     def timely_window_hours(self) -> int:
-        """The longest window in which pages find room at any load, if flights are that far apart.
+        """The longest window, in hours, in which pages always find room if flights come once in each window.
 
-        At half the load a page is shown to be old only after two windows (ages.py). Those have the sums of
-        one full window, and the heads of two. The second heads also leave room for a busy source's receipts.
+        At half the usual load it takes two windows to prove that a page is old (ages.py). So the flash must
+        hold the sums of one full window, and the heads of two.
         """
         page_bytes = (DATA_SEGMENTS - READING_SEGMENTS_MIN) * self.segment_bytes
         return min(page_bytes // self._timely_hour_bytes - _MARGIN_HOURS, self.longest_window_hours())

@@ -1,7 +1,8 @@
-"""Recording that a reading is sealed: in its own entry, or in a register if the entry cannot take the mark.
+"""Recording that a reading is sealed. Usually a *mark* is written into the reading's own entry on flash.
 
-That is so where the flash is damaged or worn, and in a segment of format 8, which has no room for marks. The
-register has a few *spans*, each a row of sealed readings in one block.
+That cannot be done where the flash is damaged or worn, or in a segment of format 8, which has no room for
+marks. The seal then goes into a *register*, one of the mote's small saved values. That has a few *spans*,
+each a row of sealed readings in one block.
 """
 
 from collections.abc import Callable
@@ -48,7 +49,8 @@ class Seals:
     def add_span(self, one: Entry, is_oldest: Callable[[Entry], bool]) -> bool:
         """Record the seal of the reading `one` in the register. Return whether there was room.
 
-        The last span is kept for the oldest pending reading, whose seal lets others settle.
+        The last free span is kept for the oldest pending reading, since its seal lets earlier spans be
+        dropped.
         """
         stream = self._stream
         first, last = self._sealed_around(one)

@@ -146,15 +146,17 @@ class Spreading:
     def _is_due(self, span: Span) -> bool:
         """Whether the span's readings should be stored again.
 
-        Growth by leaps (`has_grown`) ends by itself. Other changes need not, so they take only room that is
-        to spare.
+        After a large growth in the motes present (`has_grown`) they always are, since that can happen only a
+        few times. After other changes they are only if the flash has room to spare.
         """
         return self._is_outgrown(span) and (
             has_grown(span.holders, self._present, self._quorum) or self._store.spare_bytes() > 0
         )
 
     def expect(self, motes: int) -> None:
-        """Note a round's announcement that `motes` motes are present, if that is a large growth."""
+        """Note that a round has announced that so many `motes` are present, if that is many more
+        than before.
+        """
         if has_grown(self._present, motes, self._quorum):
             self._present = motes
 
@@ -178,8 +180,8 @@ class Spreading:
         self._steady = min(1 if has_changed else self._steady + 1, self._waited)
 
     def _recount(self, span: Span, census: Census, stripe: int, least: int) -> None:
-        """Update the span's margin among the motes present, which is at least `least`, and among
-        each group.
+        """Update the span's margins from a round's `census`. Its margin among the motes present is at least
+        `least`.
         """
         stripes, own = self._stripes, span.of_stripe(stripe, self._stripes)
         margin = max([least] + [its - census.strangers_to(group) for group, its in own])
@@ -219,10 +221,10 @@ class Spreading:
     def _spans_with(
         self, stored: set[int], page: Span, census: Census, stripe: int, lacking: int
     ) -> list[Span]:
-        """The new spans, once `page` has the readings at `stored`.
+        """The table of spans as it will be once `page` holds the readings at the positions `stored`.
 
-        Only spans with pending readings stay, each cut where the page has only some. The last span has no
-        holders.
+        Only spans with pending readings stay, and each is cut where the page has only some of them. The last
+        span is of the readings that no other mote has.
         """
         spans: list[Span] = []
         run: tuple[Span, bool] | None = None
@@ -244,7 +246,10 @@ class Spreading:
         return spans
 
     def _positions(self) -> Iterator[int]:
-        """Yield the positions of the pending readings in order, and one for each span's part of a hole."""
+        """Yield the positions of the pending readings in order, and of unreadable places that may hide some.
+
+        An unreadable place gives one position for each span that it overlaps.
+        """
         edges = [span.start for span in self._spans] + [self.until]
         unread: list[int] = []
         for start, end in self._holes() if self._store.readings.pending_count else ():
@@ -256,9 +261,11 @@ class Spreading:
         yield from unread
 
     def _holes(self) -> list[tuple[int, int]]:
-        """The starts and ends of stretches that give no entry now, but may later.
+        """The starts and ends of the parts of the log that give no reading now, but may later, if they were
+        misread.
 
-        Any may have been misread. The likeliest fail to be read, or else are long and no erased segment's.
+        Only the likeliest few are kept: those whose reads fail, and then the long ones that are no erased
+        segment.
         """
         chip, readings = self._store.chip, self._store.readings
         holes: list[tuple[bool, bool, int, int]] = []

@@ -51,7 +51,7 @@ _FREE_MIN = 2  # before a stream of data may take one
 
 
 class NoRoom(Exception):
-    """A write lacks room, and nothing on the flash may be erased."""
+    """Raised when a write lacks room, and nothing on the flash may be erased."""
 
 
 def deploy(flash: "Flash", flash_bytes: int, owner: bytes = b"", place: int = 0) -> None:
@@ -104,9 +104,8 @@ def _claim(chip: Chip, is_thorough: bool) -> list[Stream]:
 
 
 def _newest_in(stream: Stream, segment: Segment) -> bytes:
-    """The name of the segment's newest page.
-
-    Copies come in no order, so the segment's stamp cannot tell that.
+    """The name of the newest page in a segment, found by reading all of it, since copies are stored in no
+    order.
     """
     start, newest = stream.start_of(segment), b""
     for one in stream.entries(start, start + stream.segment_bytes, True):
@@ -169,9 +168,10 @@ class Store:
         return bool(self.registers.get(registers.MARKS))
 
     def _may_hide_a_later_history(self) -> bool:
-        """Whether a later history of the registers may be on the flash but unreadable.
+        """Whether a newer set of the registers may be on the flash, but unreadable.
 
-        That would take two hidden segments, of which one ends the roster.
+        That takes at least two hidden segments: one with those registers, and the roster's last, which would
+        name them.
         """
         chip, known = self.chip, self.marks.occupied * (self.marks.occupied != EVERY_PLACE)
         if self._streams[REGISTERS].segments and (self.roster.has_lost_newest or not self.roster.segments):
@@ -185,7 +185,7 @@ class Store:
         return False
 
     def review_keys(self) -> None:
-        """Settle whether the keys are in doubt, as they are while a segment is hidden.
+        """Decide whether a newer mesh key may be hidden in a segment that cannot be read.
 
         This is done once, at the boot or as soon after as the flash works.
         """
@@ -209,8 +209,8 @@ class Store:
             chip.is_damaged |= not is_free or marks.occupied != EVERY_PLACE
 
     def _leave_numbers_out(self, own: Stream) -> None:
-        """Skip the block numbers that unreadable segments may have, and the positions that the marks have
-        named.
+        """At a boot, skip the block numbers and positions that unreadable data may already have, so none is
+        used twice.
         """
         chip, marks = self.chip, self.marks
         if max(marks.settled, marks.newest) > own.end:
@@ -242,7 +242,7 @@ class Store:
     def has_just_lost_newest(self) -> bool:
         """Whether the newest reading has gone from the flash. This is true only once for each such loss.
 
-        No later reading's number would show the drone that loss.
+        The mote must report it, since no gap in the readings' numbers would show it to the drone.
         """
         newest = self._newest_reading
         if newest == self._missed_reading or not self.readings.stream.has_lost(newest):
@@ -279,8 +279,10 @@ class Store:
         return self._newest_reading
 
     def _kept_from_uploads(self) -> int:
-        """For how many readings an upload must leave room: an hour's usual, or a quarter of all the room if
-        less.
+        """For how many readings a bulk upload from a logger must leave room, so that new measurements still
+        fit.
+
+        That is an hour's usual number, or a quarter of all the room if that is less.
         """
         return min(self.room.readings_per_hour, self.room.pending_max // 4)
 
@@ -293,7 +295,7 @@ class Store:
         return self.readings.add(record, now_s)
 
     def is_full(self, now_s: int) -> bool:
-        """Whether a new reading would be refused for want of room, if it came in an upload."""
+        """Whether a reading from a logger's bulk upload would now be refused for want of room."""
         self.ages.advance(now_s)
         if self._must_stay() >= self.room.pending_max - self._kept_from_uploads():
             return True
@@ -349,8 +351,8 @@ class Store:
     # What pages may take
 
     def note_fresh(self, readings: int, now_s: int) -> None:
-        """Credit the bytes earned by `readings` fresh readings, which the last round was the first to be
-        offered.
+        """Count so many new `readings` that a round has taken. The count shows that time has passed
+        (room.py).
         """
         self.ages.advance(now_s)
         self.ages.note_fresh(readings)
@@ -367,18 +369,19 @@ class Store:
         )
 
     def _unexcused(self, size: int) -> int:
-        """How many of `size` bytes of pages count against the spare room, leaving out small pages' overhead
-        (room.py).
+        """How many of `size` bytes of pages count against the spare room. The overhead of small pages does
+        not (room.py).
 
-        Only the sum of the excused bytes is kept, so it is spread evenly over all pages.
+        Only the total of that overhead is known, so it is spread evenly over all pages.
         """
         total = self._page_bytes()
         return size - size * min(self.marks.excused_bytes, total) // max(total, 1)
 
     def note_refilled(self, peer_spare_bytes: int) -> None:
-        """After copying shares from a peer, count the pages that this mote lacks as the peer counts them.
+        """After copying missed shares from a neighbour, lower this mote's estimate of spare room to the
+        neighbour's.
 
-        A round's leader judges every mote's room by its own flash.
+        That matters when it leads a round, since a leader judges every mote's room by its own flash.
         """
         copies = self.copies
         recent = [one for one in copies.segments if self.ages.now_s - one.stamp_s <= self.room.kept_s]
@@ -399,19 +402,19 @@ class Store:
         return max(room.spare_bytes - excess - max(beyond, 0) - self.bad_segments() * room.segment_bytes, 0)
 
     def can_take_backlog(self, now_s: int) -> bool:
-        """Whether there is room to send this mote's backlog again.
+        """Whether the flash has room for the shares that sending this mote's backlog again would make.
 
-        Its pending readings count against that room, unless pages are few.
+        The mote's pending readings count against that room, unless much of the flash is still free for pages.
         """
         self.ages.advance(now_s)
         has_slack = self._page_segments_left() > _SLACK_SEGMENTS
         return self.spare_bytes(0 if has_slack else self._must_stay()) > self.room.batch_bytes
 
     def _own_excess(self) -> int:
-        """The most bytes by which pages have exceeded the usual load, counted from any segment of the window
-        on.
+        """By how many bytes the pages of the window exceed what the usual load would have taken.
 
-        Savings in older segments are no credit.
+        It is the largest such excess, counted from any segment to the newest. So a light load long ago does
+        not make up for a heavy one since.
         """
         pages, most = self.pages, 0
         for at, one in enumerate(pages.segments):
@@ -436,7 +439,7 @@ class Store:
         return size - age_s * self.room.hour_bytes // HOUR_S if age_s <= self.room.kept_s else 0
 
     def _bytes_between(self, start: int, end: int) -> int:
-        """The bytes of entries between two positions, as `Room` reckons them."""
+        """The bytes of entries between two positions of a log, without the blocks' overhead."""
         return (end - start) * self.room.segment_bytes // self.pages.segment_bytes
 
     def page_room_bytes(self, now_s: int) -> int:
@@ -456,9 +459,10 @@ class Store:
         return len(self.chip.worn) + len(self.chip.unread) + with_holes
 
     def _must_stay(self) -> int:
-        """The number of pending readings that are not held, in segments that cannot be erased as fetched.
+        """The number of pending readings that may not be erased, since they are neither held nor in a fetched
+        segment.
 
-        They count as readings of full size. However many short ones a segment has, it takes no more room.
+        A segment counts for no more readings than it could hold at full size.
         """
         most = self.chip.blocks_each * ((ROOM_END - ROOM_START) // READING_FOOTPRINT)
         tallies = [self.readings.tally_of(one) for one in self.readings.stream.segments]
@@ -497,8 +501,10 @@ class Store:
                         self.readings.take_back(segment)
 
     def _take_in(self, place: int, now_s: int) -> None:
-        """Copy the readings of a segment whose number another segment has, and erase it unless it
-        has a hole.
+        """Rescue the readings of a segment whose number another segment has taken, by copying them to the
+        log's end.
+
+        The segment is then erased, unless damage in it may hide more readings.
         """
         stream, other = self.readings.stream, Stream(self.chip, READINGS)
         if not (header := self.chip.header_in(place, True)):
@@ -535,9 +541,10 @@ class Store:
     # Erasure
 
     def _lacks_segment(self, stream: Stream, record_bytes: int) -> bool:
-        """Whether that record needs a new segment, and none is to spare.
+        """Whether adding that record needs a new segment, and none is free.
 
-        Registers that have only one take their second first, or a move could leave them nowhere to write.
+        If the registers have only one segment, they are given their second first, or they might be left
+        nowhere to write.
         """
         if not stream.needs_segment(record_bytes):
             return False

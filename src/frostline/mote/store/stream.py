@@ -1,17 +1,20 @@
-"""A log that only grows, in segments of its own. Room is made by dropping a whole segment.
+"""A *stream*: a log on flash that only grows. Room is made by erasing a whole *segment* of its blocks.
 
 Its blocks are numbered for ever, and an entry's *position* is its block's number times the size of a block,
-plus its offset. Each header links to the last entry of the block before. So a reader finds every place at
-which something may be missing, and the stream need remember none: a torn write, damage, a lost block and one
-that went back to an earlier content all show as what stands `before` the next entry.
+plus its offset. Each block's header has a *link*: a checksum of the last entry of the block before. So a
+reader finds every place at which something may be missing, and the stream need remember none. An interrupted
+(*torn*) write, damage, a lost block and one that went back to older contents all show in the field `before`
+of the next entry.
 
-Numbers that are left out for unread segments in mid-boot are no such place, since what those may have is from
-before the boot. The link across them is *inverted* to say so.
+Block numbers may be skipped in mid-boot, for segments that could not be read. Nothing new can be missing
+there, so the link across them is *inverted* to say so.
 
-No checksum covers a flag. So one that follows damage, which may have reached it, counts as not set.
-A mark needs no such care. A segment has marks if its note says so, and that has their common bits.
+Each entry has a *flag* that can be set later. No checksum covers it, so a flag that follows damage counts as
+not set. A reading's seal is a longer *mark*, which needs no such care (entry.py). A segment's header says
+whether it has marks. A reading's flag also says that it was accepted, so `audit` can prove that a segment
+hides no reading.
 
-A reading's flag also says that it was accepted. So `audit` can prove that a segment hides no reading.
+A *probe* tests that a place is really blank, by writing a few bits there and reading them back (chip.py).
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -68,8 +71,9 @@ def _inverted(link: bytes) -> bytes:
 
 
 def _ends_as_a_failed_write(data: bytes) -> bool:
-    """Whether `data` ends as a failed write does: in a gap of just the right size, or zeros after a blank
-    flag.
+    """Whether `data` ends with the traces that a failed write leaves.
+
+    Those are a blank gap of just the right size, or a blank flag and then zeros.
     """
     if data.endswith(_STRUCK):
         return data.rstrip(b"\0").endswith(b"\xff")
@@ -77,7 +81,7 @@ def _ends_as_a_failed_write(data: bytes) -> bool:
 
 
 class Entry:
-    """An entry that has been read. Each series ends with an entry with no record, for the stream's end."""
+    """One entry that has been read from a stream. An entry with no record stands for the stream's end."""
 
     def __init__(self, position: int, record: bytes, is_flagged: bool, before: int) -> None:
         self.position = position
@@ -89,8 +93,8 @@ class Entry:
 
     @property
     def marks(self) -> int:
-        """The bits that describe the entry when it is sent: what stands before it, its flag, and
-        any doubt.
+        """The bits that go with this entry to the drone: what may be missing before it, its flag, and any
+        doubt of it.
         """
         return self.before | FLAGGED * self.is_flagged | UNSURE * (not self.is_sure)
 
@@ -134,8 +138,8 @@ class Stream:
     def claim(self, place: int, header: Header) -> None:
         """At a boot, add the segment at `place` to this stream.
 
-        Two segments may have one number, if a block went back to older contents, and the one that was opened
-        later then stays. So may a segment whose opening failed, which has no entries and never stays.
+        Two segments may have the same number, if a block went back to older contents or a segment failed as
+        it was opened. The one with entries is kept, or else the one that was opened later.
         """
         new = Segment(header.block // self._chip.blocks_each, place, header)
         old = self._segment(new.number)
@@ -181,9 +185,9 @@ class Stream:
         self._block, self._head, self._unsure_bytes = self._block + blocks, ROOM_END, 0
 
     def doubt_end(self, reached: int) -> None:
-        """Note that the stream once came as far as `reached`, and so may have lost its end.
+        """Note that the stream once reached the position `reached`, so that its end may have been lost.
 
-        No earlier position is given again, and the next block's link will show the loss.
+        No position up to there is used again, and the next block's link will show the loss.
         """
         if reached > max(self._block * BLOCK_BYTES + self._last_end, 0):
             self._link = bytes(CHECK_BYTES)
@@ -220,7 +224,8 @@ class Stream:
     def _is_head_unused(self) -> bool:
         """Whether a probe proves that nothing was written where the next entry goes.
 
-        What looks torn may be an entry that a misread has cut short, and the probe must not land inside that.
+        What looks like a torn write may be a whole entry that was misread, so the probe must not be written
+        inside that.
         """
         address = self._address_of(self._block)
         if self._head > self._last_end:
@@ -279,7 +284,9 @@ class Stream:
         return self.segments[-1].stamp_s if self.segments else 0
 
     def age_s(self, segment: Segment, now_s: int) -> int:
-        """A lower bound on the age of the segment's last entry. It is 0 for the newest segment."""
+        """A lower bound on the age of the segment's last entry, in seconds. It is 0 for the
+        newest segment.
+        """
         later = self.segments.index(segment) + 1
         return now_s - self.segments[later].stamp_s if later < len(self.segments) else 0
 
@@ -388,9 +395,10 @@ class Stream:
         return one
 
     def _unusual_entry(self, position: int, data: bytes, may_mend: bool) -> Entry | None:
-        """Parse `data` as the copy of a fetched reading, or as an entry with one flipped bit.
+        """Parse `data` as one of two rare kinds of entry: the copy of a fetched reading, or one with a
+        flipped bit.
 
-        None if neither.
+        Returns None if it is neither.
         """
         common, kinds = self._common_at(position), [False, True] if self._kind == READINGS else [False]
         for is_sure in [True, False] if may_mend else [True]:
@@ -666,9 +674,8 @@ class Stream:
     def append(self, record: bytes, now_s: int, is_fetched: bool = False) -> int:
         """Add a record, and return its position.
 
-        After a failure a boot may find the record even so, until `settle` has returned.
-
-        After a `BadBlock` the next try goes elsewhere, and may need a segment for that.
+        If this fails, a boot may still find the record, until `settle` has overwritten it. After a `BadBlock`
+        the next try goes elsewhere, and may need a new segment.
         """
         chip, address = self._chip, 0
         for _ in range(_WRITES_MAX):

@@ -9,6 +9,8 @@ things apart (docs/design.md):
   nothing that bears on safety is decided by it.
 - Only the drone knows *true time*. Each visit leaves it among the mote's pages, which are dated by their
   order alone (docs/design.md).
+
+A *visit* is the drone's, and *hardware* time is what the device's own clock shows.
 """
 
 from typing import NamedTuple, TypeAlias
@@ -98,10 +100,11 @@ class Clock:
         return ClockSample(self.monotonic_s, self.hardware_s)
 
     def synchronise(self, sample: ClockSample, earliest_s: int, latest_s: int) -> None:
-        """Correct wall time, given the drone's word that true time at `sample` lay between these two times.
+        """Correct wall time, given the drone's statement that true time at `sample` lay between these two
+        times.
 
-        A repeat does no harm. The two are far apart if the drone was paused, and the clock then moves no
-        further than is sure to be a gain.
+        A repeat does no harm. If the two are far apart, as when the drone was paused, the clock is moved only
+        as far as is sure to be an improvement.
         """
         wall_s = sample.hardware_s + self.correction_s
         if not earliest_s - _RIGHT_WITHIN_S <= wall_s <= latest_s + _RIGHT_WITHIN_S:

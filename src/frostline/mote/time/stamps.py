@@ -1,7 +1,8 @@
-"""The time and the salt that a mote signs into each reading, and how the drone can correct that time.
+"""The time and the number that a mote signs into each reading, and how the drone can correct that time.
 
-Salts count up, so the readings of one boot are a *run* of them. While the hardware clock has no gap, all the
-stamps of a run are off by the same amount, and a visit measures it (docs/design.md).
+The time is the reading's *stamp*, and the number is its *salt*. Salts count up, so the readings of one boot
+are a *run* of them. While the hardware clock has no gap, all the stamps of a run are off by the same amount,
+and the drone's visit measures it (docs/design.md).
 """
 
 from frostline.formats.reading import IN_DOUBT, SALTS, TICK_S, is_clamped
@@ -20,9 +21,10 @@ class _Run:
 
 
 class Stamper:
-    """Gives each reading its time and salt, and remembers one run of them for the drone to correct.
+    """Gives each reading its time and salt, and remembers one run of readings for the drone to correct.
 
-    That is the newest run or, for one window, a run whose times were in doubt until a visit ended it.
+    Usually that is the newest run. But a run whose times were in doubt is kept for one window after a visit
+    has ended it.
     """
 
     def __init__(self, clock: Clock, window_s: int) -> None:

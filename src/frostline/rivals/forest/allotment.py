@@ -2,6 +2,9 @@
 
 Only the relays that are shortest of frames report to the leader. It takes one sheet after another, and gives
 each the tree that harms those relays least. A frame is dearer, the fewer that its relay has left.
+
+This is a part of the forest, a rival design of round in which motes keep the trees of their last few rounds.
+A tree's *age* is how many rounds ago it grew. A *stock* is what a subtree reports of its sheets and relays.
 """
 
 from math import exp

@@ -56,10 +56,11 @@ def age_hours_in(cargo: list[bytes]) -> int:
 
 
 class ForestChild(Child):
-    """A child in the forest, which also reports its subtree's drafts and relays.
+    """A child in the forest's tree, which also reports its subtree's drafts, and its relays that are short of
+    frames.
 
-    `allotment_for` packs what a subtree with the given makers must be told, which is nothing in a plain
-    round.
+    `allotment_for` packs the sheets' numbers and trees for the motes in a subtree that made drafts. That is
+    empty in a plain round.
     """
 
     def __init__(
@@ -145,8 +146,10 @@ class ForestBranch(Branch):
         return whole_pieces(self._mote.config, self.wave.forecast.whole)
 
     def _foreseen_frames(self) -> int:
-        """The frames by which this mote's flood is delayed: what its kept trees will cost it, or more if it
-        is short.
+        """The load, in frames, for which this mote delays passing the flood on, so that it gets fewer
+        children.
+
+        It is what the kept trees will cost the mote, or more if the mote is short of frames.
         """
         if self.kind == PLAIN:
             return super()._foreseen_frames()
@@ -168,7 +171,7 @@ class ForestBranch(Branch):
         self._mote.timers.cancel(self._note_overdue)
 
     def is_spreading(self) -> bool:
-        """Whether the page's terms or a sheet may arrive at any moment, so that the mote must
+        """Whether a sheet, or the page's size and coding, may arrive at any moment, so that the mote must
         keep listening.
         """
         is_due = self.kind != PLAIN and not (self.has_sheets or self.is_over())
@@ -358,7 +361,7 @@ class ForestBranch(Branch):
             self._begin_voting()
 
     def ask_again(self, number: int) -> None:
-        """Pass the request to spread sheet `number` again on towards its maker, but only once."""
+        """Pass a request to spread sheet `number` again on towards the mote that made it, but only once."""
         terms, allotment = self.terms, self.allotment
         if not (terms and allotment) or self._asked_for >> number & 1 or number >= len(allotment.ages):
             return
@@ -388,9 +391,9 @@ class ForestBranch(Branch):
 
     def note_missed_sheets(self) -> None:
         """Count a miss against the tree of each sheet that never came, now that the page has sealed without
-        them.
+        this mote.
 
-        Makers will later send this mote its shares another way.
+        The motes that make sheets will later send it its shares another way.
         """
         for _, tree in self._missing():
             tree.misses += 1

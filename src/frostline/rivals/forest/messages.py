@@ -88,9 +88,10 @@ def _relay_in(raw: bytes) -> tuple[Relay, bytes]:
 
 
 class Stock:
-    """A subtree's drafts, short relays and broken trees, as its report tells the leader.
+    """What a subtree reports to the leader: its drafts, its relays that are short of frames, and its broken
+    trees.
 
-    It stands until a later report has another.
+    It holds until a later report has another.
     """
 
     def __init__(self) -> None:
@@ -100,8 +101,8 @@ class Stock:
         self.unfit = 0  # trees that are not to be used again
 
     def digest(self) -> int:
-        """A checksum that shows whether this stock has changed. It leaves out spare frames, which always do a
-        little.
+        """A checksum that shows whether this report has changed. It leaves out the spare frames, which always
+        change a little.
         """
         costs = sorted([one.pack()[2:] for one in self.relays])
         return crc32(b"".join(self.drafts + costs) + pack_integers([self.unfit]) + _pack_strays(self.strays))
@@ -124,7 +125,9 @@ def parse_stock(raw: bytes) -> Stock:
 
 
 class Allotment:
-    """The leader's choice of a tree and a number for each sheet. A subtree is sent only its own `grants`."""
+    """The leader's choice of a tree and a number for each sheet. A subtree is sent only those for its own
+    sheets.
+    """
 
     def __init__(self, unfit: int, ages: bytes) -> None:
         self.unfit = unfit
@@ -152,12 +155,14 @@ def parse_allotment(raw: bytes) -> Allotment:
 
 
 class Spread:
-    """A message with part of a sheet, on its way over a tree. Its `terms` are the page's, but for the batch
-    count.
+    """A message that carries part of a sheet over a tree: one batch, or some motes' shares.
 
-    It goes as an offer of number 0, which the default round never sends. One with no `data` goes towards
-    the sheet's maker, and asks it to spread the sheet again. But if it `has_more`, it tells a neighbour that
-    I have no tree from before that `turn`, as after a reboot.
+    `terms` has the page's size and coding, but this sheet's count of batches. It is sent as an `Offer` with
+    the number 0, which the default round never uses. A message with no `data` means one of two other things:
+
+    - Usually it goes towards the sheet's maker, and asks it to spread the sheet again.
+    - With `has_more`, it tells a neighbour that the sender has lost its trees from before round `turn`, as
+      after a reboot.
     """
 
     def __init__(self, page: bytes, turn: int, number: int, age: int, terms: Terms) -> None:

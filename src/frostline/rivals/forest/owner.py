@@ -45,10 +45,10 @@ _OWN: Final = 0xFF  # four of these and a count stand for the leader's own sheet
 
 
 class ForestClosing(Closing):
-    """Closes a page in the forest. Plain rounds use it too, since each must say whether the next may have
+    """Fixes a page's contents and coding in the forest. Plain rounds use it too, to say if the next may have
     sheets.
 
-    `next_in_s` gives the time from this turn's start to the next, if so many trees are fit.
+    `next_in_s` gives the time from this round's start to the next, given how many trees are usable.
     """
 
     def __init__(
@@ -65,8 +65,10 @@ class ForestClosing(Closing):
         self._next_in_s = next_in_s
 
     def _suits_sheets(self) -> bool:
-        """Whether the next round may use sheets. Late seals and gateways need whole pages, and trees need
-        steady links.
+        """Whether the next round may use sheets.
+
+        It may not while links are failing, or while a gateway or a vote on earlier pages needs the page to
+        travel whole.
         """
         branch = self._forest
         return self.can_seal and not (branch.claim() or branch.has_gateway() or self._is_sparse())
@@ -153,7 +155,9 @@ class ForestClosing(Closing):
 
 
 class ForestOwner(Owner):
-    """The leader of a turn of that `kind`. `next_in_s` is as `ForestClosing` takes it."""
+    """The leader of one round of this `kind`. `next_in_s` gives the time to the next round, as in
+    `ForestClosing`.
+    """
 
     def __init__(
         self,

@@ -100,8 +100,8 @@ class ForestRounds(PageRounds):
         )
 
     def _join(self, wave: Wave, parent: int) -> Branch:
-        """Join `wave` below `parent`. A leader that floods again for a closed page keeps that page's choice
-        of trees.
+        """Join the flood `wave` below `parent`. If the leader floods again for the same page, its choice of
+        trees is kept.
         """
         last, branch = self._forest_branches(wave.name), super()._join(wave, parent)
         if last and wave.is_closed and not wave.depth and isinstance(branch, ForestBranch):

@@ -1,7 +1,8 @@
-"""A sheet: a few batches of a page, which are closed and spread together.
+"""A *sheet*: a few batches of a page's readings, which the forest (a rival design of round) spreads together.
 
-Sheet s has the batches from 3s on. Only a page's last sheet may have fewer, or a short one. A mote's pieces
-of all the sheets, end to end, are its piece of the page.
+Sheet s has the batches from 3s on. Only a page's last sheet may have fewer, or a short one. A *piece* is one
+mote's share, with receipts for its own readings. Its pieces of all the sheets, end to end, are its piece of
+the page. *Cargo* is readings that wait to be packed.
 """
 
 from typing import TYPE_CHECKING
@@ -34,7 +35,7 @@ def full_sheet(cargo: list[bytes], shape: "BatchShape") -> int:
 
 
 def sheet_terms(page: Terms, number: int) -> Terms:
-    """The part of the terms of `page` that is needed to code its sheet `number`."""
+    """The page's size and coding (its terms), cut down to what is needed to code its sheet `number`."""
     terms, rest = blank_terms(), page.batches - SHEET_BATCHES * number
     terms.ids, terms.gaps, terms.plan, terms.symbol_bytes = page.ids, page.gaps, page.plan, page.symbol_bytes
     terms.batches = min(rest, SHEET_BATCHES)

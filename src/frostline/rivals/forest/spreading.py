@@ -183,7 +183,7 @@ class Spreading:
     def _can_pass_on(self, passage: _Passage) -> bool:
         """Whether this mote can relay the sheet. It must have the frames, and still know the sheet's tree.
 
-        A tree that it has forgotten is given up.
+        If it has forgotten that tree, the tree is marked as unusable.
         """
         head, sheet, budget = passage.head, passage.sheet, self._mote.radio.budget
         if not self._trees.of_turn(head.turn - head.age):
@@ -224,8 +224,8 @@ class Spreading:
         return passage
 
     def _route_pieces(self, passage: _Passage) -> None:
-        """Choose the link for each piece that has arrived. A piece with no way down may go up the newest
-        tree.
+        """Choose the link for each piece that has arrived. One whose mote is not below this one may go up the
+        newest tree.
         """
         head, sender = passage.head, passage.sender
         tree = self._trees.of_turn(head.turn - head.age) or Tree(-1)
@@ -294,10 +294,11 @@ class Spreading:
             self._mote.timers.within(_IDLE_LOOK_S if is_idle else _LOOK_EVERY_S, self._step)
 
     def _share(self, passage: _Passage, now_s: int) -> bool:
-        """Send the next batch once, for all the links that share it. Return whether any still does.
+        """Broadcast the sheet's next batch once, for all the links that need it. Return whether any still
+        does.
 
-        A mote that is sending or being sent anything else would miss some, so a fork waits for the whole
-        sheet, and its other links wait for these.
+        A neighbour that is sending or receiving anything else would miss some of it. So a mote with several
+        such links waits until it has the whole sheet, and its other links wait for these.
         """
         sheet, courier = passage.sheet, self._courier
         for link in passage.links:

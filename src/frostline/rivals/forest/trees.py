@@ -116,7 +116,9 @@ class Trees:
         return self._older_bytes + self._newest.held_bytes()
 
     def give_up(self, turn: int, unfit: int) -> None:
-        """Drop the trees in the set `unfit`, so that they no longer count as load or as missing this mote."""
+        """Drop the trees in the set `unfit`, so that they no longer count towards this mote's load or its
+        misses.
+        """
         for age in range(1, TREES_MAX):
             if unfit >> age & 1 and turn - age not in self._unfit:
                 self._unfit.append(turn - age)
@@ -138,9 +140,9 @@ class Trees:
         return ALL_TREES & ~(sum(had) | self.unfit(turn))
 
     def costs(self, turn: int, whole: int) -> dict[int, int]:
-        """The frames that a sheet costs the mote, by the age of its tree.
+        """The frames that relaying one sheet would cost this mote, by the age of the tree that it goes over.
 
-        So many pieces' sums are as long as the `whole` sheet.
+        `whole` is how many motes' shares are together as long as the sheet.
         """
         shape = self._mote.shape
         cars = SHEET_BATCHES * (shape.generation_size * shape.symbol_bytes // CAR_BYTES + 1)

@@ -1,7 +1,8 @@
-"""A link clock that is steered to mesh time, and what a mote then needs to know of a neighbour's.
+"""Clocks for `csl-mesh`, a rival link layer in which all motes agree on one time, the *mesh time*.
 
-A link clock reads mesh time plus a phase that follows from the mote's id. So a neighbour's samples can be
-foreseen from its id alone, to within the *residual* by which the two motes disagree on mesh time.
+A mote times its brief listens (*samples*) by its *link clock*, which reads mesh time plus a phase that
+follows from the mote's id. So a neighbour's samples can be foreseen from its id alone, to within the
+*residual* by which the two motes disagree on mesh time.
 """
 
 from math import exp, sqrt
@@ -76,7 +77,7 @@ class MeshClock(LinkClock):
 class Residual(ClockModel):
     """A model of a neighbour's clock, as just its disagreement with this mote on mesh time. It has no rate.
 
-    The last residual is kept, so that calls soon after a stamp need no wake-up frames.
+    The last residual is kept, so that a call soon after the neighbour's last frame can be timed exactly.
     """
 
     def __init__(self, clock: MeshClock, peer: Peer, at: float, offset: float) -> None:

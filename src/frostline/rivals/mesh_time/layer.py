@@ -18,8 +18,8 @@ _DOUBT_RATE: Final = 2e-6  # the age of the hint. Both are as in `csl`
 
 
 class MeshStation(Station):
-    """The shared state of `csl`, with the clock and the table of neighbours replaced by those for
-    mesh time.
+    """The state that the parts of the link layer `csl` share, with its clock and neighbours' clocks on mesh
+    time.
     """
 
     clock_type = MeshClock

@@ -72,8 +72,8 @@ class Steering:
 
     @property
     def _cycles(self) -> int:
-        """The number of clock cycles between sync beacons. It is 1 at first, while the crystals are
-        unsteered.
+        """The number of the clock's cycles between sync beacons. It is 1 early in the survey, until the rates
+        agree.
         """
         return 1 if self.clock.now + self.clock.ahead < _YOUNG else PERIOD_CYCLES
 
@@ -129,8 +129,8 @@ class Steering:
     def listen_to(self, peer: Peer) -> None:
         """Schedule listening for the next sync beacon of `peer`.
 
-        If that neighbour is on another mesh time, its stamps do not tell which cycle it is in, so each is
-        tried.
+        If that neighbour is on another mesh time, it is not known in which cycle of the clock it will send,
+        so each is tried.
         """
         agenda, model = self.station.agenda, residual_of(peer)
         if not any(isinstance(step, HearSync) and step.peer is peer for step in agenda.steps):
@@ -221,7 +221,7 @@ def _middle(values: list[float]) -> float:
 
 
 def _rate(last: tuple[float, int] | None, free: float, sync: Sync) -> float | None:
-    """The trim that would match the sender's rate, from two of its beacons."""
+    """The adjustment to this clock's rate that would match the sender's, from two of its beacons, or None."""
     if last is None or free <= last[0]:
         return None
     span = free - last[0]
@@ -247,7 +247,9 @@ class SendSync(Step):
 
 
 class HearSync(Step):
-    """Listen for a neighbour's beacon, and if it does not come, in so many `more` cycles."""
+    """The planned action of listening for a neighbour's sync beacon, and again in so many `more` cycles if it
+    fails.
+    """
 
     def __init__(self, steering: Steering, peer: Peer, at: float, guard: float, more: int) -> None:
         super().__init__(at - guard, at + guard + FRAME_TICKS, is_firm=False)

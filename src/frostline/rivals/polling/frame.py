@@ -1,8 +1,8 @@
-"""The link frame of `scp` and `lpl` (journal/link-layer-peers.md). It carries the mote's short frames.
+"""The *link frame* of the baseline link layers `scp` and `lpl`, which carries the mote's short frames.
 
-flags (1) | wait (2) | peer (3, if any) | stamp (4, if any) | each frame, after its length (1) | MAC (4)
-
-The peer lies within the bytes that a listener may read before it gives up.
+Its fields are, with their bytes: flags (1), wait (2), peer (3, if any), stamp (4, if any), each carried frame
+after its length (1), and a MAC (4). The peer comes early, so that other listeners can give up soon.
+journal/link-layer-peers.md has the designs.
 """
 
 from typing import Final, NamedTuple
@@ -27,7 +27,9 @@ _SWEEP_SHIFT: Final = 3  # a sweep is too long to count in single ticks
 
 
 class PollFrame:
-    """A link frame: one copy of a call, or of a reply in the exchange that follows it."""
+    """A link frame: one copy of a call that wakes a neighbour, or of a reply in the exchange that
+    follows it.
+    """
 
     def __init__(self, peer: int, inner: list[bytes]) -> None:
         self.peer = peer  # who should answer

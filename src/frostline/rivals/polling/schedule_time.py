@@ -1,7 +1,8 @@
-"""The time by which all motes poll at the same instants. It is flooded from each round's root, as in FTSP.
+"""*Schedule time*: the shared time by which all motes of a baseline link layer listen at the same instants.
 
-A mote takes the time of the beacon that brings it into a round. Its rate is measured from the last round that
-it saw to the end, so rival roots do no harm: whoever ends in one round has the same time and the same rate.
+It is flooded from each round's leader, as in the Flooding Time Synchronization Protocol. A mote takes the
+time of the beacon that brings it into a round. Its rate is measured from the last round that it saw to the
+end. So competing leaders do no harm: all motes that end in one round have the same time and the same rate.
 """
 
 from typing import Final
@@ -33,7 +34,9 @@ class Fix:
         self.knows_rate = knows_rate
 
     def error(self, tick: int) -> float:
-        """How far a time that has run on from here may have drifted from the mesh's mean, in ticks."""
+        """How many ticks a time that is counted on from this point may have drifted from the mesh's mean by
+        `tick`.
+        """
         age = abs(tick - self.tick)
         drift = _RATE_CHANGE * (age + _USUAL_BASELINE) / 2 if self.knows_rate else _CRYSTAL_ERROR
         return self._error + age * drift

@@ -1,8 +1,11 @@
-"""Calls, and what follows a call to one neighbour: the two take turns until neither has more to say.
+"""The exchange that follows a call in the baseline link layers: two motes take turns until neither has more.
 
-This does the work of SCP-MAC's adaptive polling and of ContikiMAC's bursts. A turn is a train of long frames,
-if there are any, and then a link frame in a few copies. Any turn acknowledges the one before it. Nothing is
-repeated within an exchange, since a later call does that.
+This does the work of SCP-MAC's adaptive polling and of ContikiMAC's bursts. A *turn* is a burst of long
+frames, if there are any, and then a few copies of a *link frame*, which carries the short ones. Any turn
+acknowledges the one before it. Nothing is repeated within an exchange, since a later call does that.
+
+A sleeping mote listens only in brief *samples* of the channel. An *order* tells the radio what to send or
+listen for, and when.
 """
 
 from collections.abc import Generator, Sequence
@@ -117,7 +120,8 @@ class TurnTaker(DutyCycled):
     def copies(self, frame: PollFrame, count: int, delay: float, later: float = 0.0) -> list[bytes]:
         """Pack `count` copies of `frame`, each saying how long the transmission goes on after it.
 
-        They begin `delay` ticks after the radio has turned round, and more follow for `later` ticks.
+        They begin `delay` ticks after the radio has switched to sending, and more will follow for `later`
+        ticks.
         """
         air = exact_air_ticks(frame.size)
         time = self.time.at(self.now) + TURN_S * TICKS_PER_S + delay

@@ -7,4 +7,7 @@ tsch.py     TSCH, with the radio's own acknowledgements
 They show what the usual designs cost on the same hardware. They are not the default because they cost at
 least twice as much, and are not held to the frame budget (journal/peers-on-the-board.md).
 Use them to compare, on the board.
+
+A *timed order* tells the radio what to send or listen for, and when, so that the mote's own code need not be
+quick.
 """

@@ -1,10 +1,13 @@
-"""Low-power listening on timed orders. Its queue, phase locks and choice of calls are those of `lpl`.
+"""A baseline link layer: low-power listening (`lpl`), rewritten so that the radio keeps the timing by itself.
 
-A strobe needs the mote's code between its copies, so wake-up frames take its place. They name the tick at
-which the call follows, and the radio acknowledges the call with the callee's stamp.
+Its queue, its knowledge of neighbours' timing and its choice of calls are those of `lpl`. There a call is
+repeated until the neighbour wakes, which needs the mote's code between the copies. Here short *wake-up
+frames* go instead. They name the tick at which the call follows, and the radio acknowledges the call with the
+callee's time.
 
-Then the two take *steps*, a fixed gap apart. A step is a link frame that the radio acknowledges, after any
-long frames that the step before announced. A mote keeps the turn while it has more, and then listens once.
+Then the two take *steps*, a fixed gap apart. A step is a *link frame*, which carries short messages and which
+the radio acknowledges, after any long frames that the step before announced. A mote goes on while it has
+more, and then listens once.
 """
 
 from collections.abc import Generator
@@ -72,7 +75,7 @@ class TimedLowPowerListening(LowPowerListening):
         super().resume(result)
 
     def _account(self, elapsed: int) -> None:
-        """Do nothing, since each outcome already says how long the radio was on."""
+        """Do nothing, since the radio's own report on each action already says how long it was on."""
 
     def run(self) -> Steps:
         while True:

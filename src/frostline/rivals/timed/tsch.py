@@ -1,13 +1,16 @@
-"""TSCH on timed orders. The cells, the queues, the back-off and the averaging of time are those of `tsch`.
+"""A baseline link layer: TSCH, rewritten so that the radio keeps the timing by itself (*timed orders*).
 
-The radio acknowledges with bytes that it was given before it knew the sender, so an acknowledgement says only
-whether the mote is active. What else it said in `tsch` now follows in the next slot of a burst:
+The schedule, the queues, the back-off and the averaging of time are those of `tsch`. A *cell* is a time slot,
+repeated at a fixed period, in which a mote listens. The radio acknowledges with bytes that it was given
+before it knew the sender, so an acknowledgement says only whether the mote is active. What else it said in
+`tsch` now follows in the next slot of a burst:
 
 - A sender that has no more listens there once, in case its frame has an answer.
 - A keep-alive is answered there by another, whose arrival gives the time. Both are numbered, in the field
   that named the receiver, and gaps in the numbers measure the link.
 
-An order has one sampling, which is the unicast cell's. Each standby or shared cell is a reception of its own.
+An order can repeat only one listen, which is used for the unicast cell. Each other cell takes an order of its
+own.
 """
 
 from collections.abc import Generator
@@ -74,7 +77,7 @@ class TimedTsch(Tsch):
         super().resume(result)
 
     def _account(self, elapsed: int) -> None:
-        """Do nothing, since each outcome already says how long the radio was on."""
+        """Do nothing, since the radio's own report on each action already says how long it was on."""
 
     @property
     def _ack(self) -> bytes:
@@ -93,7 +96,9 @@ class TimedTsch(Tsch):
         yield only(self._steady.receive(at, SAMPLE_TICKS / 2, 0, self._mote, "standby cells", None))
 
     def _use_next_cell(self) -> Steps:
-        """Listen in the cells until it is time to order a transmission, or a frame or news comes."""
+        """Listen in this mote's cells until it is time to send, or a frame arrives, or the mote
+        has new work.
+        """
         soonest = self.clock.slot_after(self.now + _AHEAD)
         self._update_state(soonest)
         slot, to, is_keepalive = self._next_sending(self.clock.slot_after(self.now + 2 * ORDER + WAKE_TICKS))

@@ -6,6 +6,9 @@ peer.py         the queue for each neighbour, its back-off and its keep-alives
 slots.py        frames, acknowledgements and bursts
 
 It is a peer to compare with, and is not held to promise 6. journal/tsch.md says what it does not survive.
+
+A *cell* is a time slot, repeated at a fixed period, in which a mote listens. A mote is *active*, and listens
+more often, while a round is due or under way.
 """
 
 from collections.abc import Generator, Sequence
@@ -139,7 +142,7 @@ class Tsch(SlotEngine):
         self.drone_heard_at = self.now
 
     def _use_next_cell(self) -> Steps:
-        """Sleep until there is something to send, unless a frame or other news comes first."""
+        """Sleep until there is something to send, unless a frame arrives or the mote has new work first."""
         soonest = self.clock.slot_after(self.now + WAKE_TICKS)
         self._update_state(soonest)
         slot, to, is_keepalive = self._next_sending(soonest)
@@ -201,8 +204,8 @@ class Tsch(SlotEngine):
         return link is not None and (link.prr_round_trip >= _KEPT_IN_STEP or link.sent < _FORMING_BEACONS)
 
     def _samplings(self, slot: int) -> tuple[Sampling, ...]:
-        """The cells in which this mote now listens, as samplings. The first is the one that hears
-        the drone.
+        """The cells in which this mote now listens, as periodic listens for the radio. The first hears the
+        drone.
         """
         if self._is_forming:
             return (self._sampling(shared_cell(0), slot, "forming", GUARD_S),)

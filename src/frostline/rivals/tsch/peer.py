@@ -1,4 +1,8 @@
-"""The TSCH link layer's queue of frames for one neighbour, and when to try that neighbour next."""
+"""The TSCH link layer's queue of frames for one neighbour, and when to try that neighbour next.
+
+A *cell* is a time slot, repeated at a fixed period, in which a mote listens. A *keep-alive* is a frame that
+only keeps two motes' clocks together.
+"""
 
 from random import Random
 from typing import Final

@@ -1,9 +1,14 @@
-"""The slotframes. As in Orchestra, a mote's cells follow from its id, so nobody negotiates them.
+"""The schedule of the baseline link layer TSCH. As in Orchestra, it follows from a mote's id, and is not
+negotiated.
 
-    slotframe   the cell is        on channel      listened to
-    shared      everybody's        the drone's     always; it is far shorter while the survey begins
-    standby     the receiver's     the drone's     always, which also answers the drone's call
-    unicast     the receiver's     hopping         while the mote is *active*: a round is due or under way
+Time is cut into slots, which repeat in *slotframes*. A *cell* is one slot of a slotframe, in which a mote
+listens. There are three:
+
+- The *shared* cell is everybody's, on the drone's channel. It comes far more often while the survey begins.
+- The *standby* cell is the receiver's own, on the drone's channel. It is always listened to, and so also
+  hears the drone's call.
+- The *unicast* cell is the receiver's own, and hops over the channels. It is listened to while the mote is
+  *active*, which is when a round is due or under way.
 
 Unicast cells fall on odd slots and the others on even ones, so no two of a mote's cells ever coincide.
 journal/tsch.md has the lengths that were tried.

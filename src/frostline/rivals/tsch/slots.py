@@ -1,12 +1,14 @@
-"""What happens within a slot, and within a *burst* of slots.
+"""What the baseline link layer TSCH does within one time slot, and within a *burst* of slots.
 
-A frame begins at the slot's instant, and is acknowledged as soon as both radios have turned round. If its
-pending bit is set, the two motes take the next slot too, on one channel.
+A frame begins at the slot's instant, and is acknowledged as soon as both radios have switched direction. If
+its pending bit is set, the two motes take the next slot too, on one channel. A *cell* is a time slot,
+repeated at a fixed period, in which a mote listens.
 
-Two things go beyond Contiki's TSCH, both in this peer's favour. A burst survives a few losses in a row. And
-an acknowledgement has a pending bit too, so that an answer need not contend for the asker's cell.
+Two things go beyond Contiki's TSCH, both in this baseline's favour. A burst survives a few losses in a row.
+And an acknowledgement has a pending bit too, so that an answer need not contend for the asker's cell.
 
-A bare frame has no address and no pending bit. So it never opens a burst, and never ends one.
+A frame too long for a header goes *bare*, with no address and no pending bit. So it never opens a burst, and
+never ends one.
 """
 
 from collections.abc import Generator
@@ -75,13 +77,16 @@ class SlotEngine(DutyCycled):
         self._cells = Cells(self._mote)
 
     def _give(self, order: Order) -> None:
-        """Hand `order` to the radio, without charging anything to the transmit budget."""
+        """Hand `order`, the next thing to send or listen for, to the radio. It does not count against the
+        transmit budget.
+        """
         self.order = self._given = order
         self._given_at = self.now
 
     def instant_of(self, frame: bytes) -> float:
-        """When `frame`, which has just ended, began. Half a tick is added, since the clock is
-        rounded down.
+        """The time at which `frame` began, given that it has just ended.
+
+        Half a tick is added, since the clock is rounded down.
         """
         return self.now + 0.5 - air_s(len(frame)) * TICKS_PER_S
 

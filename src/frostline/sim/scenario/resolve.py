@@ -49,7 +49,7 @@ _MOTES_MAX = PLACES_MAX - ids_max(0)  # as the settings require, which are check
 
 
 def load_scenario(path: Path, protocol: str = DEFAULT_PROTOCOL) -> ResolvedScenario:
-    """Read and resolve a scenario, whose settings must suit that protocol's store."""
+    """Read a scenario's file and resolve it. Its settings must suit `protocol`."""
     return _resolve(read_scenario(path), path, protocol)
 
 
@@ -169,7 +169,7 @@ def _basin(basin: BasinTable, radio: RadioTable, seed: int, path: Path) -> Basin
 
 
 class _Selector:
-    """Picks the motes of a selection, knowing when each was added or destroyed."""
+    """Picks the motes that a scenario's fault or flight names, knowing when each was added or destroyed."""
 
     def __init__(self, basin: Basin, folder: Path) -> None:
         self._positions_m = basin.positions_m
@@ -222,9 +222,9 @@ def _add_motes(scenario: Scenario, basin: Basin, selector: _Selector, path: Path
 
 
 def _absences(scenario: Scenario, selector: _Selector) -> list[Fault]:
-    """The faults that keep each later mote away until it is added.
+    """The faults that keep each mote that is added later out of the run until then.
 
-    Such a mote is down from hour 0 and then boots on blank flash, which every runner knows as a wipe.
+    Such a mote is down from hour 0 and then boots on blank flash, so the fault is a wipe.
     """
     by_hour: dict[float, list[int]] = {}
     for mote, at in enumerate(selector.added_at, selector.deployed):

@@ -157,9 +157,9 @@ class ResolvedScenario:
         return replace(self, gateways=tuple(chosen), basin=replace(self.basin, batteries_j=batteries_j))
 
     def require_no_upkeep(self, setting: str) -> None:
-        """Refuse a scenario that adds motes, or changes the key or the settings.
+        """Raise `UserError` if the scenario adds motes, or changes the key or the survey's settings.
 
-        A `setting` that can be resumed keeps no record of added motes or of keys.
+        `setting` names a way of running it, such as a live mesh, that could not resume after such changes.
         """
         if self.added_at_s or any(flight.new_key or flight.change for flight in self.flights):
             raise UserError(
@@ -168,9 +168,10 @@ class ResolvedScenario:
             )
 
     def require_ideal_radio(self, setting: str, mend: str = 'set model = "ideal" under [radio]') -> None:
-        """Refuse a scenario that has any radio but the ideal one.
+        """Raise `UserError` if the scenario has any radio but the ideal one.
 
-        The cc2420 radio must hold the clock, so a `setting` that follows the wall clock cannot have it.
+        `setting` names a way of running it that follows the wall clock. The other radios need a clock that
+        can wait for them.
         """
         if self.link_layer != DIRECT:
             raise UserError(
@@ -211,7 +212,9 @@ class ResolvedScenario:
         return self.hours if stop_at is None else min(stop_at, self.hours)
 
     def fully_loaded(self) -> "ResolvedScenario":
-        """The same scenario with k drawn offers in every hour, even if fewer motes are left to make them."""
+        """The same scenario with k random readings in every hour, even if fewer motes than that are left to
+        take them.
+        """
         destroyed = {mote for fault in self.faults if fault.is_fatal for mote in fault.motes}
         if self.traffic is not None or self.readings_per_hour <= self.deployed - len(destroyed):
             return self

@@ -118,7 +118,9 @@ _RecordBytes = Annotated[int, Meta(ge=1, le=PAYLOAD_BYTES, description="a whole 
 
 
 class ChangeTable(Struct):
-    """The `change` of a [[flight]], as `frostline survey change` makes it. What is left out stays."""
+    """The `change` of a [[flight]]: new settings as `frostline survey change` makes them. Any left out stay
+    as they are.
+    """
 
     window_hours: Count = 0
     readings_per_hour: Count = 0
@@ -135,7 +137,9 @@ class FlightTable(Selection, kw_only=True):
 
 
 class AddTable(Selection, kw_only=True):
-    """One [[add]]: a new mote is put beside each that is selected, whether that one lives or not."""
+    """One [[add]] table of a scenario. It puts a new mote beside each selected mote, whether that lives or
+    not.
+    """
 
 
 class GatewayTable(Struct):

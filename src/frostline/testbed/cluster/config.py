@@ -26,7 +26,7 @@ _SILENCE_WALL_S_MIN = 0.25  # a busy machine's scheduler makes shorter ones
 
 
 class ClusterConfig(msgspec.Struct, frozen=True):
-    """The options that all must share. They fix how the wall clock maps to survey time."""
+    """The options that all machines of a run must share. They fix how the wall clock maps to survey time."""
 
     scenario: str  # a digest
     protocol: str
@@ -42,8 +42,8 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 
     @property
     def silence_s(self) -> float:
-        """The survey seconds after which a host that stands still counts as stalled, and one unheard as
-        silent.
+        """After how many survey seconds a host counts as stalled if it makes no progress, or as silent if it
+        is not heard.
         """
         return max(_SILENCE_S, _SILENCE_WALL_S_MIN * self.rate)
 
@@ -118,8 +118,8 @@ def digest_of(scenario: ResolvedScenario, as_in_0_2_0: bool = False) -> str:
 
 
 def cut_into_shares(basin: Basin, motes: list[int], hosts: int) -> list[list[int]]:
-    """Divide `motes` among `hosts` in equal, compact areas, by halving across the longer side again and
-    again.
+    """Divide `motes` among `hosts` in equal, compact areas, by halving the site across its longer side again
+    and again.
     """
     if hosts == 1:
         return [sorted(motes)]

@@ -1,5 +1,6 @@
-"""The events that hosts and the observer have besides those of any run.
+"""The extra events of a run on many machines, besides those of any run.
 
+A *host* is a machine that runs some of the motes, and the *observer* collects all hosts' events in one log.
 An *incarnation* of a host lasts from one start of its command to the end of that process.
 """
 
@@ -176,10 +177,10 @@ def lost_events(log: Sequence[ObserverEvent]) -> int:
 
 
 def has_its_end(log: Iterable[ObserverEvent], end_s: float) -> bool:
-    """Whether the observer's log is whole at its end.
+    """Whether the observer's log still has its end, so that no host's last events are missing.
 
-    It is if the last observer ended properly, as did any earlier one that had a host's event from the run's
-    end. No later number shows the loss of a host's last events, even once the observer is started again.
+    It does if the last observer ended properly, as did any earlier one that had a host's event from the run's
+    end. Nothing else could show that loss, since no later event's number would leave a gap.
     """
     is_open = has_seen_the_end = False
     for one in log:

@@ -2,6 +2,9 @@
 calls.
 
 A host never calls the observer and never waits for it, so it need not know where the observer is.
+
+A *host* is one machine of the run. The *observer* is the program that collects all hosts' events, and flies
+the drone.
 """
 
 import socket
@@ -119,8 +122,8 @@ def run_host(
 def _start_gateway(
     cluster: Cluster, index: int, directory: Directory, pool: MotePool, outside: socket.socket, drone: Address
 ) -> Worker:
-    """Start the process that relays frames between hosts, and have the motes on the border send
-    theirs to it.
+    """Start the process that relays radio frames between hosts. Motes near another host's area send theirs to
+    it.
     """
     hosts_of = {mote: sorted(hosts) for mote in pool.addresses if (hosts := cluster.hosts_in_range(mote))}
     hearer_of = {

@@ -1,6 +1,7 @@
-"""Turns the observer's log into a run's folder, like that of any other runner.
+"""Turns the log of a run on many machines into a run's folder, like that of any other run.
 
-Hosts' folders are not needed. They add the motes' own diagnostics, and events that were never fetched.
+Each *host* ran some of the motes, and the *observer* collected their events in one log. The hosts' own
+folders are not needed. They only add the motes' diagnostics, and events that the observer never fetched.
 """
 
 import math
@@ -164,9 +165,10 @@ class Merge:
         return faults
 
     def _ledger(self) -> Iterator[Event]:
-        """Yield all hosts' offers and their fates, numbered afresh.
+        """Yield the events of all readings that sensors offered on any host, and of their fates, numbered
+        afresh.
 
-        An offer of the scenario that no host reported counts as unanswered.
+        An offer in the scenario that no host reported counts as unanswered.
         """
         numbers = count()
         unreported = defaultdict(list)

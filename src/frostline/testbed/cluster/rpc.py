@@ -3,6 +3,8 @@
 Each end first sends a fresh nonce. Both nonces and the host's index go into the connection's key, which is
 hashed again for every message, so nothing can be forged, replayed or sent to the wrong host. A length has a
 MAC of its own, so a stranger cannot make a host wait for a large message. Nothing is encrypted.
+
+A *host* is one machine of a run on many machines, and the *observer* collects the hosts' events.
 """
 
 import secrets

@@ -1,8 +1,10 @@
-"""Plays one host's part of a scenario, with the usual `Runner` and processes, by the wall clock.
+"""Plays one machine's (*host's*) part of a scenario, with the usual `Runner` and processes, by the wall
+clock.
 
 The motes' clock may run only a little ahead of the runner's last step. So if any part of the host stops, all
-of it does, and the stall in the record is the stall that the motes had. After a stall, as after a boot, the
-motes are held down until every fault that fell due meanwhile has been applied to them.
+of it does, and the *stall* in the record is the stall that the motes had. After a stall, as after a boot, the
+motes are held down until every fault that fell due meanwhile has been applied to them. The *meter* counts the
+motes' frames and energy.
 """
 
 import math
@@ -66,14 +68,16 @@ class HostBackend(ProcessBackend):
     def __init__(
         self, pool: MotePool, meter: Meter, outbox: Outbox, clock: WallClock, spent_mj: dict[int, float]
     ) -> None:
-        """The backend adds to `spent_mj`, which has what each mote's radio has spent so far."""
+        """Set up the backend. `spent_mj` has the energy that each mote's radio has spent so far, and is added
+        to.
+        """
         super().__init__(pool, meter, outbox, clock)
         self._spent_mj = spent_mj
 
     def advance(self, stop_s: float, next_s: float) -> float:
-        """Let time pass, but not beyond the end of the meter's hour until that hour has been closed.
+        """Let time pass, but not beyond the end of the present hour until its counts have been recorded.
 
-        Otherwise a late close would count later frames.
+        Otherwise they would include later frames.
         """
         return super().advance(min(stop_s, (self._meter.hour + 1) * HOUR_S), next_s)
 
@@ -144,7 +148,8 @@ class ShareRunner:
     def _boot(self) -> None:
         """Boot this host's motes.
 
-        Before the start they are deployed. Later they boot on what flash is there, or on blank flash.
+        At the start of the run they are newly deployed. After a restart they boot on whatever flash is there,
+        or on blank flash.
         """
         now_s = self._cluster.config.now_s()
         as_of_s = self._stamp.as_of_s if self._disk.last_stamp and now_s else None
@@ -180,9 +185,8 @@ class ShareRunner:
                     self._runner.queue.add(at_s, Priority.FAULT, self._write_stamp)
 
     def _offer(self, offer: Offer) -> None:
-        """Make the offer, if its mote is on this host.
-
-        One that fell due while the host was away gets no reply.
+        """Offer a reading to its mote, if that is on this host. One that fell due while the host was down
+        gets no reply.
         """
         if offer.mote in self._pool.addresses and offer.at_s >= self._resumed_s:
             self._runner.offer(offer.mote, offer.payload, is_urgent=isinstance(offer, UrgentOffer))

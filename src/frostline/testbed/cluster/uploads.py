@@ -1,7 +1,8 @@
-"""Carries gateways' uploads to the office, in a run on many hosts.
+"""Carries gateways' uploads to the office, in a run on many machines (*hosts*).
 
-No host may wait for the observer, so an upload counts as stored once it is in its host's outbox. The merge
-then gives all uploads to the office's rules, each at its time. Only the fault `uplink` cuts that way.
+Each host keeps its events in an *outbox* until the *observer* collects them, and never waits for that. So an
+upload counts as stored once it is in the outbox. When the logs are merged, all uploads are given to the
+office's rules, each at its time. Only the fault `uplink` makes one fail.
 """
 
 from collections.abc import Sequence

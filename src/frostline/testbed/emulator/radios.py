@@ -1,4 +1,7 @@
-"""The emulated radios of a test rig: the simulated board's, with every mote in reach of every other."""
+"""The emulated radios of a test rig: the simulated board's, with every mote in reach of every other.
+
+The *meter* counts their energy and frames. An *order* is what a mote's daemon has told its radio to do.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -63,8 +66,8 @@ class Radios:
     def set_clock_once(self, mote: int, lead_s: float) -> None:
         """Set a radio's clock `lead_s` ahead of the rig's time, unless it has been set before.
 
-        The daemon's message may have been delayed, which a fast rig magnifies. So no more of a lag is
-        believed than the crystals of earlier emulators could have lost.
+        If the daemon asks for a clock far behind, only as much of that is believed as a crystal could have
+        lost. The rest may be a delay of its message, which a fast rig magnifies.
         """
         if crystal := self._unset.pop(mote, None):
             now_s = self.queue.now_s
@@ -82,7 +85,7 @@ class Radios:
         self.usages[mote].hosted_s += self.queue.now_s - self._hosted_since_s.pop(mote, self.queue.now_s)
 
     def read_meter(self) -> None:
-        """Add the meter's counts to `usages`. This closes the meter's hour, so call it only as an hour or the
+        """Add the meter's counts to `usages`. This ends the meter's hour, so call it only as an hour or the
         run ends.
         """
         for radio in self.air.radios:

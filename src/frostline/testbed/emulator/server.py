@@ -1,8 +1,9 @@
 """Serves a test rig's emulated radio co-processors on one Unix socket, and keeps the rig's time.
 
-Time stands still while any daemon has a report to answer. So it is the same to the motes however slow the
-machine is. Otherwise time runs as fast as it can, but never ahead of the survey's clock, so that a server
-which is started again does not turn it back. A daemon that is silent for too long is no longer waited for.
+Time stands still while any mote's daemon has yet to answer its radio. So the motes behave the same however
+slow the machine is. Otherwise time runs as fast as it can, but never ahead of the survey's clock, so that a
+server which is started again does not turn it back. A daemon that is silent for too long is no longer waited
+for.
 """
 
 import logging

@@ -1,4 +1,8 @@
-"""The Python interface to a live mesh, for sensors' clients and operators. The commands only call it."""
+"""The Python interface to a live mesh, for sensors' clients and operators. The commands only call it.
+
+A *live mesh* is a rehearsal in which each mote is a process that keeps running. A background program, its
+*daemon*, runs them.
+"""
 
 import fcntl
 import math
@@ -117,9 +121,10 @@ class LiveMesh:
         wipe_lost: bool = False,
         gateways: Sequence[int] = (),
     ) -> Status:
-        """Start a new mesh on the scenario's basin and radio, or resume the one that is here.
+        """Start a new mesh with the scenario's motes and radio, or resume the one that is here.
 
-        `wipe_lost` is your word that flash files which are missing or cut short will not come back.
+        With `wipe_lost`, a mote whose flash file is missing or cut short starts on blank flash, and is not
+        waited for.
         """
         if hour_seconds is not None and not 1 <= hour_seconds <= HOUR_S:
             raise UserError(f"--hour-seconds is {hour_seconds:g}; make it a number from 1 to {HOUR_S}")
@@ -436,7 +441,7 @@ class LiveMesh:
     def _reach(self) -> socket.socket | None:
         """Connect to the mesh's daemon, as every command does.
 
-        Returns None if the mesh is down, and raises if it is not ours to command.
+        Returns None if the mesh is down, and raises an error if it belongs to another user.
         """
         read_checkpoint(self.run)
         require_own(self.run, home_of(self.run))

@@ -2,6 +2,9 @@
 
 Each end asks the kernel whose process the other is, and deals only with its own user. Questions do not come
 this way: a client answers them from the log and the checkpoint, so they can be asked of a mesh that is down.
+
+The *daemon* is the background program that runs the mesh. The *survey state* is what the drone remembers of
+rosters, keys, clocks and devices.
 """
 
 import os
@@ -149,7 +152,9 @@ class ControlServer:
 
 
 def _is_given_up(command: Command) -> bool:
-    """Whether it is a reading whose sensor has hung up, and so will offer it again."""
+    """Whether the command submits a reading, and its client has hung up, and so will offer that reading
+    again.
+    """
     poll = select.poll()
     poll.register(command.link, select.POLLHUP)
     return isinstance(command.request, Submit) and bool(poll.poll(0))

@@ -100,9 +100,10 @@ class LiveSession:
         return OnTimeMeter(self._basin.batteries_j, self._folder.started.board)
 
     def _restore_meter(self) -> None:
-        """Restore the meter from the checkpoint.
+        """Restore the counts of each mote's frames and energy from the checkpoint.
 
-        If that has none, the log's closed hours give the batteries, and the open hour is lost.
+        If that has none, the batteries are worked out from the log's finished hours, and the unfinished hour
+        is lost.
         """
         meter = self._meter
         if self._saved.meter == NO_METER:
@@ -333,7 +334,10 @@ class LiveSession:
     # Flights
 
     def _attend_flight(self, take_off: Command) -> None:
-        """Carry the drone's frames. The flight is recorded as it lands, or with the roster that it makes."""
+        """Relay the drone's frames to and from the motes, until the flight ends.
+
+        The flight is recorded when it lands, or earlier if it makes a new roster.
+        """
         flights = len(self._state.flights)
         has_met_motes = False
         take_off.reply((self._backend.now_s(), self._rosters), last=False)
@@ -362,8 +366,8 @@ class LiveSession:
     def _record_flight(self, called: Roster | None) -> None:
         """Log a flight, with all that each mote holds, so that the checker can judge it.
 
-        `called` is the roster of its roll call, if it made one. No mote hears of that roster from these
-        visits.
+        `called` is the roster of its roll call, if it made one. The extra visits that read the motes do not
+        tell them of it.
         """
         self._reboot_the_killed()  # or the record would have them up, and silent
         self._backend.settle()

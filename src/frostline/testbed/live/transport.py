@@ -1,7 +1,7 @@
 """The motes of a live mesh as a drone meets them. Each request reaches the mote's own process.
 
-The daemon holds the record of rosters, whichever archive the drone carries, so two drones cannot give
-one version two meanings.
+The mesh's daemon keeps the record of rosters, whichever archive the drone carries. So two drones cannot make
+different rosters with the same version.
 """
 
 import socket
@@ -18,8 +18,9 @@ from frostline.testbed.live import control
 
 
 class LiveTransport:
-    """One flight's connection to a live mesh. `setup` is for a `Flight`, and `serve` and `now_s` for a
-    `DroneLink`.
+    """One flight's connection to a live mesh.
+
+    Give its `setup` to a `Flight`, and its `serve` and `now_s` to a `DroneLink`.
     """
 
     def __init__(self, run: Path, link: socket.socket) -> None:

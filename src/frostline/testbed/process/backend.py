@@ -56,7 +56,9 @@ class ProcessBackend(PoolBackend):
         return now_s
 
     def settle(self) -> None:
-        """Wait until every mote that is up has booted, answered its offers and had its notices taken."""
+        """Wait until every running mote has booted, answered every reading offered, and passed on its notices
+        of seals.
+        """
         unsettled = list(self._pool.addresses)
         while unsettled or self.rpc.awaits_reply():
             replies = self.rpc.call_each(unsettled, wire.PING, lambda _: b"", self.watch)

@@ -1,7 +1,7 @@
-"""The parent of every mote process. It is warm and lean: it has imported the mote and little else, so a
-boot is one `fork`, and the motes share its pages.
+"""The parent of every mote process. It has imported the mote's code and little else.
 
-It keeps each mote's socket open, so that a mote has the same port after a crash.
+So a mote's boot is one `fork`, and the motes share that memory. It keeps each mote's socket open, so that a
+mote has the same port after a crash.
 """
 
 import gc
@@ -85,7 +85,9 @@ class ForkServer:
                 os.waitpid(self._process_of.pop(mote), 0)
 
     def failure(self) -> str | tuple[int, int] | None:
-        """The traceback, or else the id and exit code, of a mote that ended unbidden. None if none did."""
+        """Why a mote's process ended unexpectedly: its traceback, or else its id and exit code. None if none
+        has.
+        """
         if report := self._read_crash_report():
             return report
         with suppress(ChildProcessError):

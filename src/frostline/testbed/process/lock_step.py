@@ -1,8 +1,9 @@
-"""The `Backend` of real processes on a radio that sleeps, in which the radio layer holds the clock.
+"""The `Backend` of real processes on a radio that sleeps, in which simulated time waits for each mote.
 
-A sleeping link layer times its frames to a tenth of a millisecond, which no scheduler can follow in a
-compressed hour. So the simulator's `SleepingMesh` keeps the time, the air and the meter. Its cores are
-proxies: each call into one goes to that mote's process, and the clock stands still until it has answered.
+A sleeping link layer times its frames to a tenth of a millisecond, which no scheduler can follow when an hour
+is played in a minute. So the simulator's `SleepingMesh` keeps the time, the air and the counts of energy. Its
+motes are proxies: each call into one goes to that mote's process, and the clock stands still until it has
+answered. That is called *lock step*.
 """
 
 import math
@@ -180,7 +181,8 @@ class LockStepBackend(PoolBackend):
     def corrupt_flash(self, motes: Collection[int], damage: Callable[[MemoryFlash], None]) -> None:
         """Damage these motes' flash.
 
-        As in the simulator, damage may strike what is not synced yet, so that is first written to the file.
+        As in the simulator, damage may also strike writes that are not synced yet, so those are first written
+        to the file.
         """
         for mote in motes:
             if mote in self._mesh.cores and self._shared.is_up(mote):
@@ -196,7 +198,7 @@ class LockStepBackend(PoolBackend):
     def _proxy(
         self, config: MoteConfig, flash: Flash, rng: random.Random, clock_s: float, protocol: str
     ) -> MoteProxy:
-        """A stand-in for the mote in its process, which has its own flash and randomness."""
+        """Make a stand-in for a mote that runs in its own process, with its own flash and randomness."""
         return MoteProxy(config.mote, self._call, self._mesh.flashes[config.mote], clock_s)
 
     def _call(self, mote: int, verb: int, body: bytes) -> wire.Reply:

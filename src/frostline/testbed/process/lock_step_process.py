@@ -1,7 +1,8 @@
-"""One boot of one mote in lock step: it does nothing until it is called, and the caller waits for its answer.
+"""The process of one mote in *lock step*: it does nothing until it is called, and the caller waits for its
+answer.
 
-A call's body is the mote's clock and one argument. The answer is all that the call left behind for the host
-(`mote.ports`).
+A call has the mote's clock and one argument. The answer has all that the call produced, such as frames to
+send (`mote.ports`). The process lasts for one boot.
 """
 
 import gc

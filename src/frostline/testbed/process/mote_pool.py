@@ -1,12 +1,12 @@
-"""This machine's motes and channel shards, as things to start, signal, ask and stop.
+"""The *pool* of one machine's mote processes, which it starts, signals, asks and stops.
 
-Making a pool takes its ports: one a mote in order of id, then one a shard, then the client's. `start` makes
-the processes. However the `with` ends, they are all gone and reaped when it does.
+Frames between motes go through *shards*, processes that each simulate a part of the radio channel. Making a
+pool takes its ports: one for each mote in order of id, then one for each shard, then the client's. `start`
+makes the processes. However the `with` ends, they are all gone and reaped when it does.
 
-A pool may be only a `share` of the basin. Its shards then also deliver the frames of other machines' motes,
-if they are sent them.
-
-A pool `in_lock_step` has no shards. Its motes run only when the client calls them, and answer only to it.
+- A pool may have only a `share` of the site's motes. Its shards then also deliver the frames of other
+  machines' motes, if they are sent them.
+- A pool `in_lock_step` has no shards. Its motes run only when the client calls them, and answer only to it.
 """
 
 import os
@@ -116,7 +116,9 @@ class MotePool(ExitStack):
         clients: Collection[Address] = (),
         bystanders_wait_s: float = 0.0,
     ) -> None:
-        """Start the shards, and be ready to `wake` motes on their flash. `clients` may call them too."""
+        """Start the shards, and get ready to `wake` motes on their existing flash. `clients` may call those
+        motes too.
+        """
         self._survey, self.flash_bytes = survey, survey.flash_bytes
         self._folder.mkdir(exist_ok=True)
         shared = self.shared.descriptor
@@ -211,7 +213,7 @@ class MotePool(ExitStack):
             self.on_killed(mote)
 
     def dropped(self) -> int:
-        """Datagrams lost to a full socket, on top of the scenario's own loss."""
+        """How many datagrams were lost because a socket was full, besides the scenario's own losses."""
         return sum(map(machine.dropped_by, [*self._mote_links.values(), *self._shard_links]))
 
     def spawn(self, name: str, descriptors: list[int]) -> Worker:

@@ -1,7 +1,7 @@
-"""One boot of one mote: a real device's host (device/host.py) on the testbed's adapters.
+"""The process of one mote on the testbed, for one boot. It runs the real device's loop (device/host.py).
 
-One socket carries its frames, its sensor's calls and the drone's. Its flash is a file that faults can reach,
-and its clock is the shared one, which it tells how late it is.
+One socket carries its frames, its sensor's calls and the drone's. Its flash is a file that faults can damage.
+Its clock is the one that all motes share, and it reports how far it lags behind that.
 """
 
 import socket

@@ -1,15 +1,17 @@
-"""The testbed's datagrams. The first byte says what follows.
+"""The datagrams between the testbed's processes. The first byte says what follows:
 
-AIR      frames with their senders and the true time of sending: mote to channel shard, and shard to mote
-CALL     a sensor's offer, or a frame from the drone; in lock step, any call into a mote
-REPLY    the answer to a call; the longest burst of frames for the drone fits one datagram
-NOTICE   a reading's final state, repeated until the sensor's client sends it back as a RECEIPT
+- AIR: radio frames, with their senders and the true time of sending. They go from a mote to the process that
+  simulates the channel, and from there to other motes.
+- CALL: a sensor's reading, or a frame from the drone. Where motes run in lock step, it is any call into a
+  mote.
+- REPLY: the answer to a call. The longest burst of frames for the drone fits one datagram.
+- NOTICE: a reading's final state, repeated until the sensor's client sends it back as a RECEIPT.
 
-Any datagram may be lost. A call is repeated until it is answered, so it is numbered, and names the boot
-that it is meant for: a mote that has rebooted no longer knows which calls it has served.
+Any datagram may be lost. A call is repeated until it is answered, so it is numbered. It also names the boot
+that it is meant for, since a mote that has rebooted no longer knows which calls it has served.
 
 Any user of the machine can reach these ports, but none can send from one of them. So each process ignores
-what comes from an address that is not of its own pool.
+what comes from an address that is not of its own run.
 """
 
 import socket

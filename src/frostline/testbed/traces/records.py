@@ -1,11 +1,13 @@
-"""A trace's records. MicroPython runs this file too, and reads one record at a time.
+"""The records of a *trace*, which logs every call into one mote so that they can be replayed elsewhere.
 
-(BOOT,), and then (the config's fields, the random state, clock_s, protocol)
-(CALL, method, arguments)
-(FLASH, method, arguments, result, the name of what it raised)    within a boot or a call
-(END, result, the name of what it raised, outputs)                of a boot or a call
-(ORDER, order)                                                    which the host has taken, or None
-(HOUR,)                                                           an hour of the survey has ended
+MicroPython runs this file too, and reads one record at a time. Each is a tuple:
+
+- (BOOT,), and then (the config's fields, the random state, clock_s, protocol).
+- (CALL, method, arguments).
+- (FLASH, method, arguments, result, the name of what it raised), within a boot or a call.
+- (END, result, the name of what it raised, outputs), at the end of a boot or a call.
+- (ORDER, order): the mote's next *order* to its radio, or None.
+- (HOUR,): an hour of the survey has ended.
 """
 
 from collections.abc import Iterable

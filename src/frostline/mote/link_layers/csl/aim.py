@@ -1,8 +1,9 @@
-"""Where to put a call, so that it meets a neighbour's sample.
+"""Timing a call so that a sleeping neighbour hears it.
 
-If the sample's time is known to a few ticks, the call itself is put there. If it is known to half a wake-up
-frame, one of those goes just before the call, as a *preamble*: a sample that senses it stays on for the call.
-Otherwise wake-up frames span the *window* in which the sample may lie, and name the time of the call.
+The neighbour listens only in brief *samples*. If the next sample's time is known to a few ticks, the call
+itself is put there. If it is known to half a wake-up frame, one of those goes just before the call, as a
+*preamble*: a sample that senses it stays on for the call. Otherwise wake-up frames span the *window* in which
+the sample may lie, and name the time of the call.
 """
 
 from math import ceil
@@ -37,7 +38,8 @@ class Aim:
 def wake_ups_for(window: float) -> int:
     """How many wake-up frames it takes to span a `window` of ticks.
 
-    A sample that senses one of them must be followed by another, whole. A wide window has one to spare.
+    It adds one, since the neighbour must hear a whole frame after the one that it senses. A wide window gets
+    one more to spare.
     """
     return ceil(window / WAKE_UP_TICKS) + (2 if window > WAKE_UP_TICKS else 1)
 

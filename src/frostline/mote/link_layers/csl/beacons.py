@@ -1,13 +1,14 @@
-"""A *series of beacons*, by which a mote tells anyone in range of its clock, and lets them measure the link.
+"""Sending and hearing *beacons*: broadcasts that tell anyone in range of a mote's clock, and measure its
+links.
 
-The first few are *calling* beacons. Each follows wake-up frames for one dense period, so any mote that
-samples densely hears it. The rest are *measuring* beacons, for which those motes listen by appointment. They
-are seconds apart, because frames that are close together are lost together. The last few say how well the
-others were heard. When all motes boot together, a sounding (sounding.py) takes the place of most measuring
-beacons.
+Beacons come in a *series*. The first few are *calling* beacons. Each follows enough wake-up frames to reach
+any mote that is listening often. The rest are *measuring* beacons, for which those motes then listen at known
+times. They are seconds apart, because frames that are close together are lost together. The last few say how
+well the others were heard. When all motes boot together, a test of all channels (sounding.py) takes the place
+of most measuring beacons.
 
-A sweep (search.py) is a series whose first wake-up frames last longer, and a partial one is a last beacon
-alone.
+A *sweep* (search.py) is a series whose first wake-up frames last long enough to reach sleeping motes, and a
+partial one is a last beacon alone. A *step* is one planned action of the radio.
 """
 
 from typing import Final
@@ -106,9 +107,9 @@ class SendBeacon(Step):
             self._go_on()
 
     def miss(self) -> None:
-        """Handle a beacon that could not go on time: skip it, or if it begins a sweep, try a period later.
+        """Handle a beacon that could not go on time. Usually it is skipped.
 
-        A sweep costs too much to leave out.
+        If it begins a sweep, it is tried again a little later, since the sweep would be wasted without it.
         """
         station = self._station
         if self._window and station.budget.bulk_left() and station.rng.randrange(_SWEEP_TRIES):

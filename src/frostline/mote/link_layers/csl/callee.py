@@ -2,6 +2,8 @@
 
 The radio acknowledges a call by itself. This module listens for the burst of frames (the *train*) that may
 follow, and delivers the call and the burst to the mote.
+
+A *step* is one planned action of the radio.
 """
 
 from collections.abc import Callable

@@ -1,8 +1,12 @@
-"""Calling: whom to call next, how widely, what the call carries, and when to give a neighbour up.
+"""Calling neighbours: whom to call next and when, what the call carries, and when to give a neighbour up.
 
-An *exchange* is a call, its acknowledgement, and perhaps a train. A caller that wants a reply
-then samples twice for one, which is an exchange of its own. A call that is not acknowledged is tried again at
-a later sample, since loss comes in bursts.
+A sleeping radio listens only in brief *samples* of the channel, so a neighbour must *call* it at such a
+moment. The less exactly that moment is known, the *wider* the call, which means more wake-up frames before
+it.
+
+An *exchange* is a call, its acknowledgement, and perhaps a burst of further frames (a *train*). A caller that
+wants a reply then samples twice for one, which is an exchange of its own. A call that is not acknowledged is
+tried again at a later sample, since loss comes in bursts. A *step* is one planned action of the radio.
 """
 
 from collections.abc import Sequence
@@ -237,8 +241,8 @@ class Caller:
         return next_sample(peer.channels.delays, level, sampled, its_time, latest)
 
     def _is_futile(self, peer: Peer, channel: int) -> bool:
-        """Whether the link to `peer` is so much worse on `channel` that a guessed call is not worth
-        repeating.
+        """Whether the link to `peer` is so much worse on `channel` than on its best that a try there is not
+        worth repeating.
         """
         return peer.channels.share_on(channel) < _FUTILE_SHARE
 
@@ -253,7 +257,8 @@ class Caller:
     def _tries_for(self, peer: Peer) -> int:
         """How many tries a call to `peer` gets.
 
-        They are enough on the drone's channel, in case what is known of the other channels is stale.
+        They are enough to get through on the drone's channel, in case what is known of the other channels is
+        out of date.
         """
         is_spent = not self.station.budget.bulk_left()  # its last frames are for answers
         return BRIEF_TRIES if peer.failures or is_spent else _TRIES * self._repeats(peer, DRONE_CHANNEL)

@@ -1,13 +1,16 @@
-"""When a mote samples each channel, and which channels suit each of its links.
+"""When a sleeping mote listens on each radio channel, and which channels suit each of its links.
 
 A link that loses half of its frames on one channel may lose few on another. So a mote that expects calls
-takes its samples on eight channels in turn, and a caller waits for a sample on a channel that suits their
-link. The turn follows from the link clock alone, so nobody needs to be told of it, and it is never stale.
+takes its brief listens (*samples*) on eight channels in turn, and a caller waits for a sample on a channel
+that suits their link. The order follows from the mote's clock alone, so nobody needs to be told of it.
 
-A *lap* is half a standby period, and each channel has a slot of its own in the lap. The slower a mote
-samples, the fewer slots it uses, until only the drone's channel is left. Two neighbours that have more to say
-to each other, such as a parent and its child, therefore agree on a *meeting* channel and sample that too.
-A mote that expects only certain neighbours samples just their meeting channels, besides the drone's.
+A *level* stands for how often a mote samples, and *standby* is the slowest. A *lap* is half a standby period,
+and each channel has a *slot* of its own in the lap. The slower a mote samples, the fewer slots it uses, until
+only the drone's channel is left.
+
+Two neighbours that have more to say to each other, such as a parent and its child, therefore agree on a
+*meeting* channel and sample that too. A mote that expects only certain neighbours samples just their meeting
+channels, besides the drone's. A *sounding* measures a link on all channels (sounding.py).
 """
 
 from math import inf
@@ -41,12 +44,14 @@ _REACHABLE: Final = 2  # probes on the drone's channel. With fewer, no call woul
 
 
 def phase_of(channel: int) -> int:
-    """The ticks from a multiple of a period to the channel's sample."""
+    """How many ticks into a lap this channel's sample comes."""
     return _SLOTS[channel] * _SLOT
 
 
 def channels_at(level: int) -> int:
-    """A bit for each channel that a mote at that level samples in every lap, besides its meeting channels."""
+    """The channels that a mote at this level samples in every lap, as a bitmap. Meeting channels are not
+    included.
+    """
     return _CHANNELS_AT[level]
 
 
@@ -88,7 +93,10 @@ _FAST_LAPS: Final = {level: _fast_lap(level) for level in range(DENSE + 1, AWAKE
 def with_meetings(
     channels: tuple[int, ...], slots: tuple[int, ...], meetings: bytes, ticks_a_lap: int
 ) -> tuple[tuple[int, ...], tuple[int, ...]]:
-    """Those samples and more, so that each channel is sampled at its level in `meetings`."""
+    """Add samples of the meeting channels to a lap's `channels` and `slots`, and return the two again.
+
+    `meetings` gives the level at which each channel is to be sampled.
+    """
     by_slot, slot = dict(zip(slots, channels)), ticks_a_lap // LAP_SLOTS
     for channel, level in enumerate(meetings):
         if level <= STANDBY:
@@ -120,9 +128,10 @@ class LinkChannels:
         self.owes_tables = False  # the neighbour has yet to be told them
 
     def judge(self, are_alike: bool) -> None:
-        """Work out the qualities. Both ends have the same two tables, and so find the same best channel.
+        """Rate each channel of this link from the two ends' tables, and pick the best.
 
-        A channel's gain is the same both ways, so one table stands in for the other if that is missing.
+        Both ends have the same two tables, and so pick the same. If one table is missing the other is used
+        for both, since a channel is equally good in both directions.
         """
         one, other = self.heard or self.told, self.told or self.heard
         self.has_choice = bool(one) and not are_alike
@@ -140,7 +149,7 @@ class LinkChannels:
         return min((self.heard or self.told)[0], (self.told or self.heard)[0]) >= _REACHABLE
 
     def share_on(self, channel: int) -> float:
-        """The link's delivery on that channel, as a share of its delivery on the best."""
+        """The link's delivery rate on this channel, as a fraction of its rate on its best channel."""
         return (self.qualities[channel] + 1) / (self.qualities[self.best] + 1) if self.has_choice else 1.0
 
 

@@ -1,8 +1,12 @@
 """Finding neighbours whose clocks a mote does not know, and being found by them.
 
-A mote that has no record of its neighbours, or sweeps (search.py), samples densely and sends a series of
-beacons (beacons.py). Whoever hears news in that answers with a series of its own. Whoever hears news in any
-other beacon calls its sender.
+A mote that has no record of its neighbours, or searches for lost ones (a *sweep*, in search.py), listens
+often and sends a series of broadcasts called *beacons* (beacons.py). A neighbour that learns something new
+from that answers with a series of its own. One that learns something new from any other beacon calls its
+sender.
+
+A *sounding* measures a mote's links on all channels (sounding.py). A *step* is one planned action of the
+radio.
 """
 
 from math import inf

@@ -1,7 +1,8 @@
 """Makes sure that a busy mote does not miss the drone's call.
 
-That call lasts 8 s, just over one standby period, so a standby sample that other work has displaced must be
-made up for.
+An idle mote listens briefly for the drone every 7.5 s, in a *standby sample*, and the call lasts 8 s. So if
+other work has displaced such a sample, the mote must take an extra one. A *step* is one planned action of the
+radio.
 """
 
 from typing import Final

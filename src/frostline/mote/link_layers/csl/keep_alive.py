@@ -1,8 +1,12 @@
-"""Keeping in step with neighbours that nothing else calls, and calling for those that have fallen silent.
+"""Keeping in step with neighbours that nothing else calls, and calling those that have fallen silent.
 
-A link that is idle gets an empty call before its window grows wide. One that is lost gets such calls too, and
-they are all that finds it again after a fade, a pause, an outage or a partition. Windows that meet nobody are
-paid from a token bucket, so the dead cost little. It is filled when there is a reason to think them in reach.
+To call a sleeping neighbour, a mote must know when that neighbour listens. The less exactly it knows, the
+*wider* the call must be, and the more it costs. So an idle link gets an empty call before the two clocks
+drift far apart.
+
+A *lost* neighbour, which has stopped answering, gets such calls too. They are all that finds it again after a
+fade, a pause, an outage or a partition. Calls that meet nobody are paid from a token bucket, so dead
+neighbours cost little. The bucket is filled when there is a reason to think them in reach.
 """
 
 from math import inf
@@ -89,7 +93,7 @@ class KeepAlive:
         """Schedule a call to `peer` within `wait`, however poor the link seems, since it may only be
         unmeasured.
 
-        `tries` are as a `Parcel`'s.
+        `tries` limits how often it is tried, as in a `Parcel`.
         """
         queue = self._outbox.queue_for(peer.mote)
         if not (queue.parcels or (tries and queue.is_keep_alive)):
@@ -99,7 +103,7 @@ class KeepAlive:
     def _is_worth_a_call(self, peer: Peer) -> bool:
         """Whether `peer` is lost, and the token bucket can pay for a call that is wide enough to find it.
 
-        The bucket is saved up, since a narrow call costs more in its frames than in its width.
+        It is better to save up for that than to make narrow calls, which cost nearly as much.
         """
         needed = min(peer.clock.error_at(self._station.clock.now), GUARD_FREE)
         return self._station.peers.is_lost(peer) and self.widest_guard(peer) >= needed

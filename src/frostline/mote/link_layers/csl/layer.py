@@ -11,6 +11,10 @@ beacons.py      frames for anyone;  discovery.py  finding and being found;  sear
 jumps.py        a clock that keeps jumping;  snapshot.py  what outlasts a reboot
 drone_cover.py  making up for a standby sample that was left out
 on_time.py      the radio's time, against promise 6
+
+The radio sleeps, and listens only in brief *samples* of the channel. An *order* tells the radio what to send
+or listen for, and when. A *step* is one planned action of the radio. The *host* is the program that runs the
+mote, and gives it a radio, a flash and a clock.
 """
 
 from collections.abc import Callable, Sequence
@@ -110,9 +114,10 @@ class Csl(LinkLayer):
     # A boot
 
     def time_hint(self) -> tuple[int, ...]:
-        """The timing to save for a reboot (snapshot.py).
+        """The timing to save on flash, so that the mote finds its neighbours quickly after a reboot
+        (snapshot.py).
 
-        It is taken afresh when the clock's rate changes, so that a reboot leaves the samples where they were.
+        It is worked out again now and then, and whenever the temperature changes the clock's rate.
         """
         clock = self.station.clock
         if clock.now >= self._hint_until or clock.celsius != self._hint_celsius:
@@ -204,8 +209,8 @@ class Csl(LinkLayer):
     def note_connected(self, lacks_motes: bool) -> None:
         """Note that the mote has just reached most of the mesh.
 
-        If it was cut off until now, it calls the neighbours that it lost meanwhile, which are on the side
-        that it has met.
+        If it was cut off until now, it calls the neighbours that it lost meanwhile, since they are probably
+        in reach again.
         """
         search, now = self.discovery.search, self.station.clock.now
         if search.is_cut_off(now):
@@ -298,7 +303,8 @@ class Csl(LinkLayer):
     def _take_interruption(self) -> None:
         """Drop all planned steps and start afresh, after a pause or a jump of the clock.
 
-        Nobody can say what the radio did meanwhile, so it is charged for the worst.
+        Nobody can say how long the radio was on meanwhile, so the longest possible time counts against its
+        budget.
         """
         self._on_time.charge_unknown(self._frames_ordered)
         self.station.agenda.steps.clear()

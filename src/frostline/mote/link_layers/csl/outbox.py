@@ -1,6 +1,8 @@
 """The frames that wait to be sent to each neighbour, and how they are grouped into calls.
 
-A *parcel* is one message. Its *cars* are fragments that follow the call in a burst.
+A *call* is the frame that opens an exchange with a sleeping neighbour, and can carry a few short messages. A
+*parcel* is one message. If it is long, its fragments (*cars*) follow the call in a burst. A *bulk* frame
+carries readings or shares.
 """
 
 from math import inf

@@ -1,4 +1,9 @@
-"""What a mote knows of reaching each neighbour, and what it learns from any frame of the link layer."""
+"""What a mote knows of when each neighbour (*peer*) listens, and how it learns that from the neighbour's
+frames.
+
+A *link clock* is the clock by which a mote times its samples, and a *stamp* is that clock's time in a frame.
+A neighbour is *lost* while it does not answer calls.
+"""
 
 from collections.abc import Callable, Sequence
 from math import inf
@@ -51,8 +56,9 @@ class Peer:
         self.is_uninvited = False  # to this mote's coming sounding
 
     def hope(self, now: float) -> float:
-        """The fraction of the usual effort that a lost neighbour is still worth. The long lost are mostly
-        dead.
+        """The fraction of the usual effort that calls to this lost neighbour are still worth.
+
+        It falls with time, since a neighbour that has long been lost is probably dead.
         """
         lost_for = now - self.lost_at if self.failures else 0.0
         return max(_PRESUMED_ALIVE / max(lost_for, _PRESUMED_ALIVE), _HOPE_MIN)
@@ -139,8 +145,8 @@ class Peers:
         return True
 
     def believe_stray(self, peer: Peer) -> None:
-        """Accept the stamp from `peer` that did not fit its clock, since it has not answered at the old
-        timing.
+        """Accept the stamp from `peer` that did not fit its known clock, since it no longer answers at the
+        old timing.
         """
         if peer.stray:
             self._restart(peer, peer.stray[0], peer.stray[1], False)
@@ -172,22 +178,28 @@ class Peers:
                 peer.clock.shift(jump)
 
     def shared_jump(self, peer: Peer) -> float:
-        """The jump to allow for in this series of calls to a lost neighbour, or 0.
+        """How far to assume that this lost neighbour's clock has jumped, in the present series of calls, or
+        0.
 
         Clocks may jump together. So if another neighbour's did when this one was lost, every second series
-        looks where the same jump would have put it.
+        assumes the same jump.
         """
         after, before = self._jumped_between
         is_tried = peer.failures > 0 and peer.failures % 2 == 0
         return self._jump if is_tried and peer.heard_at < before and peer.lost_at > after else 0.0
 
     def is_kept(self, mote: int) -> bool:
-        """Whether the link is worth keeping in step while nothing uses it."""
+        """Whether the link to `mote` is good enough to be worth keep-alive calls while nothing
+        else uses it.
+        """
         link = self.links[mote]
         return self.links.is_sound_asleep(mote) or (link.has_fallen and 2 * link.asleep_share > 1)
 
     def is_lost(self, peer: Peer) -> bool:
-        """A neighbour that the drone has written off is left to call by itself."""
+        """Whether `peer` has stopped answering, and is still worth looking for.
+
+        One that the drone has struck off the roster is not. It must call by itself.
+        """
         return peer.failures > 0 and self.is_kept(peer.mote) and self._is_member(peer.mote)
 
     def lost(self, failures: int = 1) -> list[Peer]:

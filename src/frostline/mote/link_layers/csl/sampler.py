@@ -1,6 +1,6 @@
-"""How often a mote samples the channel, and how often it assumes that a neighbour does.
+"""How often a sleeping mote listens briefly to the channel (*samples* it), and how often its neighbours do.
 
-A *level* stands for a period between samples (timing.py).
+A *level* stands for a period between samples (timing.py). The slowest is *standby*.
 """
 
 from math import inf
@@ -36,7 +36,7 @@ _SLOW_PERIOD: Final = period_of(SLOW - 1)  # whose callers, once they have colli
 class Sampler:
     """Plans the mote's samples, at the fastest level that any part of the mote has asked for.
 
-    That request's reason labels the energy in the meter.
+    The energy is counted under the reason that came with that request.
     """
 
     def __init__(self, clock: LinkClock) -> None:
@@ -140,7 +140,7 @@ class Sampler:
     def knows_level(self, peer: Peer) -> bool:
         """Whether what `peer` last said of how often it samples can still be trusted.
 
-        Neighbours expect calls at about the same times, so it holds until this mote goes to sleep.
+        It can until this mote next goes on standby, since neighbours slow down at about the same time.
         """
         return peer.heard_at >= min(self._awake_since, self._clock.now - _JUST_HEARD)
 

@@ -1,7 +1,9 @@
-"""What spares a mote a sweep after a reboot: its link clock, and those of its best neighbours.
+"""Saving the timing of a mote and its best neighbours on flash, so that after a reboot it need not search for
+them.
 
-The hardware clock runs on through a crash, so they can be carried forward. The flash may have been rolled
-back and the clock may have jumped, so they are doubted until the neighbours have answered (discovery.py).
+The hardware clock runs on through a crash, so the saved clocks can be carried forward. But the flash may have
+been rolled back, and the clock may have jumped. So they are doubted until the neighbours have answered
+(discovery.py).
 """
 
 from typing import Final
@@ -66,9 +68,10 @@ def resume(station: Station, fields: tuple[int, ...]) -> bool:
 
 
 def keep_as_lost(station: Station, fields: tuple[int, ...]) -> None:
-    """If the clock was set back, restore the saved neighbours, but marked as lost.
+    """If the mote's clock was set back, restore the saved neighbours, but mark them as not answering.
 
-    The first neighbour to answer the sweep then shows the jump, and so where to find those that miss it.
+    The first neighbour that the mote's search finds then shows the size of the jump, and so when the others
+    listen.
     """
     now = station.clock.now
     if station.clock.hardware < fields[0]:

@@ -7,6 +7,8 @@ that knows when the sounding begins counts the probes that it hears, and then te
 Motes that boot together sound within their series of beacons. Later, a mote first *invites* each neighbour
 with a call. It sounds when it lacks most tables, when a neighbour's sounding shows that the gains have
 changed, and otherwise every few days. So once one mote has noticed a change, the whole mesh measures again.
+
+A *table* has the count of probes that arrived on each channel. A *step* is one planned action of the radio.
 """
 
 from math import inf
@@ -194,9 +196,9 @@ class Soundings:
             self.follow(peer, time + wait + peer.clock.offset_at(time))
 
     def read_tables(self) -> None:
-        """Process the tables that have arrived.
+        """Process the tables that neighbours have sent.
 
-        This is put off until now, since it is too much work while a neighbour may be waiting for a reply.
+        That is not done as they arrive, since it takes too long while a neighbour may be waiting for a reply.
         """
         self.read_at = inf
         for peer in self.station.peers.table.values():

@@ -1,5 +1,9 @@
 """The state that all parts of one mote's link layer share: its clock, its neighbours and its
 planned steps.
+
+A *link clock* is the clock by which a mote times its samples, and a *stamp* is that clock's time in a frame.
+A sleeping radio listens only in brief *samples* of the channel, so a neighbour must *call* it at such a
+moment. A *level* stands for how often a mote samples, and *standby* is the slowest.
 """
 
 from collections.abc import Sequence
@@ -100,7 +104,9 @@ class Station:
         return self.sampler.meet_on(bytes(meetings), self.meets_until)
 
     def meeting_level(self, peer: Peer) -> int:
-        """The level at which the neighbour samples their meeting channel for this mote, or else 0."""
+        """How often `peer` now samples the channel that it has agreed with this mote, as a level, or 0 if
+        none is agreed.
+        """
         period_s = self.partners.get(peer.mote)
         return level_for(period_s) if period_s and self.clock.now < self.meets_until else 0
 

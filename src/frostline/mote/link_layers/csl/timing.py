@@ -1,7 +1,8 @@
-"""The times on which two motes agree without being told. All are ticks of a link clock (link_clock.py).
+"""The timing that all motes' sleeping radios keep without being told. Times are ticks of a link clock.
 
-A mote samples the channel whenever its link clock is a multiple of its period. Each *level* has twice the
-period of the one below, so a caller who guesses too slow a level is never wrong.
+A mote listens briefly to the channel (*samples* it) whenever its *link clock* (link_clock.py) is a multiple
+of its period. Each *level* has twice the period of the one below, so a caller who guesses too slow a level
+still meets a sample. A *stamp* is a link clock's time in a frame, and wraps round.
 """
 
 from collections.abc import Sequence
@@ -49,7 +50,7 @@ def level_for(period_s: float) -> int:
 
 
 def signed(ticks_ahead: float) -> float:
-    """The difference of two stamps, as the shorter way round the cycle."""
+    """The difference of two stamps as a signed number of ticks, taking the shorter way round their cycle."""
     return (ticks_ahead + CYCLE / 2) % CYCLE - CYCLE / 2
 
 

@@ -1,4 +1,7 @@
-"""Sends a *train*: a burst of unacknowledged frames (*cars*), to one neighbour or to several."""
+"""Sends a *train*: a burst of unacknowledged frames (*cars*), to one neighbour or to several.
+
+A *step* is one planned action of the radio.
+"""
 
 from collections.abc import Sequence
 from typing import Final
