@@ -1,4 +1,7 @@
-"""An archive as pandas tables and as an xarray dataset. `load` opens one (docs/data.md)."""
+"""An archive as pandas tables and as an xarray dataset. `load` opens one (docs/data.md).
+
+The *site file* is where the user describes the survey's boreholes and other sensors.
+"""
 
 import sys
 import warnings

@@ -10,4 +10,7 @@ They choose how to show an answer, and work nothing out for themselves.
 - `risks.py` says whether all is well. Its answer is "unknown" once the latest news is old.
 
 A new source of news need only move `View.known_at` on, and add to the facts that these modules read.
+
+The *site file* is where the user describes the survey's boreholes and other sensors. A *run* is a rehearsal
+of a survey, in the simulator or on the testbed's processes.
 """

@@ -1,4 +1,7 @@
-"""What came home and what did not: one fate for each reading that a sensor offered."""
+"""What came home and what did not: one fate for each reading that a sensor offered.
+
+The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
+"""
 
 import math
 from collections import Counter

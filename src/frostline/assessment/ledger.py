@@ -1,4 +1,7 @@
-"""A run's ledger through time: what was pending or sealed at any hour, and so each mote's state."""
+"""A run's ledger through time: what was pending or sealed at any hour, and so each mote's state.
+
+The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
+"""
 
 import math
 

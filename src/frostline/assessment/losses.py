@@ -2,6 +2,8 @@
 
 The testbed's ledger knows every offer, so a run is judged by that. A real survey is judged by what its motes'
 numbers and reports prove (drone/archive/sources.py).
+
+The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
 """
 
 from collections import Counter

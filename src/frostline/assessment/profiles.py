@@ -1,4 +1,8 @@
-"""One mote's readings, and the temperatures in them if the payload is declared."""
+"""One mote's readings, and the temperatures in them if the payload is declared.
+
+A *profile* is one set of a probe's temperatures, by depth. A *stamp* is the time that a mote signed into a
+reading.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence

@@ -1,4 +1,7 @@
-"""Whether all is well. The live page, both reports, `status` and the metrics take their word from here."""
+"""Whether all is well. The live page, both reports, `status` and the metrics take their word from here.
+
+A *station* is a borehole or another sensor, and a *record* is one row of its values.
+"""
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence

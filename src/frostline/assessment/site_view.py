@@ -1,4 +1,8 @@
-"""A site file's boreholes and other sensors, and what has come home of each."""
+"""A site file's boreholes and other sensors, and what has come home of each.
+
+The *site file* is where the user describes the survey's boreholes and other sensors. Each of those is a
+*station*, and a *record* is one row of its values.
+"""
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, nullcontext

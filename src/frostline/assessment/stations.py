@@ -1,4 +1,8 @@
-"""What has come home of one borehole or other sensor of a site file, and what it lacks."""
+"""What has come home of one borehole or other sensor of a site file, and what it lacks.
+
+The *site file* is where the user describes the survey's boreholes and other sensors. Each of those is a
+*station*, and a *record* is one row of its values.
+"""
 
 from collections.abc import Iterable, Sequence
 from itertools import pairwise

@@ -1,4 +1,8 @@
-"""Everything that is known of a survey at one instant."""
+"""Everything that is known of a survey at one instant.
+
+The *site file* is where the user describes the survey's boreholes and other sensors. A *run* is a rehearsal
+of a survey, in the simulator or on the testbed's processes.
+"""
 
 import secrets
 from collections import Counter, defaultdict

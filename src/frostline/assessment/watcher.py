@@ -1,4 +1,8 @@
-"""Keeps a `View` of a run, a survey or an archive up to date with the disk."""
+"""Keeps a `View` of a run, a survey or an archive up to date with the disk.
+
+The *site file* is where the user describes the survey's boreholes and other sensors. A *run* is a rehearsal
+of a survey, in the simulator or on the testbed's processes.
+"""
 
 import logging
 import threading

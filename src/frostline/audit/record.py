@@ -1,4 +1,7 @@
-"""A run's folder as it is read back, which is all that a checker may know. Times are survey hours."""
+"""A run's folder as it is read back, which is all that a checker may know. Times are survey hours.
+
+The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
+"""
 
 import json
 import math

@@ -1,4 +1,7 @@
-"""`frostline site`, which checks a site file, says how it is understood, and gives back a lost one."""
+"""`frostline site`, which checks a site file, says how it is understood, and gives back a lost one.
+
+The *site file* is where the user describes the survey's boreholes and other sensors.
+"""
 
 from collections.abc import Iterator
 from contextlib import nullcontext

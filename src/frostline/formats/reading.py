@@ -5,6 +5,9 @@ forge it. Only the drone checks it.
 
 Its first bit says that the source's clock was in doubt, and its second that the sensor marked it as urgent.
 Here and in an id, those two flags are the highest bits of the salt.
+
+Its time is called its *stamp*, and is counted in *ticks*. Its *salt* is a number that makes its id unique
+(numbers.py).
 """
 
 from struct import pack, unpack

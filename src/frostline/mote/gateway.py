@@ -1,6 +1,8 @@
 """A gateway's mote: an ordinary mote whose round also takes every page, and the news of who was heard.
 
 It hands those to its host, whose disk and uplink are in `frostline.gateway`. No ordinary mote imports this.
+
+The *host* is the program that runs the mote, and gives it a radio, a flash and a clock.
 """
 
 from collections.abc import Callable

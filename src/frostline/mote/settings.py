@@ -3,6 +3,9 @@
 A seal is safe under any settings, since each root works out the bound for its own round. What a poor setting
 costs is that nothing seals, or seals late, or that the flash fills. So it is refused beforehand, with one
 that would do. docs/planning.md has the limits.
+
+A *batch* is a group of a page's readings that are coded together. A *stripe* is one of the groups into which
+a very large survey's motes are divided.
 """
 
 from bisect import bisect_left

@@ -3,6 +3,8 @@
 The `Backend` hosts the motes and lets time pass. The runner does what falls due meanwhile: it closes the
 meter's hours, drains batteries and ends faults. Offers, faults and flights come from a source of commands.
 A `Script` puts those of a scenario in the queue beforehand, and a live mesh is polled for its clients'.
+
+The *meter* counts each mote's frames and energy by the hour.
 """
 
 import math

@@ -1,4 +1,7 @@
-"""A site's stations as pandas tables: `load(...).site` (docs/loggers.md)."""
+"""A site's stations as pandas tables: `load(...).site` (docs/loggers.md).
+
+A *station* is a borehole or another sensor, and a *record* is one row of its values.
+"""
 
 from collections.abc import Callable, Collection, Iterable
 from functools import cached_property

@@ -1,4 +1,8 @@
-"""A site file as written: its tables, its keys, and what each may hold."""
+"""A site file as written: its tables, its keys, and what each may hold.
+
+The *site file* is where the user describes the survey's boreholes and other sensors. A *deployment* is one
+logger's time on one mote.
+"""
 
 from typing import Annotated, Any, Literal
 

@@ -1,4 +1,7 @@
-"""The points of a station's chart: its records, or their means where there are too many to draw."""
+"""The points of a station's chart: its records, or their means where there are too many to draw.
+
+A *station* is a borehole or another sensor, and a *record* is one row of its values.
+"""
 
 from math import inf
 from typing import Any, NamedTuple

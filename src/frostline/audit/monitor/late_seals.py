@@ -2,6 +2,8 @@
 
 A reading is *held* once a quorum of other motes have stored it while nothing can seal. It seals *late* when
 those motes vote on its page again in a later round.
+
+A *batch* is a group of a page's readings that are coded together.
 """
 
 import random

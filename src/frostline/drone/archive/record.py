@@ -3,6 +3,8 @@
 A flight's *cover* is the span of time for which it fetched all that sealed, and the *chain* is all flights'
 covers together (drone/coverage.py). The *survey state* is what the drone remembers of rosters, keys, clocks
 and devices.
+
+A *batch* is a group of a page's readings that are coded together.
 """
 
 from collections import Counter

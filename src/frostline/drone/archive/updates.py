@@ -5,6 +5,8 @@ the next one simply continues.
 
 A flight's *cover* is the span of time for which it fetched all that sealed. The *survey state* is what the
 drone remembers of rosters, keys, clocks and devices.
+
+A *batch* is a group of a page's readings that are coded together.
 """
 
 import secrets

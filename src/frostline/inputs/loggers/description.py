@@ -2,6 +2,8 @@
 
 The options of `--csv` and the keys of a deployment in the site file say the same things. Every open question
 goes into one message, together with a description that the user can correct and paste into the site file.
+
+The *site file* is where the user describes the survey's boreholes and other sensors.
 """
 
 import json

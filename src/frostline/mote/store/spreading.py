@@ -12,6 +12,8 @@ the present motes is at least the one less the other, so no change of holders go
   lower of their margins. That may cost a copy, but no reading passes for better spread than it is.
 - Shares of different pages do not add up, so each margin is that of one page.
 - Readings that cannot be read, or are misread, during a round gain nothing by it.
+
+A *stripe* is one of the groups into which a very large survey's motes are divided.
 """
 
 from collections.abc import Iterator

@@ -10,6 +10,9 @@ A flight has two halves, and each ends with an event in the log.
 No clock can be held here, so the mesh goes on beneath a flight. Its files bear the instant at which it began,
 and no mote is visited until every host's clock has surely passed that instant. So whatever the ledger has as
 sealed by then was sealed before any answer was given.
+
+This is for a run on many machines. Each *host* runs some of the motes, and the *observer* collects their
+events in its log.
 """
 
 import logging
