@@ -6,7 +6,8 @@ from frostline.formats import waves
 from frostline.formats.hops import is_hop
 from frostline.formats.limits import HOUR_S
 from frostline.mote.events import RoundStarted, TwinFound
-from frostline.mote.pages.context import HELD_BYTES_MAX, PERIOD_MAX_S
+from frostline.mote.pages.context import ARRIVING_BYTES_MIN, HELD_BYTES_MAX, PERIOD_MAX_S
+from frostline.mote.pages.lifted import KEY_BYTES
 from frostline.mote.pages.rounds import PageRounds
 from frostline.mote.pages.stakes import affordable
 from tests.support.mote.page_links import Seven
@@ -99,6 +100,20 @@ def test_stray_fragments_are_given_up_before_a_wave_is():
     assert rounds.held_bytes() > HELD_BYTES_MAX
     rounds._make_room()
     assert rounds._branches == [branch] and rounds.held_bytes() < HELD_BYTES_MAX
+
+
+def test_under_a_burst_a_relay_forgets_what_its_children_have_before_it_gives_up_a_wave():
+    """A fork with 1,779 motes below it once left a full page for want of 452 bytes."""
+    mesh, _ = a_line_before_its_second_turn()
+    rounds = mesh.hosts[3].mote.rounds
+    (branch,) = rounds._branches
+    branch._wants_piece, branch.terms.forecast.period_s = True, 600
+    branch.children()[0].kept = [key.to_bytes(KEY_BYTES) for key in range(1_600 // KEY_BYTES)]
+    branch.release_lifted(HELD_BYTES_MAX)
+    branch.page.held_bytes += HELD_BYTES_MAX - rounds.held_bytes()
+    rounds._make_room()
+    assert rounds._branches == [branch] and branch.children()[0].kept
+    assert rounds.held_bytes() <= HELD_BYTES_MAX - ARRIVING_BYTES_MIN // 2
 
 
 def test_old_readings_take_only_half_of_what_the_relays_can_afford():

@@ -440,6 +440,15 @@ class Branch:
             size -= child.forget_keys(size)
         self._lifted = first_within(self._lifted, weight_of(self._lifted) - size)
 
+    def release_keys(self, size: int) -> None:
+        """Free about `size` bytes by forgetting which readings the children have, and so sending those too.
+
+        It is the last step before the mote leaves the round. It is taken only under a burst, whose pages are
+        full, since the rates and the energy at a steady load were measured without it (journal/bursts.md).
+        """
+        for child in self._children if self.terms and self.terms.forecast.period_s else []:
+            size -= child.forget_keys(size)
+
     def release_cargo(self, size: int) -> None:
         """Free `size` bytes by dropping the youngest readings that wait here. Their sources send
         them again.

@@ -262,6 +262,8 @@ class PageRounds(Round):
             while self._excess_bytes() and self._courier.release():
                 pass
             # The other half of the reserve is for a piece that the mote has sent without room.
+            for branch in self._branches:
+                branch.release_keys(self._excess_bytes() - ARRIVING_BYTES_MIN // 2)
             while self._branches and self._excess_bytes() > ARRIVING_BYTES_MIN // 2:
                 self._drop(self._branches[:1])
 
