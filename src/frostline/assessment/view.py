@@ -252,7 +252,7 @@ class View:
     def age_s(self, reading: ShownReading) -> float | None:
         """The seconds since the reading was measured, or None.
 
-        Without a date, they count from its mote's stamp.
+        In a survey without dates, they count from the time at which its mote took it.
         """
         if reading.is_undated:
             return None

@@ -1,6 +1,6 @@
 """A run's folder as it is read back, which is all that a checker may know. Times are survey hours.
 
-The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
+A reading is *held* once a quorum of other motes have stored it unsealed.
 """
 
 import json
@@ -122,9 +122,9 @@ class Record:
 
     @property
     def was_recovered(self) -> bool:
-        """Whether the drone has flown a recovery.
+        """Whether the drone has flown with `--recover`, and so started afresh with a new roster and key.
 
-        It then gave up its rosters and keys, from which the checkers work out what was owed.
+        The checkers then lack the earlier rosters and keys, from which they work out what was promised.
         """
         return self.flights_by_recovery is not None
 

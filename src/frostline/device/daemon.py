@@ -154,11 +154,12 @@ def _reply_of(fate: str, may_be_kept: bool) -> dict[str, Any]:
 
 
 class Daemon:
-    """Runs one mote on a device. It boots the mote when it is made, and is the `Outputs` of the mote's host.
+    """Runs one mote on a device. It boots the mote when it is made, and sends the mote's frames and notices
+    on.
 
-    `open_radio` gives the `Line` to a co-processor, unless the survey's radios are always on.
-    `radio` is its name on the command line, by which an always-on radio's address is found.
-    `listening_s` is the uptime since which requests may have been waiting at `listener`.
+    - `open_radio` opens the serial line to a radio co-processor, unless the survey's radios are always on.
+    - `radio` is the radio's name on the command line, by which an always-on radio's address is found.
+    - `listening_s` is the uptime since which requests may have been waiting at `listener`.
     """
 
     def __init__(

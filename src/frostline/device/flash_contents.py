@@ -51,7 +51,7 @@ class _LoneBlock(ImageFlash):
 
 
 def _by_blocks(flash: ImageFlash) -> Chip:
-    """A `Chip` over this flash whose segments are single blocks."""
+    """A `Chip` over this flash that treats each block by itself, so that it works for a flash of any size."""
     return Chip(flash, FLASH_BYTES, lambda _: None)
 
 

@@ -3,6 +3,8 @@
 A mote is a borehole. Its series has one profile for each time, in order, as both `tsp` and CF demand. The
 time is the sensor's own if the payload has one, since a mote's stamp is coarser and its clock may be wrong.
 Profiles of one time merge by depth. What is no plain measurement has a `Flag`, with the value as given.
+
+A *stamp* is the time that a mote signed into a reading.
 """
 
 import re

@@ -4,6 +4,8 @@ A *group* is the motes that were present when one page closed. Its number holds 
 bits of that page's name. Each member remembers the number, so nobody needs a list of the members, and yet a
 round can count exactly how many of its motes are strangers to the group. Sources need that count to tell when
 a pending reading must be stored again (mote/store/spreading.py).
+
+A *stripe* is one of the groups into which a very large survey's motes are divided.
 """
 
 from typing import Final

@@ -8,6 +8,8 @@ follow, the newest first. Under a limit of bytes an hour there are three more ru
 - Batches wait until enough of them can go to be worth a request.
 
 Every attempt is on the disk before it is made, and counts in full even if it fails.
+
+A *batch* is a group of a page's readings that are coded together.
 """
 
 from contextlib import suppress

@@ -1,18 +1,17 @@
-"""How a station's records are read if they have *revision 0*: from 0.5.0 and before, or sent with no site
-file.
+"""How the rows of revision 0 are read: those of 0.5.0 and before, and those without a site file.
 
-Later records name their logger, and a revision by which corrections apply to them. These name neither. They
-keep the meaning that 0.5.0 gave them, so nothing here should change, and nothing here touches a later record.
+These rows name no logger and no revision. They keep the meaning that 0.5.0 gave them, so nothing here should
+change, and nothing here touches a later record. `taken_until` and `keep` go by the motes' stamps, within what
+the drone's visits allow:
 
-A correction's `taken_until` and `keep` go by the motes' *stamps*, the times at which the motes took the
-records. Those are believed only as far as the drone's visits allow:
-
-- Consecutive serial numbers prove an order.
+- Consecutive numbers prove an order.
 - No reading was taken after the flight that brought it home had landed. A reading with a later stamp is from
   before any boot whose clock that flight found right.
 - A reading whose stamp is in doubt is from after the last visit that did not bring it.
 - A clock that is set back passes some times twice. The records between the two passings of a `taken_until`
   are in no series, unless the correction says when it was `written`.
+
+A *station* is a borehole or another sensor.
 """
 
 from collections.abc import Container, Iterator, Mapping, Sequence

@@ -1,4 +1,7 @@
-"""The folder `site` of an export. It lists its own files, so that it replaces and removes no other."""
+"""The folder `site` of an export. It lists its own files, so that it replaces and removes no other.
+
+It has the series of the site's *stations*, which are its boreholes and other sensors.
+"""
 
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, closing

@@ -1,4 +1,7 @@
-"""All of a site's boreholes, or all its other sensors, as one table of Parquet."""
+"""All of a site's boreholes, or all its other sensors, as one table of Parquet.
+
+Each of those is a *station*.
+"""
 
 from pathlib import Path
 

@@ -1,4 +1,7 @@
-"""A station's records as they came home, before any correction."""
+"""The records of a *station* (a borehole or another sensor) as they came home, before any correction.
+
+A *record* is one row of its values.
+"""
 
 from typing import NamedTuple
 

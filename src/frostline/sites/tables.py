@@ -1,4 +1,7 @@
-"""The tables that an export, `load` and the live page all show, and the warnings that go with them."""
+"""The tables that an export, `load` and the live page all show, and the warnings that go with them.
+
+A *deployment* is one logger's time on one mote.
+"""
 
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime

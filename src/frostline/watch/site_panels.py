@@ -1,4 +1,7 @@
-"""The live page's panels and chart of a site file's boreholes and other sensors."""
+"""The live page's panels and chart of a site file's boreholes and other sensors.
+
+Each of those is a *station*.
+"""
 
 from collections.abc import Iterable, Mapping
 from contextlib import suppress

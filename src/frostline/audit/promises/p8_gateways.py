@@ -1,6 +1,8 @@
 """Promise 8: with a gateway, the office has the readings within an hour, and knows who has fallen silent.
 
 That a gateway only adds is checked by all the other promises, none of which makes any allowance for one.
+
+The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
 """
 
 import math

@@ -7,6 +7,8 @@ One that does not has met a flight, and reads through that flight's log as any c
 Anything else is first examined as copies (images.py): a log that no flight is using, damage, or other
 tables. A reader goes on with its copy. A flight puts that in the file's place, and keeps beside it whatever
 it had to set aside.
+
+The *survey state* is what the drone remembers of rosters, keys, clocks and devices.
 """
 
 import fcntl

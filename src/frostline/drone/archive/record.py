@@ -487,7 +487,9 @@ class Record:
         return {BatchName.unpack(name) for (name,) in self._ask("codewords", "DISTINCT name")}
 
     def codewords(self, name: BatchName) -> list[tuple[int, bytes]]:
-        """The codewords kept of a batch that is not yet rebuilt, each with its mote."""
+        """The weighted sums that are kept of a batch that is not yet decoded, each with the mote that gave
+        it.
+        """
         return self._ask("codewords", "mote, row", "WHERE name = ?", name.pack())
 
     def frontiers(self) -> list[tuple[int, RoundName]]:
@@ -540,7 +542,11 @@ class Record:
 
     @remembered("damage")
     def damaged_times_s(self) -> list[tuple[int, float, float]]:
-        """The first flight after each damage, and between which stamps it may have taken readings."""
+        """For each time that the archive was damaged: the next flight, and between which times it may have
+        lost readings.
+
+        The times are by the motes' own clocks.
+        """
         rows = self._run("SELECT flight, first_hour, last_hour FROM damage WHERE first_hour <= last_hour")
         return sorted((flight, first * HOUR_S, (last + 1) * HOUR_S) for flight, first, last in rows)
 

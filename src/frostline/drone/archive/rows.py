@@ -1,4 +1,7 @@
-"""The types of the rows that the archive returns and stores. Times are survey seconds."""
+"""The types of the rows that the archive returns and stores. Times are survey seconds.
+
+A *batch* is a group of a page's readings that are coded together.
+"""
 
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence

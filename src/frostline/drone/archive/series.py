@@ -3,6 +3,8 @@
 A flight writes single (*loose*) rows, each request's in one commit. They are *closed* into blocks later, once
 nothing can change them. A pending reading therefore stays loose. Rows here are plain tuples, with the times
 that were signed.
+
+A *batch* is a group of a page's readings that are coded together.
 """
 
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""Helpers that update dicts keyed by mote, for several parts of the survey state."""
+"""Helpers that update dicts keyed by mote, for the drone's records of rosters, keys, clocks and devices."""
 
 from collections.abc import Mapping
 from typing import TypeVar

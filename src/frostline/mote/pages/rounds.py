@@ -153,9 +153,7 @@ class PageRounds(Round):
         self._alarm.note_reading(is_urgent)
 
     def note_hello(self, sender: int) -> None:
-        """Handle a hello from `sender`. If it is a new neighbour, send hellos back so that both measure the
-        link.
-        """
+        """Handle a neighbour's hello. If `sender` is new, send hellos back so that both measure the link."""
         radio = self._mote.radio
         is_new = (
             radio.says_hellos and sender in radio.neighbours.table and not radio.neighbours[sender].is_known
@@ -168,18 +166,21 @@ class PageRounds(Round):
             self._strangers = self._strangers[1 - _STRANGERS_MAX :] + [sender]
 
     def _may_be_split(self) -> bool:
-        """Whether the mesh may be partitioned: the last round could not seal, or many members were absent.
+        """Whether the mesh may be partitioned: the last round could not seal, or too many members were
+        absent.
 
-        "Many" is more than promise 7 allows.
+        That is more than may be silent under promise 7.
         """
         config, forecast = self._mote.config, self._timetable.forecast
         absent = self._mote.roster.size() // config.stripes - forecast.reach
         return not forecast.can_seal or 6 * absent > config.quorum
 
     def on_clock_gap(self) -> None:
-        """Give up any round that this mote leads and has not closed, because its clock has jumped.
+        """Give up any round that this mote leads and whose page is not fixed yet, because its clock has
+        jumped.
 
-        A page that it closed now might have readings of hours that the page's name does not show.
+        A page's name has its time, so the page might otherwise hold readings of hours that the name does not
+        show.
         """
         own = self._mote.config.mote
         self._drop([one for one in self._branches if one.parent == own and not one.terms])
@@ -268,9 +269,9 @@ class PageRounds(Round):
                 self._drop(self._branches[:1])
 
     def _take_wave(self, sender: int, wave: Wave, has_answered: bool = False) -> None:
-        """Handle a flood from `sender`: join it if it outranks the flood that this mote follows.
+        """Handle a flood from `sender`: join it if it has priority over the flood that this mote follows.
 
-        If it ranks lower, the mote answers with its own flood.
+        If its priority is lower, the mote answers with its own flood.
         """
         best = self._branches[-1] if self._branches else None
         if not (best or wave.turn):  # it only asks for this mote's wave (`_ask_for_the_wave`)
@@ -316,9 +317,10 @@ class PageRounds(Round):
         return self._timetable.callers.is_doubted(caller, was_deaf, self._mote.now_s())
 
     def _rejoin(self) -> None:
-        """After a reboot, join the best wave that has called, through the caller nearest to its owner.
+        """After a reboot, rejoin the round: take the best flood that has called, from the caller nearest to
+        its leader.
 
-        The first mote that called may lie in this mote's own branch.
+        The first mote that called will not do, since it may be below this one in the tree.
         """
         caller, self._caller = self._caller, None
         if caller:
@@ -335,10 +337,11 @@ class PageRounds(Round):
             self._ask_for_the_wave(sender)
 
     def _ask_for_the_wave(self, neighbour: int) -> None:
-        """Make `neighbour` send its current flood, by sending it a flood of the lowest rank.
+        """Make `neighbour` send its current flood, by sending it a flood of the lowest priority for it to
+        correct.
 
-        This is needed where a second device has this mote's id. Its children take that id to have joined
-        already, so they would not call.
+        This is needed where a second device has this mote's id. That device's children take the id to have
+        joined already, so they would not call.
         """
         if self._courier.may_answer(neighbour, Wave):
             lowest = Wave(bytes(PAGE_NAME_BYTES), 0, 0, 0, self._timetable.forecast)
@@ -452,8 +455,8 @@ class PageRounds(Round):
     def _join(self, wave: Wave, parent: int) -> Branch:
         """Join `wave` below `parent`, and return the mote's new branch.
 
-        The new branch replaces any earlier one for the same page, and any rival of the same turn whose page
-        is not known to be closed.
+        It replaces any earlier branch for the same page. It also replaces that of any competing leader of the
+        same round, unless that leader has already fixed its page.
         """
         peers = (self._branches[-1].peers() if self._branches else []) + self._strangers
         self._strangers, self._greetings, self._corrections = [], 0, 0
@@ -516,8 +519,8 @@ class PageRounds(Round):
             self._mote.timers.after(0, self._owner.look)
 
     def _period_for(self, branch: Branch) -> float:
-        """The seconds between the radio's samples that this round needs of the mote, or 0 if it
-        needs none.
+        """How often, in seconds, the radio must listen for calls at this stage of the round, or 0 if it need
+        not.
         """
         ways, is_waiting = self._courier.ways, branch.is_busy or branch.awaits_offer()
         if branch.flood.is_quiet:  # so its meetings do for the rest

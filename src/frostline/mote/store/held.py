@@ -6,6 +6,8 @@ Any call may raise `OSError`, and `add` may raise `NoRoom`.
 
 A reading is *held* once a quorum of other motes have stored it, while nothing can seal. Its *receipt* says
 which page it is in, and names it by a *serial* number. A *list* is a later round's vote on such pages.
+
+A *segment* is the part of the flash that is erased at one time.
 """
 
 from collections.abc import Callable, Iterator

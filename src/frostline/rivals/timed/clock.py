@@ -1,6 +1,8 @@
 """A clock that is corrected for temperature, as a temperature-compensated timer driver would do it.
 
 The baseline link layers count in its ticks, and it turns them into the crystal's as it builds their orders.
+
+An *order* tells the radio what to send or listen for, and when.
 """
 
 from typing import Final
