@@ -28,6 +28,7 @@ _SETTINGS = [
     ("holders", 3, "Motes that a seal needs."),
     ("window", 12, "In hours."),
     ("flash-bytes", FLASH_BYTES, "Of each mote."),
+    ("record-bytes", 0, "Of `survey new`, for a rate that takes short records. Give --long 0 with it."),
     ("protocol", "", "Of `survey new`, if not its default."),
     ("speed", 600, "Survey seconds to a real one."),
     ("hours", 30.0, "Of faults."),

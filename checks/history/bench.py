@@ -73,6 +73,7 @@ class Bench(ExitStack):
             "radio": "coprocessor" if options.coprocessor else "always-on",
         }
         settings |= {"protocol": options.protocol} if options.protocol else {}
+        settings |= {"record-bytes": options.record_bytes} if options.record_bytes else {}
         settings |= {"flash-bytes": options.flash_bytes} if options.flash_bytes != FLASH_BYTES else {}
         settings |= {"depths": ",".join(map(str, DEPTHS_M))} if options.gateways else {}
         words = (f"--{name}={value}" for name, value in settings.items())

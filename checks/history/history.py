@@ -74,6 +74,11 @@ class Lengthening:
     window: float
     lapsed_h: float = inf
 
+    @property
+    def take_off_h(self):
+        """A flight of sorties has the time of its first (D16)."""
+        return min(self.flight.h0, self.flight.facts["at"])
+
 
 class History:
     def __init__(self, record):
@@ -150,7 +155,7 @@ class History:
 
     def window_after(self, hour):
         """For how long the motes may have promised to keep what sealed at that hour."""
-        longer = (one.window for one in self._lengthenings if one.flight.h0 - one.before <= hour)
+        longer = (one.window for one in self._lengthenings if one.take_off_h - one.before <= hour)
         return max([self.survey.window, *longer])
 
     def window_told_by(self, flight):
