@@ -1,21 +1,22 @@
 # A reading test of the manual and the docstrings
 
 **The question:** does a newcomer understand the prose at first reading? The target is 23 of 25 paragraphs of the manual, and 23 of 25 docstrings.
-Both were missed. The judgements are model-labelled: one model, which had written none of the project, made them from one draw.
+Both were missed in each draw so far. The judgements are model-labelled: for each draw, one model that had written none of the project made them.
 
-| clear at first reading, of 25 | 0.5.0 | commit 0ee540d6 | target |
-| --- | --: | --: | --: |
-| paragraphs of the manual | 16 | **20** | 23 |
-| docstrings | 14 | **10** | 23 |
+| clear at first reading, of 25 | 0.5.0 | commit 0ee540d6 | commit 611e878e | target |
+| --- | --: | --: | --: | --: |
+| paragraphs of the manual | 16 | 20 | **21** | 23 |
+| docstrings | 14 | 10 | **20** | 23 |
 
-Samples of 25 are small, and the scores of 0.5.0 came from another reader and another draw. So neither change from 0.5.0 is established, but the docstrings are plainly far from the target.
+Samples of 25 are small, and each score came from another reader and another draw. So the gain in the paragraphs is not established. The docstrings' rise from 10 to 20 is too large to be chance.
+The text has been [rewritten again](#the-second-draw) since the last score.
 
 ## The method
 The reader first read only `README.md` and `docs/tutorial.md`. [The script](#the-script) then drew with the seed 20270110, from 546 paragraphs and 3,609 docstrings.
 A paragraph was shown with its heading, and a list counts as a paragraph. A docstring was shown with its signature and its module's docstring, but not its code.
 The docstrings are those of every module that changed since ffb2b433, private functions among them. Most are older than that commit.
 
-## The misses
+## The misses of the first draw
 All were rewritten afterwards, against the code. The draw was not repeated, so those rewrites do not raise the score.
 
 | paragraph | why it was not understood |
@@ -51,6 +52,27 @@ That one habit is the thing to mend, and it is as common in new modules as in ol
 Every changed module has since had a pass for it. The last pass went through about 4,200 docstrings and rewrote about 1,350, each beside its code. The syntax trees without docstrings were the same before and after.
 A second fault showed in that pass: a clear sentence still fails if it uses a word that only another module defines, such as *cover*, *wave* or *held*. So modules now define the words that they lean on, and `mote/pages/__init__.py` has the round's glossary.
 In the manual, the same pass turned the paragraphs that packed several exceptions into lists, most of them in `design.md`, `seal.md` and the limits.
+
+## The second draw
+A fresh reader scored commit 611e878e by the same method, with the seed 60101, from 635 paragraphs and 4,228 docstrings. These nine were missed:
+
+- the paragraphs "The exit code" in `drone.md`, "How a gateway gets every page" and "What a mote stores" in `design.md`, and "Taking turns" in `porting.md`;
+- the docstrings `serial_of` in `formats/numbers.py`, `_keep_wrong_clock` in `drone/visit_client.py`, `misread_failure` in `mote/store/chip.py`, `note_disputed` in `drone/state/members.py`, and `Spread` in `rivals/forest/messages.py`.
+
+The guides were nearly all clear, and `design.md`, `porting.md` and `formats.md` were not. The misses had three habits:
+
+1. An everyday word has a private meaning, and nothing nearby explains it. Examples are *page*, *round*, *order*, *credit*, *turn*, *terms* and *the setting*.
+2. A sentence is compressed until its noun or its verb is gone.
+3. An exception, some history or the occasion stands in place of what the thing does.
+
+So a third pass read every docstring of the changed modules as that reader would see it, and every paragraph of the manual but the results, and rewrote those with one of these habits.
+
+- It changed about 1,200 docstrings. The syntax trees without docstrings were again the same before and after.
+- Most modules that lean on a term now define it in their own docstring, since the glossary of a package is not in view of somebody who opens one of its files. The price is that one definition stands in several places.
+- The tutorial now introduces *round*, *leader*, *page*, *share*, *source*, *visit* and *sortie*.
+- In the manual, a list is often read without the sentence before it, so its items now name their subject.
+
+The one who made that pass did not score it.
 
 ## The script
 ```python
