@@ -1,8 +1,12 @@
-"""How the leader closes a page: it chooses the code and the readings, and forecasts the next round.
+"""How a round's leader *closes* its page: it chooses the readings and the code, and plans the next round.
 
-The leader takes its own flash as typical of every mote's. It never looks at the code's coefficients, and no
-seal's safety rests on these choices. The result is the page's *terms*, which the leader sends down the tree.
-*Cargo* is the readings that have reached the leader, and a *place* is a mote's index in the code.
+The result is the page's *terms*, which the leader sends down the tree, and a *forecast* of the next round's
+load and weather. The leader takes its own flash as typical of every mote's. It never looks at the code's
+coefficients, and no seal's safety rests on these choices.
+
+*Cargo* is the readings that have reached the leader. They are packed into *batches*, which are coded
+separately. A *place* is a mote's index in the code, and a *row* is one fixed combination of a batch, from
+which motes make their shares (docs/seal.md). A page is *held* if a quorum stores it but it cannot seal yet.
 """
 
 from contextlib import suppress
@@ -192,8 +196,9 @@ class Closing:
     def _plan_to_store(self) -> Plan:
         """Choose the code for a page that can be stored but not sealed now.
 
-        Any quorum of the motes that store it can decode it. If fewer are present, each mixes all the rows.
-        With enough motes, the page can seal later, under the roster that a roll call would leave.
+        Any quorum of the motes that store it can decode it. If fewer than a quorum are present, each gets a
+        share made from the whole page. With enough motes, the page can seal later, once a roll call has
+        struck the dead off the roster.
         """
         mote, present = self._mote, max(self._tally.present(), 1)
         places, usual_bytes = self._places(self._usual), mote.state.store.room.batch_bytes
@@ -275,7 +280,7 @@ class Closing:
         return None
 
     def _census(self, plan: Plan | None) -> Census:
-        """Count how many of the motes present belong to each group (groups.py).
+        """Count how many of the motes present were also present for each of a few earlier pages (groups.py).
 
         `plan` is the code of the round's page, if it has one.
         """
@@ -308,7 +313,8 @@ class Closing:
     def _with_receipts(self, cargo: list[bytes], batches: list[int], plan: Plan) -> list[bytes]:
         """Cut `cargo` down to the readings that fill these `batches`, or to fewer if one source has too many.
 
-        A source gets a receipt for each of its readings, and those must fit in one message with its share.
+        A source is sent a short proof (*receipt*) for each of its readings in the page, and those must fit in
+        one message with its share.
         """
         counts: dict[int, int] = {}
         most = taken = 0
@@ -361,10 +367,9 @@ class Closing:
         return whole_pieces(self._mote.config, 23 * coding.unknowns // (25 * coding.sums) if coding else 0)
 
     def _affords(self) -> int:
-        """The most readings that the relays can afford to carry in this page.
+        """The most readings that the relays have the frames to carry in this page.
 
-        Their own estimate is corrected, since they assumed the last round's size of share, and small relays
-        its weather too.
+        Their own estimate is corrected, since it assumed the last round's size of share and weather.
         """
         affords = self._branch.affords() * CARGO_BYTES // self._weight
         expected = whole_pieces(self._mote.config, self._branch.wave.forecast.whole)
@@ -398,10 +403,11 @@ class Closing:
         return self._mote.soonest_s if is_far_behind and not self.can_seal else self._mote.sooner_s
 
     def _in_step_s(self, taken: int) -> int:
-        """How many seconds early to hold the next round, if a relay's budget has left fresh readings behind.
+        """How many seconds early to hold the next round, if relays had too few frames for all the fresh
+        readings.
 
-        A frame counts against the budget for 65 minutes. At the usual period so long a time has three turns,
-        and then a quarter of an hour in which the relay's frames lie idle.
+        A frame counts against a relay's budget for 65 minutes. Rounds are brought forward so that they divide
+        that time evenly, and frames are used as soon as they are free again.
         """
         mote, is_short = self._mote, self._affords() < self._page_readings
         has_left = _LEFT_SHARE * (self._sums[FRESH] - taken) > taken > 0
@@ -412,9 +418,10 @@ class Closing:
         return 0
 
     def _sooner_for(self, listing: Listing | None) -> int:
-        """How many seconds early to hold the next round, because more held pages wait to be sealed.
+        """How many seconds early to hold the next round, because more held pages may wait to be sealed.
 
-        More lists follow a full `listing`, and any list may leave a few pages for another leader.
+        `listing` is the held pages that this round puts to the vote. If it is full, the next round comes as
+        soon as it can.
         """
         if not listing or self._is_strained():
             return 0
@@ -432,7 +439,7 @@ class Closing:
         return min(max(mote.period_s - _CONFIRMING_S, 0), mote.sooner_s) * is_wanted
 
     def _missed(self) -> int:
-        """How many fewer motes have reported than the last round's forecast expected."""
+        """How many fewer motes have joined this round than the last round's forecast expected."""
         tally = self._tally
         return min(self._branch.wave.forecast.reach, tally.members) - tally.members + tally.absent()
 
