@@ -76,10 +76,10 @@ def is_accepted(survey: Survey) -> bool:
 
 
 def needs_differing_channels(survey: Survey) -> bool:
-    """Whether its rate is beyond what one channel carries, in a survey that may have such a rate.
+    """Whether the survey's rate is more than a radio can carry if all its channels are alike.
 
-    A survey does not say what its channels are like. Real ones differ, as the board's do, and each link takes
-    its best. The cc2420's are all alike.
+    Such a rate needs each link to take its best channel. Real channels differ, as the simulated board's do,
+    but the simulated cc2420's are all alike.
     """
     return bool(_carried_at_full_size(survey)) and survey.readings_per_hour > _carried_on_one_channel(survey)
 

@@ -1,4 +1,7 @@
-"""What is to be planned, from a scenario or from an outline or layout with the command's options."""
+"""The *proposal* that `frostline plan` tests: a site, its motes and their settings.
+
+It is read from a scenario, or from an outline or layout together with the command's options.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -40,7 +43,7 @@ _MARGIN_SHARE = 0.25  # of the site's breadth: so much terrain is read around it
 
 
 class Options(NamedTuple):
-    """None where the command was not given it."""
+    """The options of `frostline plan`. Each is None if the command was not given it."""
 
     motes: int | None = None
     readings_per_hour: int | None = None
@@ -67,7 +70,10 @@ class Options(NamedTuple):
 
 @dataclass(frozen=True)
 class Proposal:
-    """`scenario` is calm: no fault and no flight. It has no `radio` if its links were given."""
+    """A site and its settings, ready to be simulated.
+
+    Its `scenario` has no fault and no flight. `radio` is None if the links were given as a table.
+    """
 
     scenario: ResolvedScenario
     site: Site
@@ -129,7 +135,9 @@ class Proposal:
         return f"no radio was named; one must reach about {self.range_m:,.0f} m to give these links"
 
     def describe_power(self) -> str:
-        """A range is taken on trust, so this says what it asks of the radio whose energy is quoted."""
+        """A sentence on how much more gain the given range needs than the CC2420 has, whose energy the plan
+        assumes.
+        """
         priced = f"Energy is priced for a CC2420 at {POWER_DBM} dBm."
         if (lacking_db := round(gain_needed_db(self.range_m))) <= 0:
             return priced
@@ -147,7 +155,11 @@ def read_proposal(
     origin: Origin | None = None,
     say: Callable[[str], None] = lambda _: None,
 ) -> Proposal:
-    """It is on the cc2420, unless the command or the scenario names another radio, or the rate needs one."""
+    """Read what is to be planned from the file at `path`: a scenario, an outline or a layout.
+
+    The simulated radio is the cc2420, unless the command or the scenario names another, or the rate needs the
+    board's.
+    """
     if not options.terrain:
         _refuse(options, ("antenna_m", "terrain_in_metres"), "it counts only with --terrain")
     _require_few_enough(options.motes or 0, "--motes asks for")
@@ -267,7 +279,10 @@ def _terrain(options: Options, geography: Geography, places_m: ArrayLike) -> Ter
 
 
 def _scenario(path: Path, options: Options, motes: int | None) -> ResolvedScenario:
-    """It has no motes yet. Its settings are for so many, or for as many as the settings call for."""
+    """Build a scenario with the settings that the `options` call for, and no motes yet.
+
+    The settings are sized for so many `motes`, or else for as many as they need.
+    """
     if not (options.readings_per_hour or options.every):
         raise UserError("-k is missing; give the readings an hour that the survey is sized for, or --every")
     if options.every and not motes:

@@ -1,8 +1,9 @@
-"""Offering readings once more, because their page reached no gateway (journal/gateway.md).
+"""Sending readings once more, because their page reached no gateway (journal/gateway.md).
 
-Relays keep a page only for minutes, but each source still has its own readings. So gateways report the turns
-whose pages they lack, and a page's terms name those that all of them lack. The sources then offer those
-readings again, as old ones, while the mesh has frames and flash to spare. No seal depends on any of this.
+Relays keep a page only for minutes, but each source still has its own readings. So gateways report the rounds
+(*turns*) whose pages they lack, and the leader announces those that all of them lack. The sources then send
+those readings again, behind their fresh ones, while the mesh has frames and flash to spare. No seal depends
+on any of this.
 """
 
 from typing import TYPE_CHECKING, Final
@@ -46,7 +47,8 @@ class Resends:
     def to_offer(self, wave: Wave) -> "list[OwnReading]":
         """The readings to send again in this round, because no gateway got their page.
 
-        There are none during a surge or a fog, since the relays then need their frames for fresh readings.
+        There are none under a high load or in bad weather, since the relays then need their frames for fresh
+        readings.
         """
         mote, forecast = self._mote, wave.forecast
         missed = [one for turn, one in self._stored if turn == _MISSED]
@@ -64,8 +66,8 @@ class Resends:
     ) -> None:
         """Remember which of this mote's readings are in `page`, in case no gateway gets it.
 
-        Only those in `pending`, which were sent for a seal, are remembered. Any other is forgotten, so a
-        gateway costs a reading one more copy at most.
+        Only those in `pending` are remembered. A reading that was itself being sent again is not, so none is
+        repeated twice.
         """
         addresses = {one.address for one in pending}
         stored = [pair for pair in self._stored if pair[1].address not in addresses]

@@ -1,7 +1,8 @@
-"""A mote's own refill. It asks a few neighbours in turn, from the newest page back.
+"""*Refilling*: a mote that lacks some pages copies its neighbours' shares of them, from the newest page back.
 
-Each request lists the mote's pages of one span of names. The answer is the shares that it lacks there, or a
-digest of the older pages. So a mote that lacks nothing learns that from one answer of each peer.
+It asks a few neighbours (*peers*) in turn. Each request lists the pages that the mote has in one range of
+page names. The answer is the shares that it lacks there, or else a checksum of the peer's older pages. So a
+mote that lacks nothing learns that from one answer of each peer.
 """
 
 from collections.abc import Callable
@@ -45,7 +46,10 @@ _AFTER_ALL = b"\xff" * PAGE_NAME_BYTES
 
 
 class Refill:
-    """Refills this mote, and has the `server` for its neighbours. `announce` tells them of a gain."""
+    """Refills this mote, and has the `server` that answers its neighbours' requests.
+
+    `announce` is called to tell the neighbours that this mote has gained shares.
+    """
 
     def __init__(
         self,
@@ -83,7 +87,10 @@ class Refill:
         self._unstored = b""  # the start of an item
 
     def start(self, after_s: float, can_wait: bool = False) -> None:
-        """It `can_wait` if the mote has only missed a page, as some do in any round."""
+        """Schedule a refill within `after_s`.
+
+        It `can_wait` for spare frames if the mote has only missed a page, as some do in any round.
+        """
         if not can_wait:
             self._presses_until_s = self._state.now_s + _PRESSING_S
         self._heeds_news_until_s = self._state.now_s + self._state.store.room.copied_s
@@ -91,13 +98,15 @@ class Refill:
         self._timers.within(after_s, self._begin)
 
     def on_neighbour_gained(self, sender: int) -> None:
-        """So a region refills from its edge inwards."""
+        """Ask `sender` again soon, since it has just gained shares. So a damaged region refills from its edge
+        inwards.
+        """
         if self._state.now_s < self._heeds_news_until_s and sender not in self._newcomers:
             self._newcomers = self._newcomers[1 - _PEERS :] + [sender]
             self._timers.within(_NEWS_DELAY_S, self._begin)
 
     def scrub(self) -> None:
-        """Once an hour, since a flash may be damaged while its mote runs."""
+        """Check the recent shares on flash, and start a refill if any is damaged. Call this once an hour."""
         state = self._state
         for watch in state.pages.watch, state.holdings.watch:
             with suppress(OSError):
@@ -146,7 +155,11 @@ class Refill:
             self._announce()
 
     def _list(self, before: bytes) -> bool:
-        """If the flash cannot be read, this refill ends, and another follows."""
+        """List this mote's pages before the name `before`, for a request. Return False if the flash cannot be
+        read.
+
+        The refill then ends, and is tried again later.
+        """
         try:
             self._list_held(before)
         except OSError:
@@ -155,7 +168,9 @@ class Refill:
         return True
 
     def _list_held(self, before: bytes) -> None:
-        """Make ready a request for as long a span before that name as its marks can tell."""
+        """Prepare a request that lists as many of this mote's pages before the name `before` as fit in one
+        frame.
+        """
         state = self._state
         names: list[bytes] = []
         self._since_tick, self._older, self._first = first_tick(state), 0, _BEFORE_ALL
@@ -233,7 +248,9 @@ class Refill:
             self._next_peer()
 
     def _store(self, items: bytes) -> bool:
-        """Each whole one. Return False if the flash will take no more."""
+        """Store each complete record in `items`, and keep the rest for later. Return False if the flash will
+        take no more.
+        """
         with suppress(OSError, NoRoom):
             while len(items) > 1 and len(items) >= (end := 2 + items[1]):
                 record, items = items[2:end], items[end:]

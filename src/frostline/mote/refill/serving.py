@@ -1,8 +1,11 @@
-"""Answering a neighbour's `CopyRequest`: from this mote's flash, or by carrying it to one of its stripe.
+"""Answering a neighbour that asks for copies of shares which it lacks (a `CopyRequest`).
 
-Few of a mote's neighbours are of its stripe, and often none is, but some are mostly within two hops. A retry
-may go further: its `stripe` has the number of stripes added for each carrier that it may yet have. Nothing is
-remembered but the two motes that are being connected. The one that asks repeats whatever is lost.
+Usually the answer comes from this mote's own flash. But a very large survey is divided into *stripes* of
+motes that store different pages, and few of a mote's neighbours are of its stripe. A mote of another stripe
+then *carries* the request to one that is, and the answer back.
+
+A retry may go further: its field `stripe` has the number of stripes added for each carrier that it may yet
+have. A carrier remembers only the two motes that it connects. The mote that asks repeats whatever is lost.
 """
 
 from frostline.coding.primitives import crc32
@@ -27,9 +30,10 @@ _BACKBONE_RESERVE_MAX = 600  # at the highest rates, half of a relay's hour is m
 
 
 def has_frames_to_spare(radio: Transceiver, is_asking: bool = False, can_wait: bool = False) -> bool:
-    """Rounds have the first claim on the transmit budget. Calls make even a small one take many frames.
+    """Whether the mote has enough of its hourly budget of frames left to spend some on copying shares.
 
-    A refill that `can_wait` leaves all that a relay may need, so at the highest rates it never goes.
+    Rounds have the first claim on that budget. A refill that `can_wait` leaves all that a relay may need, so
+    at the highest rates it never goes.
     """
     least = _CALLS_RESERVE if radio.is_addressed and not is_asking else _RESERVE_MIN
     backbone = radio.budget.backbone_frames / 2 + _RESERVE_FRAMES
@@ -39,17 +43,24 @@ def has_frames_to_spare(radio: Transceiver, is_asking: bool = False, can_wait: b
 
 
 def mark_of(name: bytes, tag: int) -> bytes:
-    """Two pages that share one under this tag hardly do under the next."""
+    """A two-byte hash of a page's `name`, by which a request lists that page.
+
+    It depends on the request's `tag`, so two pages that collide in one request are unlikely to in the next.
+    """
     return (crc32(name) % (0xFFFF - tag % 0x1000)).to_bytes(2, "big")
 
 
 def digest_of(name: bytes) -> int:
-    """That of a set of pages is the exclusive or of these."""
+    """A short checksum of one page's `name`. The checksum of a set of pages is the exclusive or of these."""
     return crc32(name) & _DIGEST_BITS
 
 
 def first_tick(state: State) -> int:
-    """Of the pages that are worth copying. Either the clock or a page's name may be far ahead."""
+    """The start time, in ticks, of the oldest page that is worth copying.
+
+    It counts back from the mote's clock or from its newest page, whichever is earlier, since either may be
+    far ahead.
+    """
     newest = min(tick_in(max(state.pages.recent + [b""])), tick_of(state.clock.wall_s))
     return max(newest - state.store.room.copied_s // TICK_S, 0)
 
@@ -96,7 +107,11 @@ class CopyServer:
             self._radio.send(answer, (sender,))
 
     def _send(self, to: int, request: CopyRequest, shares: list[Held]) -> None:
-        """A request for a piece beyond the last gets an empty one, and so learns that they have changed."""
+        """Send the neighbour `to` the next few fragments of these `shares`, as its `request` asks.
+
+        A request for a fragment beyond the last gets an empty one, and so learns that the shares have
+        changed.
+        """
         start, stop = request.piece * _PIECE_BYTES, (request.piece + PIECES_AT_ONCE) * _PIECE_BYTES
         size, checksum, data = 0, 0, b""
         for held in shares:
@@ -110,7 +125,11 @@ class CopyServer:
             self._radio.send(Copy(to, request.tag, number, checksum, pieces, piece), (to,))
 
     def _carry(self, client: int, request: CopyRequest) -> bool:
-        """Return False if there is no peer. After one that was silent it takes the next."""
+        """Pass the `client`'s request on to a neighbour that may be able to answer it. Return False if there
+        is none.
+
+        If the last such neighbour was silent, it tries the next.
+        """
         carriers, stripe = divmod(request.stripe, self._config.stripes)
         others = [one for one in self._radio.neighbours.usable() if one != client]
         peers = [one for one in others if self._config.stripe_of(one) == stripe]
@@ -125,7 +144,10 @@ class CopyServer:
         return bool(peers)
 
     def carry_back(self, sender: int, answer: "Copy | NoCopy") -> None:
-        """No request makes it send more than a burst."""
+        """Pass an answer to a request that this mote carried back to the mote that asked.
+
+        It passes on only the few fragments that the request asked for.
+        """
         if sender != self._peer or answer.tag != self._tag or not self._pieces:
             return
         if isinstance(answer, NoCopy):
