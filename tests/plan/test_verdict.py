@@ -131,6 +131,13 @@ def test_what_only_the_arithmetic_allows_is_not_proposed(tmp_path: Path) -> None
     assert [one[0] for one in told["tried_in_vain"]] == ["--range-m"] * 2
 
 
+def test_the_search_finds_the_same_on_several_cores(severed, tmp_path: Path) -> None:
+    arguments, out, result = severed
+    again = frostline(*arguments, "--jobs", 4, "--out", tmp_path / "plan")
+    assert again.stdout.replace(str(tmp_path / "plan"), str(out)) == result.stdout
+    assert {path.name for path in (tmp_path / "plan").iterdir()} == {path.name for path in out.iterdir()}
+
+
 def test_battery_lives_come_with_that_of_the_mote_that_can_be_deployed(bench) -> None:
     """40,000 J at 56.4 mW."""
     out, result = bench

@@ -2,6 +2,7 @@
 
 import math
 import sys
+from contextlib import closing
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -168,13 +169,13 @@ def plan(
       frostline plan boreholes.csv --every 10min --visited monthly --range-m 300 --event-every 1min
     """
     from frostline.assessment.standing_cost import SLEEP_UA
-    from frostline.audit.workers import cores
     from frostline.plan.flights import Drone, Flights
     from frostline.plan.gateways import with_gateways
     from frostline.plan.outputs import summary, write_outputs
     from frostline.plan.proposal import Options, read_proposal
-    from frostline.plan.remedies import find_remedies
+    from frostline.plan.remedies import Search
     from frostline.plan.survey_plan import SurveyPlan
+    from frostline.plan.workers import Workers, as_many_as_fit
 
     out = out or next(path for number in count(1) if not (path := Path(f"runs/plan-{number}")).exists())
     words, event = Words.take(given), take_event(given)
@@ -200,12 +201,15 @@ def plan(
             f"frostline: simulating {motes:,} motes may take hours; a part of the site is quicker", err=True
         )
     drone = Drone(height_m, speed_m_s, take_offs_m, 60 * (endurance_min or math.inf))
-    jobs = jobs or cores()
-    with status_line(is_logged=not as_json) as say:
+    workers = Workers(jobs or as_many_as_fit(motes))
+    search = Search(options, read, tries, workers, out)
+    with status_line(is_logged=not as_json) as say, closing(search):
         say("laying out the routes")
         flights = Flights(proposal, drone)
-        made = SurveyPlan(proposal, out, hours, jobs, say, sleep_ua or SLEEP_UA, places_m, event)
-        remedies = find_remedies(made, options, read, tries, jobs, say)
+        made = SurveyPlan(
+            proposal, out, hours, workers, say, sleep_ua or SLEEP_UA, places_m, event, search.ahead
+        )
+        remedies = search.remedies(made, say)
     files = write_outputs(made, flights, remedies)
     if as_json:
         print_json(summary(made, flights, remedies, files))

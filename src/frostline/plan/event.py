@@ -74,38 +74,38 @@ class EventLoss(NamedTuple):
         return self._asdict() | {"event": self.event._asdict()}
 
 
-def play_event(
-    scenario: ResolvedScenario,
-    site: Site,
-    slides: Sequence[Landslide],
-    event: Event,
-    out: Path,
-    jobs: int = 1,
-    say: Callable[[str], None] = lambda _: None,
-) -> EventLoss:
-    """Simulate the event a few times, and return what it loses.
+class EventTrials:
+    """The event's few trials, which take the worst of `slides` in turn. `names` are their runs' folders."""
 
-    The trials take the worst of `slides` in turn, and leave their runs in `out` as event-1 and so on.
-    """
+    def __init__(
+        self, scenario: ResolvedScenario, site: Site, slides: Sequence[Landslide], event: Event
+    ) -> None:
+        self.names = [f"event-{number + 1}" for number in range(len(_FAILS_LATER_S))]
+        self._calm, self._site, self._event = replace(scenario, basin=site.basin), site, event
+        self._slides = dict(zip(self.names, slides, strict=False))
+        ends_s = _BEGINS_S + event.hours * HOUR_S
+        self._fails_s = {name: ends_s + _FAILS_LATER_S[at] for at, name in enumerate(self.names)}
 
-    def trial(number: int) -> list[_Fate]:
-        fails_s = _BEGINS_S + event.hours * HOUR_S + _FAILS_LATER_S[number]
-        played = _with_event(replace(scenario, basin=site.basin), site, slides[number], event, fails_s)
+    def hours_of(self, name: str) -> float:
+        return (self._fails_s[name] + _FLIGHT_AFTER_S) / HOUR_S
 
-        def on_progress(hour: float) -> None:
-            if number % jobs == 0:  # of those that run side by side, one speaks for all
-                say(f"simulating the event, trial {number + 1}: hour {hour:.1f} of {played.hours:.1f}")
+    def play(self, name: str, run: Path, on_progress: Callable[[float], None]) -> None:
+        played = _with_event(self._calm, self._site, self._slides[name], self._event, self._fails_s[name])
+        Simulator(played, run, DEFAULT_PROTOCOL).run(None, on_progress)
 
-        Simulator(played, run := out / f"event-{number + 1}", DEFAULT_PROTOCOL).run(None, on_progress)
-        return _fates_in(run, slides[number], fails_s)
+    def read(self, out: Path, jobs: int) -> EventLoss:
+        """What the event loses, by the runs that `play` has left in `out`."""
 
-    trials = share_out(trial, range(len(_FAILS_LATER_S)), min(jobs, len(_FAILS_LATER_S)))
-    minutes = [one for fates in trials for one in _minutes_lost(fates)] or [0]
-    every = [one for fates in trials for one in fates]
-    of_the_lost = [one for one in every if one.is_of_a_lost_mote]
-    counts = len(of_the_lost), sum(one.is_home for one in of_the_lost), len(every)
-    home, refused = sum(one.is_home for one in every), sum(one.is_refused for one in every)
-    return EventLoss(event, len(trials), median(minutes), max(minutes), *counts, home, refused)
+        def fates_of(name: str) -> list[_Fate]:
+            return _fates_in(out / name, self._slides[name], self._fails_s[name])
+
+        trials = share_out(fates_of, self.names, min(jobs, len(self.names)))
+        minutes = [one for fates in trials for one in _minutes_lost(fates)] or [0]
+        every = [one for fates in trials for one in fates]
+        of_the_lost = [one for one in every if one.is_of_a_lost_mote]
+        counts = len(of_the_lost), sum(one.is_home for one in of_the_lost), len(every)
+        home, refused = sum(one.is_home for one in every), sum(one.is_refused for one in every)
+        return EventLoss(self._event, len(trials), median(minutes), max(minutes), *counts, home, refused)
 
 
 class _Fate(NamedTuple):

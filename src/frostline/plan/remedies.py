@@ -5,21 +5,27 @@ planned in full, as the user would plan it, and is named only if that plan passe
 
 A landslide that buries a quarter of the motes cuts a long glacier in two, however many they are. So where
 nothing passes, it also looks for the largest landslide that more motes would withstand.
+
+All these trials are played side by side, as far as there are cores. The answer does not depend on how many.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
+from functools import cache, partial
+from itertools import zip_longest
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
 from frostline.errors import UserError
-from frostline.mote.protocols import DEFAULT_PROTOCOL
-from frostline.plan.landslides import FAILING_PERCENT_MAX, landslides, percent_not_withstood
+from frostline.plan.calm_run import CalmRun
+from frostline.plan.landslides import can_seal
 from frostline.plan.proposal import OF_A_LINK_BUDGET, Options, Proposal
 from frostline.plan.radio import gain_needed_db
 from frostline.plan.sizing import fewest_motes, survivors_of
 from frostline.plan.survey_plan import SurveyPlan
+from frostline.plan.trial import Trial
+from frostline.plan.workers import Questions, Workers
 
 _STEP = 1.1  # from one value to the next. A range is seldom known better than that
 _RETRY_STEP = 1.3  # past a value that failed in the simulator, since each such try takes minutes
@@ -96,64 +102,137 @@ class Remedies(NamedTuple):
         )
 
 
-def find_remedies(
-    plan: SurveyPlan, given: Options, read: Reader, tries: int, jobs: int, say: Callable[[str], None]
-) -> Remedies:
-    """At most one for each option, from at most `tries` simulated plans each. `plan` is of `read(given)`."""
-    if not tries or not any(budget.holds is False for budget in plan.budgets):
-        return Remedies(given, plan.proposal.is_outline, None, [], [])
-    ladders = dict(_ladders(plan))
-    remedies = Remedies(given, plan.proposal.is_outline, list(ladders), [], [])
+class _Climb(NamedTuple):
+    """What the answers so far say of one ladder of changes. It is final once all `questions` are answered."""
 
-    def first_to_pass(ladder: list[Change]) -> Change | None:
-        vain: list[Change] = []
+    passed: Change | None
+    failed: list[Change]
+    questions: list[Questions]  # for each try
+    playing: list[Change]
+
+
+class Search:
+    """Finds at most one remedy for each option, from at most `tries` simulated trials each.
+
+    It is for the plan of `read(given)`, and plays in a folder inside that plan's `out`. Close it afterwards.
+    """
+
+    def __init__(self, given: Options, read: Reader, tries: int, workers: Workers, out: Path) -> None:
+        self._given, self._read, self._tries, self._workers = given, read, tries, workers
+        self._out, self._scratch = out, list[TemporaryDirectory[str]]()
+        self._ladders = cache(lambda trial: dict(_ladders(trial)))
+        self._weaker = cache(_weaker_ladder)
+
+    def ahead(self, trial: Trial) -> Questions:
+        """What is worth asking while the plan itself is played: nothing, unless it is bound to fail."""
+        return self._questions(trial) if self._tries and not trial.may_pass else {}
+
+    def remedies(self, plan: SurveyPlan, say: Callable[[str], None]) -> Remedies:
+        trial, is_outline = plan.trial, plan.proposal.is_outline
+        if not self._tries or not any(budget.holds is False for budget in plan.budgets):
+            return Remedies(self._given, is_outline, None, [], [])
+
+        def questions() -> Questions:
+            climbs, weaker = self._climbs(trial)
+            playing = [" ".join(one.playing[0].arguments) for one in (*climbs, weaker) if one.playing]
+            say(f"trying {'; '.join(playing)}" if playing else "looking for a plan that passes")
+            return self._questions(trial)
+
+        self._workers.work(questions)
+        climbs, weaker = self._climbs(trial)
+        passed = [one.passed for one in climbs if one.passed]
+        failed = [change for one in (*climbs, weaker) for change in one.failed]
+        return Remedies(self._given, is_outline, list(self._ladders(trial)), passed, failed, weaker.passed)
+
+    def close(self) -> None:
+        self._workers.close()
+        for folder in self._scratch:
+            folder.cleanup()
+
+    def _questions(self, trial: Trial) -> Questions:
+        """Every option's first try comes before any second, which is less likely to be needed."""
+        self._scratch = self._scratch or [TemporaryDirectory(dir=self._out)]
+        climbs, weaker = self._climbs(trial)
+        in_turn = (one for some in zip_longest(*(one.questions for one in climbs)) for one in some if one)
+        return {name: ask for one in (*in_turn, *weaker.questions) for name, ask in one.items()}
+
+    def _climbs(self, trial: Trial) -> tuple[list[_Climb], _Climb]:
+        """That of each option, and that of the weaker trials, which count only if nothing else passes."""
+        climbs = [self._climb(trial, ladder) for ladder in self._ladders(trial).values()]
+        return climbs, self._climb(trial, [] if any(one.passed for one in climbs) else self._weaker(trial))
+
+    def _climb(self, trial: Trial, ladder: list[Change]) -> _Climb:
+        answers, climb = self._workers.answers, _Climb(None, [], [], [])
+        tried, unreckoned = list[Change](), dict[Hashable, Callable[[], bool]]()
         for change in ladder:
-            if len(vain) == tries:
+            if len(tried) == self._tries:
                 break
-            say(f"trying {' '.join(change.arguments)}")
-            options = change.applied_to(given)
-            if (vain and change.value < _RETRY_STEP * vain[-1].value) or not _may_pass(plan, options, read):
+            if tried and change.value < _RETRY_STEP * tried[-1].value:
                 continue
-            with TemporaryDirectory(dir=plan.out) as folder:
-                trial = SurveyPlan(
-                    read(options), Path(folder), plan.hours, jobs, landslides_m=plan.landslides_m
-                )
-            if trial.holds:
-                return change
-            vain.append(change)
-            remedies.failed.append(change)
-        return None
+            if (name := (_may_pass, *change.arguments)) not in answers:
+                unreckoned[name] = partial(_may_pass, trial, change.applied_to(self._given), self._read)
+            if not answers.get(name):
+                continue
+            if unreckoned:  # one of those may come first
+                break
+            tried.append(change)
+            runs: Questions = {
+                (run, *change.arguments): partial(self._holds, run, trial, change)
+                for run in (_is_calm_run_sound, _is_landslide_withstood)
+            }
+            if all(map(answers.get, runs)):
+                return climb._replace(passed=change)
+            has_failed = any(answers.get(one) is False for one in runs)
+            (climb.failed if has_failed else climb.playing).append(change)
+            climb.questions.append({} if has_failed else runs)
+        climb.questions.append(unreckoned)
+        return climb
 
-    remedies.passed.extend(filter(None, map(first_to_pass, ladders.values())))
-    if remedies.passed or not plan.proposal.is_outline or not plan.landslide.worst.severs:
-        return remedies
-    counts = [len(plan.proposal.site.basin), *_counts(plan)]
-    smaller = (percent for percent in _SMALLER_PERCENTS if percent < plan.proposal.buried_percent)
-    weaker = [Change("motes", one, {"buried_percent": percent}) for percent in smaller for one in counts]
-    return remedies._replace(weaker=first_to_pass(weaker))
+    def _holds(self, run: Callable[[Trial, Path], bool], trial: Trial, change: Change) -> bool:
+        changed = Trial(self._read(change.applied_to(self._given)), trial.hours, trial.landslides_m)
+        with TemporaryDirectory(dir=self._scratch[0].name) as folder:
+            return run(changed, Path(folder, "run"))
 
 
-def _ladders(plan: SurveyPlan) -> Iterator[tuple[str, list[Change]]]:
+def _is_calm_run_sound(trial: Trial, run: Path) -> bool:
+    trial.play_calm(run)
+    return CalmRun(trial.proposal.site, run).holds
+
+
+def _is_landslide_withstood(trial: Trial, run: Path) -> bool:
+    trial.play_landslide(run)
+    return bool(trial.read_landslide(run).budget().holds)
+
+
+def _ladders(trial: Trial) -> Iterator[tuple[str, list[Change]]]:
     """For each option that the site's files leave open: how far it is raised, in words, and the steps."""
-    proposal = plan.proposal
-    survey = plan.calm.record.survey
+    proposal, survey = trial.proposal, trial.survey
     motes = survey.deployed
     kept = {"motes": motes} if proposal.is_outline else {}
     if proposal.radio:
         ranges_m = _steps(proposal.range_m * _STEP, proposal.range_m * _RANGE_TIMES_MAX)
         yield f"no range up to {ranges_m[-1]:,} m", [Change("range_m", one, kept) for one in ranges_m]
     if proposal.is_outline:
-        counts = _counts(plan)
+        counts = _counts(trial)
         yield f"no number of motes up to {counts[-1]:,}", [Change("motes", one, {}) for one in counts]
     # A higher quorum allows more silent motes, and helps with nothing else.
-    if proposal.radio and plan.landslide.stopping and survey.quorum * _STEP < survivors_of(motes):
+    may_stop = not all(can_seal(survey, int(one.joined.sum())) for one in trial.slides)
+    if proposal.radio and may_stop and survey.quorum * _STEP < survivors_of(motes):
         quorums = _steps(survey.quorum * _STEP, survivors_of(motes))
         yield "no higher quorum", [Change("quorum", one, kept) for one in quorums]
 
 
-def _counts(plan: SurveyPlan) -> list[int]:
-    survey = plan.calm.record.survey
-    least = fewest_motes(survey, at_least=plan.proposal.motes_needed or 1)
+def _weaker_ladder(trial: Trial) -> list[Change]:
+    if not trial.proposal.is_outline or not trial.slides[0].severs:
+        return []
+    counts = [trial.survey.deployed, *_counts(trial)]
+    smaller = (percent for percent in _SMALLER_PERCENTS if percent < trial.proposal.buried_percent)
+    return [Change("motes", one, {"buried_percent": percent}) for percent in smaller for one in counts]
+
+
+def _counts(trial: Trial) -> list[int]:
+    survey = trial.survey
+    least = fewest_motes(survey, at_least=trial.proposal.motes_needed or 1)
     return _steps(max(survey.deployed * _STEP, least), max(survey.deployed, least) * _MOTES_TIMES_MAX)
 
 
@@ -162,17 +241,14 @@ def _steps(low: float, high: float) -> list[int]:
     return sorted({round(min(low * _STEP**step, high)) for step in range(count + 1)})
 
 
-def _may_pass(plan: SurveyPlan, options: Options, read: Reader) -> bool:
+def _may_pass(trial: Trial, options: Options, read: Reader) -> bool:
     """By arithmetic alone, which takes seconds at most."""
-    first = plan.proposal.scenario.seed
+    first = trial.proposal.scenario.seed
     for seed in reversed(range(first, first + _SEEDS)):  # the plan's own is last
         try:
-            proposal = read(options._replace(seed=seed))
+            changed = Trial(read(options._replace(seed=seed)), trial.hours, trial.landslides_m)
         except UserError:  # such as more motes than there are ids
             return False
-        site, survey = proposal.site, proposal.scenario.survey(DEFAULT_PROTOCOL, b"")
-        worst = landslides(site, seed, plan.landslides_m, proposal.buried_percent)[0]
-        if not (site.graph.largest_part().all() and worst.is_withstood(survey)):
+        if not changed.holds_together:
             return False
-    failing = percent_not_withstood(site, survey, first, plan.landslides_m, proposal.buried_percent)
-    return failing <= FAILING_PERCENT_MAX
+    return changed.may_pass

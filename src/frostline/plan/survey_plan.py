@@ -1,6 +1,8 @@
 """A plan: the site simulated as it is proposed, and after a landslide."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
+from multiprocessing.sharedctypes import RawValue
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,23 +11,17 @@ import numpy as np
 from frostline.assessment.standing_cost import SLEEP_UA
 from frostline.assessment.wording import counted
 from frostline.audit.record import Mask
-from frostline.audit.workers import share_out
 from frostline.drone.next_flight import HoldingTime
 from frostline.errors import UserError, writing
 from frostline.geo.geography import Point
-from frostline.plan.calm_run import Budget, CalmRun, play
-from frostline.plan.event import Event, play_event
+from frostline.plan.calm_run import Budget, CalmRun
+from frostline.plan.event import Event, EventTrials
 from frostline.plan.gateways import GatewayPlan
-from frostline.plan.landslides import (
-    BURIED_PERCENT,
-    TRIAL_HOURS,
-    LandslideRun,
-    landslides,
-    percent_not_withstood,
-    play_landslide,
-)
+from frostline.plan.landslides import BURIED_PERCENT, TRIAL_HOURS
 from frostline.plan.necks import find_necks
 from frostline.plan.proposal import Proposal
+from frostline.plan.trial import Trial
+from frostline.plan.workers import Questions, Workers
 from frostline.sim.scenario.resolved import ResolvedScenario
 
 CALM_RUN, _LANDSLIDE_RUN = "as-given", "landslide"  # their folders
@@ -38,19 +34,30 @@ class PeakLoad(NamedTuple):
     peak_frames: int
 
 
+class _Run(NamedTuple):
+    """One simulation. `play` takes its folder, and a function that is told each hour reached."""
+
+    play: Callable[[Path, Callable[[float], None]], None]
+    hours: float
+
+
 class SurveyPlan:
-    """A plan's results. The constructor plays both runs, and the `event` if there is one, into `out`."""
+    """A plan's results. The constructor plays both runs, and the `event` if there is one, into `out`.
+
+    Any `workers` that those leave idle answer the questions that `meanwhile` has for the trial.
+    """
 
     def __init__(
         self,
         proposal: Proposal,
         out: Path,
         hours: int,
-        jobs: int = 1,
+        workers: Workers | None = None,
         say: Callable[[str], None] = lambda _: None,
         sleep_ua: float = SLEEP_UA,
         landslides_m: Sequence[Point] = (),
         event: Event | None = None,
+        meanwhile: Callable[[Trial], Questions] = lambda _: {},
     ) -> None:
         if out.exists() and (not out.is_dir() or any(out.iterdir())):
             raise UserError(f"{out} is in use; choose another --out")
@@ -60,32 +67,21 @@ class SurveyPlan:
         self.proposal = proposal
         self.out = out
         self.hours = hours
-        self.landslides_m = landslides_m
-        scenario = proposal.scenario
-        site = proposal.site
+        self.trial = trial = Trial(proposal, hours, landslides_m)
+        scenario, site, workers = proposal.scenario, proposal.site, workers or Workers()
         say("looking for necks")
         self.necks = find_necks(site, scenario.quorum)
-        slides = landslides(site, scenario.seed, landslides_m, proposal.buried_percent)
-        names = CALM_RUN, _LANDSLIDE_RUN
-
-        def simulate(number: int) -> None:
-            def on_progress(hour: float) -> None:
-                if number % jobs == 0:  # of those that run side by side, one speaks for all
-                    last = TRIAL_HOURS if number else hours
-                    say(f"simulating {', '.join(names[number : number + jobs])}: hour {hour:.1f} of {last}")
-
-            if number:
-                play_landslide(scenario, site, slides[0], out / _LANDSLIDE_RUN, on_progress)
-            else:
-                play(scenario, site, hours, out / CALM_RUN, on_progress)
-
-        share_out(simulate, range(len(names)), min(jobs, len(names)))
+        runs = {
+            CALM_RUN: _Run(trial.play_calm, hours),
+            _LANDSLIDE_RUN: _Run(trial.play_landslide, TRIAL_HOURS),
+        }
+        if events := event and EventTrials(scenario, site, trial.slides, event):
+            runs |= {name: _Run(partial(events.play, name), events.hours_of(name)) for name in events.names}
+        _play(runs, out, workers, partial(meanwhile, trial), say)
         self.calm = CalmRun(site, out / CALM_RUN, sleep_ua)
         self.gateways = GatewayPlan(self.calm) if scenario.gateways else None
-        survey = self.calm.record.survey
-        failing = percent_not_withstood(site, survey, scenario.seed, landslides_m, proposal.buried_percent)
-        self.landslide = LandslideRun(slides, out / _LANDSLIDE_RUN, failing)
-        self.event_loss = play_event(scenario, site, slides, event, out, jobs, say) if event else None
+        self.landslide = trial.read_landslide(out / _LANDSLIDE_RUN)
+        self.event_loss = events and events.read(out, workers.jobs)
 
     @property
     def budgets(self) -> list[Budget]:
@@ -117,6 +113,40 @@ class SurveyPlan:
     @property
     def holding_time(self) -> HoldingTime:
         return HoldingTime.of(self.calm.record.survey)
+
+
+def _play(
+    runs: dict[str, _Run],
+    out: Path,
+    workers: Workers,
+    meanwhile: Callable[[], Questions],
+    say: Callable[[str], None],
+) -> None:
+    """Play each run into the folder of its name, and tell of the one that has come least far."""
+    reached = {name: RawValue("d", 0) for name in runs}  # hours, in memory that the workers share
+
+    def left() -> list[str]:
+        return [name for name in runs if name not in workers.answers][: workers.jobs]
+
+    def tell() -> None:
+        last = min(left(), key=lambda name: reached[name].value / runs[name].hours)
+        say(f"simulating {', '.join(left())}: hour {reached[last].value:.1f} of {runs[last].hours:.3g}")
+
+    def simulate(name: str) -> bool:
+        def on_progress(hour: float) -> None:
+            reached[name].value = hour
+            if workers.jobs == 1:
+                tell()
+
+        runs[name].play(out / name, on_progress)
+        return True
+
+    def questions() -> Questions:
+        tell()
+        own: Questions = {name: partial(simulate, name) for name in runs}
+        return {**own, **meanwhile()}
+
+    workers.work(questions, lambda: not left())
 
 
 def _refuse_idle_hours(scenario: ResolvedScenario, hours: int) -> None:
