@@ -9,9 +9,10 @@ import numpy as np
 import pytest
 from click.testing import Result
 
-from frostline.csv_files import write_rows
-from frostline.plan import landslides
+from frostline.csv_files import rows_of, write_rows
+from frostline.plan import calm_run, landslides
 from frostline.plan.landslides import Landslide, LandslideRun
+from frostline.plan.trial import Trial
 from tests.support.commands import frostline, told_in_json
 
 pytestmark = pytest.mark.slow
@@ -136,6 +137,23 @@ def test_the_search_finds_the_same_on_several_cores(severed, tmp_path: Path) -> 
     again = frostline(*arguments, "--jobs", 4, "--out", tmp_path / "plan")
     assert again.stdout.replace(str(tmp_path / "plan"), str(out)) == result.stdout
     assert {path.name for path in (tmp_path / "plan").iterdir()} == {path.name for path in out.iterdir()}
+
+
+def test_a_trial_ends_in_the_hour_in_which_it_runs_out_of_frames(tmp_path: Path, monkeypatch) -> None:
+    def play_and_note(trial: Trial, run: Path, on_progress) -> None:
+        try:
+            play(trial, run, on_progress)
+        finally:
+            hours.append(1 + max(int(row["hour"]) for row in rows_of(run / "radio.csv")))
+
+    play, hours = Trial.play_calm, []
+    monkeypatch.setattr(Trial, "play_calm", play_and_note)
+    monkeypatch.setattr(calm_run, "FRAMES_PER_HOUR", 10)
+    write_rows(tmp_path / "site.csv", "id,x,y", [(n, 5 * n, 5 * (n % 2)) for n in range(10)])
+    options = "-k", 20, "--quorum", 3, "--holders", 2, "--range-m", 140
+    told = told_in_json("plan", tmp_path / "site.csv", *options, *QUICKLY, "--out", tmp_path / "plan")
+    assert told["verdict"].endswith("not met: Frames.") and len(told["tried_in_vain"]) == 2
+    assert hours == [2, 1, 1]
 
 
 def test_battery_lives_come_with_that_of_the_mote_that_can_be_deployed(bench) -> None:

@@ -11,6 +11,7 @@ from frostline.assessment.standing_cost import SLEEP_UA
 from frostline.assessment.wording import counted
 from frostline.audit.promises.p7_liveness import FAST_TIER, PERCENT_IN_TIME
 from frostline.audit.record import read_record
+from frostline.csv_files import rows_of
 from frostline.errors import UserError
 from frostline.formats.cc2420 import ON_S_PER_HOUR
 from frostline.formats.survey import FRAMES_PER_HOUR
@@ -54,6 +55,15 @@ def play(
     Simulator(calm, out, DEFAULT_PROTOCOL).run(None, on_progress)
 
 
+def has_run_out_of_frames(run: Path) -> bool:
+    """Whether the hours that a run has played so far fail that budget, whatever the later ones bring."""
+    return any(_is_held_back(int(row["peak_frames"])) for row in rows_of(run / "radio.csv"))
+
+
+def _is_held_back(peak_frames: int) -> bool:
+    return peak_frames >= _NEAR_THE_BUDGET * FRAMES_PER_HOUR
+
+
 class CalmRun:
     """The results of a calm run, read from the folder that `play` wrote, and its verdict on each budget."""
 
@@ -85,9 +95,7 @@ class CalmRun:
         """
         peak = self.figures.peak_frames
         detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} radio messages in 60 min"
-        return Budget(
-            "Frames", peak < _NEAR_THE_BUDGET * FRAMES_PER_HOUR, detail, "widen the necks, or lower k"
-        )
+        return Budget("Frames", not _is_held_back(peak), detail, "widen the necks, or lower k")
 
     def _radio_time(self) -> Budget:
         peak_s = max(on.peak_on_s for on in self.record.on_times)

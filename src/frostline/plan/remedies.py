@@ -18,7 +18,7 @@ from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple
 
 from frostline.errors import UserError
-from frostline.plan.calm_run import CalmRun
+from frostline.plan.calm_run import CalmRun, has_run_out_of_frames
 from frostline.plan.landslides import can_seal
 from frostline.plan.proposal import OF_A_LINK_BUDGET, Options, Proposal
 from frostline.plan.radio import gain_needed_db
@@ -194,8 +194,20 @@ class Search:
             return run(changed, Path(folder, "run"))
 
 
+class _Failed(Exception):
+    """A run need not be played to its end."""
+
+
 def _is_calm_run_sound(trial: Trial, run: Path) -> bool:
-    trial.play_calm(run)
+    @cache
+    def judge(_whole_hours: int) -> None:
+        if has_run_out_of_frames(run):
+            raise _Failed
+
+    try:
+        trial.play_calm(run, lambda hour: judge(int(hour)))
+    except _Failed:
+        return False
     return CalmRun(trial.proposal.site, run).holds
 
 

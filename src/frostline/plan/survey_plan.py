@@ -75,13 +75,13 @@ class SurveyPlan:
             CALM_RUN: _Run(trial.play_calm, hours),
             _LANDSLIDE_RUN: _Run(trial.play_landslide, TRIAL_HOURS),
         }
-        if events := event and EventTrials(scenario, site, trial.slides, event):
+        if events := EventTrials(scenario, site, trial.slides, event) if event else None:
             runs |= {name: _Run(partial(events.play, name), events.hours_of(name)) for name in events.names}
         _play(runs, out, workers, partial(meanwhile, trial), say)
         self.calm = CalmRun(site, out / CALM_RUN, sleep_ua)
         self.gateways = GatewayPlan(self.calm) if scenario.gateways else None
         self.landslide = trial.read_landslide(out / _LANDSLIDE_RUN)
-        self.event_loss = events and events.read(out, workers.jobs)
+        self.event_loss = events.read(out, workers.jobs) if events else None
 
     @property
     def budgets(self) -> list[Budget]:
