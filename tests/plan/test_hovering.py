@@ -42,9 +42,19 @@ def test_a_drone_of_25_minutes_hovers_for_as_long_as_the_visits_take(apart_m: in
     assert visit_s > 300 and roll_call.motes == 12 and not flights.caution
     assert all(one.speed_m_s == 10 and one.time_s <= 25 * 60 for one in roll_call.sorties)
     stops = [stop for sortie in roll_call.sorties for stop in hovering_of(sortie, tmp_path)]
-    assert 6 * visit_s < sum(hover_s for _, hover_s in stops) < roll_call.time_s
+    # At best the radio carries 20,000 bytes a second. A reading may come from its source and in shares too.
+    readings_s = 72 * 890 * (64 + 14) / 20_000
+    assert 2 * readings_s < sum(hover_s for _, hover_s in stops) < roll_call.time_s
     for mote_m in proposal.site.basin.positions_m:
-        assert sum(hover_s for place_m, hover_s in stops if math.dist(place_m, mote_m) < 250) >= visit_s
+        near_s = sum(hover_s for place_m, hover_s in stops if math.dist(place_m, mote_m) < 250)
+        assert near_s >= 2 * readings_s / 12
+
+
+def test_the_first_motes_that_may_be_alive_are_given_time_for_their_shares(tmp_path: Path) -> None:
+    """Six may be dead, and the shares of two others then have all the readings."""
+    [sortie] = Flights(boreholes(tmp_path, 280), Drone()).all[-1].sorties
+    stops_s = [hover_s for _, hover_s in hovering_of(sortie, tmp_path)]
+    assert len(stops_s) == 12 and min(stops_s[: 6 + 2]) > 72 * 890 * (64 + 14) / 20_000 > stops_s[-1]
 
 
 def test_a_plan_that_knows_no_endurance_says_that_few_drones_last(tmp_path: Path) -> None:

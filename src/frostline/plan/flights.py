@@ -24,7 +24,7 @@ from frostline.plan.diffraction import terrain_loss_db
 from frostline.plan.hovering import TooFar, in_sorties, places_over
 from frostline.plan.proposal import Proposal
 from frostline.plan.radio import shortened_by
-from frostline.plan.visits import longest_visit_s, visits_s
+from frostline.plan.visits import Hover, has_long_visits, longest_visit_s
 from frostline.routes.clearance import is_ground_known
 from frostline.routes.missions import HEIGHT_M, SPEED_M_S, Mission, Stop
 from frostline.routes.paths import length_of, longest_passes_m, met_along, stretch, sweep
@@ -201,29 +201,41 @@ class Flights:
     def _flight(
         self, name: str, purpose: str, motes: Sequence[int], lane_m: float, survey: Survey, dead: int
     ) -> PlannedFlight:
-        try:
-            if sorties := self._passing(motes, lane_m, survey):
-                reached = self._reached(sorties)
-                wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
-            else:
-                sorties, reached = self._hovering(motes, survey)
-                wait_s = max(one.time_s - one.stops[-1].hover_s for one in sorties)
-        except TooFar as far:
-            raise UserError(
-                "--endurance-min is too short, for the shortest sortie to"
-                f" {self._geography.place_text(*far.place_m)} takes {math.ceil(far.sortie.time_s / 60)} min;"
-                " add a --take-off near there"
-            ) from None
-        return PlannedFlight(name, purpose, sorties, reached, 60 * (int(wait_s // 60) + 1))
+        """Where visits are long, it is the quicker of a slow pass and a flight that stops to hover."""
 
-    def _hovering(self, motes: Sequence[int], survey: Survey) -> tuple[list[Mission], int]:
+        def flight(sorties: list[Mission], reached: int, wait_s: float) -> PlannedFlight:
+            return PlannedFlight(name, purpose, sorties, reached, 60 * (int(wait_s // 60) + 1))
+
+        ways = []
+        if sorties := self._passing(motes, lane_m, survey):
+            wait_s = max(self._longest_lull_s(sortie, dead) for sortie in sorties)
+            ways.append(flight(sorties, self._reached(sorties), wait_s))
+        if not sorties or has_long_visits(survey):
+            try:
+                sorties, reached = self._hovering(motes, survey, dead)
+                ways.append(flight(sorties, reached, max(map(_before_the_last_stop_s, sorties))))
+            except TooFar as far:
+                if not ways:
+                    raise self._too_far(far) from None
+        return min(ways, key=lambda way: way.time_s)
+
+    def _too_far(self, far: TooFar) -> UserError:
+        return UserError(
+            "--endurance-min is too short, for the shortest sortie to"
+            f" {self._geography.place_text(*far.place_m)} takes {math.ceil(far.sortie.time_s / 60)} min;"
+            " add a --take-off near there"
+        )
+
+    def _hovering(self, motes: Sequence[int], survey: Survey, dead: int) -> tuple[list[Mission], int]:
         """The sorties of a drone that hovers to visit `motes`, and the number of motes that it meets.
 
-        Each stop lasts long enough to visit every mote in reach that no earlier stop was sure to meet.
+        Each stop lasts long enough to visit every mote in reach that no earlier stop was sure to meet,
+        even if so many of those are `dead`.
         """
-        stops, met = [], set[int]()
+        stops, met, hover = [], set[int](), Hover(survey)
         for place_m in places_over(motes, self._positions_m, self.take_offs_m[0], self._heard_at):
-            hover_s = _calls_s(survey) + visits_s(survey, len({*self._within(place_m, self._reach_m)} - met))
+            new = {*self._within(place_m, self._reach_m)} - met
+            hover_s = _calls_s(survey) + hover.stop_s(len(new), max(len(met) - dead, 0))
             stops.append(Stop(place_m, math.ceil(hover_s)))
             met |= self._heard_at(place_m)
 
@@ -440,6 +452,10 @@ class Flights:
         lasts = sorted((mote, look) for mote, look in heard if (mote, look + 1) not in heard)
         spells = zip(firsts, lasts, strict=True)
         return [(mote, looks[first, 3], looks[last, 3]) for (mote, first), (_, last) in spells]
+
+
+def _before_the_last_stop_s(sortie: Mission) -> float:
+    return sortie.time_s - sortie.stops[-1].hover_s
 
 
 def _calls_s(survey: Survey) -> float:

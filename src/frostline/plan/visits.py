@@ -1,12 +1,18 @@
-"""How long the drone needs over one mote. journal/waits-in-a-visit.md has the measurements."""
+"""How long the drone needs over its motes. journal/waits-in-a-visit.md has the measurements."""
 
 from frostline.formats.survey import Survey
-from frostline.mote.sizes import room_of
+from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.store.readings import READING_FOOTPRINT
+from frostline.mote.thin_bound import PART_BYTES_MAX, choose_with_slack
 
 # With a tenth of all frames lost, and each frame's back-off and each wait for a lost one.
 _OPENING_S = 0.5
 _BYTES_PER_S = 12_000
+_LONG_BYTES_PER_S = 17_000  # in a long visit, where nearly every reply is a full one
+_LONG_VISIT_S = 10
+
+_BESIDE_A_PAYLOAD_BYTES = 24  # on the air: the rest of a reading, and its entry in the mote's index
+_INDEX_SHARE = 0.025  # of a mote's shares: the bytes with which it lists them
 
 
 def own_bytes_an_hour(survey: Survey) -> float:
@@ -20,7 +26,38 @@ def longest_visit_s(survey: Survey) -> float:
     return _OPENING_S + survey.window_hours * hour_bytes / _BYTES_PER_S
 
 
-def visits_s(survey: Survey, motes: int) -> float:
-    """For so many that are in reach together. Once a quorum has given its shares, none are lacking."""
-    brief_s = _OPENING_S + survey.window_hours * own_bytes_an_hour(survey) / _BYTES_PER_S
-    return motes * brief_s + min(motes, survey.quorum) * (longest_visit_s(survey) - brief_s)
+def has_long_visits(survey: Survey) -> bool:
+    return longest_visit_s(survey) > _LONG_VISIT_S
+
+
+class Hover:
+    """How long a drone must hover to fetch a whole window.
+
+    It fetches only what it lacks. So a reading comes twice at most: from its source, if that is met before
+    the reading has been decoded, and in the shares that decode it.
+    """
+
+    def __init__(self, survey: Survey) -> None:
+        config = survey.config_of(0)
+        byte_s = survey.window_hours / (_LONG_BYTES_PER_S if has_long_visits(survey) else _BYTES_PER_S)
+        self._survey = survey
+        self._share_s = room_of(config).hour_bytes * byte_s
+        own_bytes = (survey.record_bytes + _BESIDE_A_PAYLOAD_BYTES) * survey.readings_per_hour
+        self._own_s = own_bytes / survey.deployed * byte_s
+        self._shares: float = survey.quorum  # so many add rank
+        self._decoders = survey.quorum  # any so many motes have those among them
+        plan = choose_with_slack(config.stripe_motes, 0, shape_of(config), config.quorum, PART_BYTES_MAX)
+        if plan and survey.stripes == 1:
+            self._shares, self._decoders = plan.coding.unknowns / plan.coding.sums, plan.blind_max() + 1
+
+    def stop_s(self, motes: int, alive_before: int) -> float:
+        """For so many motes that are in reach together, if earlier stops have surely met `alive_before`.
+
+        Motes that were cut off from those have shares of their own readings, which nobody else could give.
+        """
+        survey = self._survey
+        lacking = max(self._decoders - alive_before, self._shares * motes / survey.deployed)
+        fetching_s = (
+            min(lacking, self._shares, motes) * self._share_s + min(motes, self._decoders) * self._own_s
+        )
+        return motes * (_OPENING_S + _INDEX_SHARE * self._share_s) + max(fetching_s, motes * self._own_s)
