@@ -117,3 +117,30 @@ def test_though_its_record_of_the_visit_is_seconds_later_than_the_opening(tmp_pa
     assert state_in_a_flight(desk, "--trust-clock") == "current"
     log(2)
     assert state_in_a_flight(desk, route=[REBOOTED, 1]) == "current"  # too few to clear the boot again
+
+
+@pytest.mark.parametrize("last_route", [[1], [REBOOTED, 1]])
+def test_in_a_flight_of_sorties_that_meets_too_few_to_clear_it_again(desk, last_route):
+    for _ in range(3):
+        desk.seal(REBOOTED)
+    assert state_in_a_flight(desk) == "current"
+    desk.wait(60)
+    desk.fly("--sortie", "first", route=[REBOOTED])
+    desk.wait(60)
+    assert state_in_a_flight(desk, "--sortie", "last", route=last_route) == "current"
+
+
+@pytest.mark.parametrize("lost", [1, 3])
+def test_but_not_if_it_has_lost_pages_between_the_sorties(desk, lost):
+    images = []
+    for _ in range(3):
+        images.append(bytes(desk.hosts[REBOOTED].flash.image))
+        desk.seal(REBOOTED)
+    assert state_in_a_flight(desk) == "current"
+    desk.wait(60)
+    desk.fly("--sortie", "first", route=[REBOOTED])
+    desk.hosts[REBOOTED].flash.image[:] = images[-lost]
+    desk.kill(REBOOTED, 3, 4, 5)
+    desk.start(REBOOTED)
+    desk.wait(60)
+    assert state_in_a_flight(desk, "--sortie", "last", route=[REBOOTED, 1]) == "behind"

@@ -35,6 +35,7 @@ from frostline.drone.page_cover import (
     earlier_frontiers,
     frontier_pages,
     needed_s,
+    recorded_by_s,
     stored_after_s,
     undated_s,
 )
@@ -89,6 +90,7 @@ class _Read(NamedTuple):
     is_partial: bool = False  # it begins a little before the mote's last visit
     met_s: float = inf  # when its present boot was met, by a visit that left no time on its flash
     offered: bytes = b""  # as `Starts.offered_by` gave it before this visit
+    current_s: float = -inf  # its last visit before this flight, if that found it current
 
 
 class Collector:
@@ -161,7 +163,8 @@ class Collector:
         if counts:
             mark, met_s = self._rosters.devices.untold_boots.get(mote, (None, inf))
             met_s = met_s if mark == client.mark else inf
-            read = _Read(index.items, read_s, is_from_birth, bool(tick), met_s, offered)
+            current_s = self._current_s(mote)
+            read = _Read(index.items, read_s, is_from_birth, bool(tick), met_s, offered, current_s)
             self._indexes[mote], self._logs[mote] = read, log
             has_stored_the_time = client.was_told_time and log.runs[-1].has_visit
             if client.mark not in (b"", mark) and not has_stored_the_time and log.runs[-1].since_s >= read_s:
@@ -188,6 +191,12 @@ class Collector:
             with archive.saving():
                 haul.note(mote, [one for one in copies if page_log.is_copy(one[0])], read_s)
         return len(pages), sum(map(len, wanted))
+
+    def _current_s(self, mote: int) -> float:
+        """When the last flight found the mote current. A sortie overwrites what the archive says of that."""
+        if mote in self._indexes:
+            return self._indexes[mote].current_s
+        return self._starts.visited_s.get(mote, -inf) if mote in self._were_current else -inf
 
     def _date_birth(self, mote: int) -> None:
         """Date the boots in the mote's log from what the drone knows of them.
@@ -334,7 +343,7 @@ class Collector:
         self.heard |= heard.ends
         self._indexes = msgspec.msgpack.decode(zlib.decompress(heard.indexes), type=dict[int, _Read])
         with self._archive.saving():
-            for mote, (items, read_s, *_, offered) in self._indexes.items():
+            for mote, (items, read_s, *_, offered, _) in self._indexes.items():
                 is_retired = mote in self._rosters.members.retired
                 self._logs[mote] = MoteLog.of(items, read_s, self.window_start_s, is_retired, offered)
                 self._date_birth(mote)
@@ -492,11 +501,12 @@ class Collector:
 
         It lacked no earlier page.
         """
-        if mote not in self._were_current or mote not in self._starts.visited_s:
+        visited_s = min(self._indexes[mote].current_s, self._starts.visited_s.get(mote, -inf))
+        if visited_s == -inf:
             return set()
-        visited_s, dates_s = self._starts.visited_s[mote], self._logs[mote].dates_s
+        dates_s = self._logs[mote].dates_s
         pages = (page for one in self._earlier if one.at_s <= visited_s for page in one.pages)
-        return {page for page in pages if dates_s.get(page, inf) <= self._starts.recorded_by_s(mote)}
+        return {page for page in pages if dates_s.get(page, inf) <= recorded_by_s(visited_s)}
 
     def claimed_since_s(self) -> float:
         """How far back the flight has fetched everything, by the motes' own word of when they first booted.

@@ -182,6 +182,14 @@ def _sound_visits_s(archive: Archive, flight: int) -> dict[int, float]:
     return {one.mote: min(one.heard_s, visits_s[one.mote]) for one in since if one.mote in visits_s}
 
 
+def recorded_by_s(visited_s: float) -> int:
+    """The latest time that a mote's own record of that visit may have.
+
+    It writes that when it is told the time, which on a real link is some seconds after the opening.
+    """
+    return date_of(visited_s) + _RECORDED_WITHIN_S
+
+
 class Starts:
     """Decides from where a flight reads each mote's log of pages.
 
@@ -219,16 +227,10 @@ class Starts:
         pages = [page for series in log.series for page in series]
         has_frontier = not self._pages.isdisjoint(pages)
         self._whole[self._survey.stripe_of(mote)] += has_frontier and not tick
-        has_visit = min(log.dates_s.values(), default=inf) <= self.recorded_by_s(mote)
+        by_s = recorded_by_s(self.visited_s[mote]) if mote in self.visited_s else 0
+        has_visit = min(log.dates_s.values(), default=inf) <= by_s
         needs_all = log.reaches_further or (log.has_open_pages and not self.offered_by(mote))
         return (has_frontier and has_visit and not needs_all) or not tick
-
-    def recorded_by_s(self, mote: int) -> int:
-        """The latest time that the mote's own record of its last visit may have.
-
-        It writes that when it is told the time, which on a real link is some seconds after the opening.
-        """
-        return date_of(self.visited_s[mote]) + _RECORDED_WITHIN_S if mote in self.visited_s else 0
 
     def offered_by(self, mote: int) -> bytes:
         """The page up to which the mote has offered the archive all its shares, or b"" if damage may have
