@@ -1,5 +1,6 @@
 """A stream of work on several cores. Workers are forked, so they begin with all that their parent has."""
 
+import fcntl
 import multiprocessing
 import os
 import signal
@@ -12,6 +13,8 @@ from msgspec import msgpack
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
+
+_PIPE_BYTES = 1 << 20  # so that a worker seldom waits for its parent to take a result
 
 
 def cores() -> int:
@@ -27,8 +30,8 @@ def in_order(
     """Yield the result for each item. There is a worker for each of the `beginnings`, which it calls first.
 
     Results come back as MessagePack of that `kind`. If a worker fails or is killed, its items are done here,
-    so that any error is raised here too. A worker is only ever one result ahead, and it ends when its parent
-    does, so it keeps none of its parent's locks.
+    so that any error is raised here too. A worker is at most a full pipe ahead, and it ends when its
+    parent does, so it keeps none of its parent's locks.
     """
     context, pipes = multiprocessing.get_context("fork"), list[Connection]()
 
@@ -45,6 +48,8 @@ def in_order(
         for number in range(len(beginnings)):
             ours, theirs = context.Pipe(duplex=False)
             pipes.append(stack.enter_context(ours))
+            with suppress(AttributeError, OSError):  # only Linux lets a pipe grow, and only so far
+                fcntl.fcntl(ours, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
             with theirs:
                 (worker := context.Process(target=serve, args=(number, theirs), daemon=True)).start()
             stack.callback(worker.join)

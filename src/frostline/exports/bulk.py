@@ -7,8 +7,9 @@ works out only the last days' rows.
 import os
 import shutil
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime
 from itertools import compress, pairwise
@@ -38,6 +39,7 @@ from frostline.formats.survey import HOUR_S
 _SIZES = Struct("=QQ")  # of a piece's times, and of its lines
 _DATINGS = np.array([b"stamped,", b"corrected,", b"in doubt,"])
 _LINES_AT_ONCE = 32_768
+_TEXTS_BEHIND = 8  # of so many lines each
 
 
 class ReadingLines(NamedTuple):
@@ -93,13 +95,15 @@ class ReadingsTable:
         header = "reading,mote,at,payload,state,batch,time,dating,stamped_at"
         header += ",earliest,latest,earliest_time,latest_time"
         with writing(self._path), _begun(self._path, header, self._kept) as file:
-            for end_s in self._ends_s:
-                if waiting := self._waiting.pop(end_s, None):
-                    with waiting:
-                        file.writelines(_in_order(waiting))
-                if end_s == self._head_s:
-                    size = file.tell()
+            _write_behind(file, self._texts_until(self._head_s))
+            size = file.tell()
+            _write_behind(file, self._texts_until(inf))
         return Head(self._head_s, size, dict(self._head_counts))
+
+    def _texts_until(self, until_s: float) -> Iterator[bytes]:
+        for end_s in sorted(one for one in self._waiting if one <= until_s):
+            with self._waiting.pop(end_s) as waiting:
+                yield from _in_order(waiting)
 
     def close(self) -> None:
         for waiting in self._waiting.values():
@@ -111,6 +115,18 @@ def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> No
         for mote in archive.sources():
             table.add(table.lines_of(archive.columns_of(mote)))
         table.finish()
+
+
+def _write_behind(file: BinaryIO, texts: Iterator[bytes]) -> None:
+    """Write by a thread, so that the next stretch is sorted meanwhile."""
+    with ThreadPoolExecutor(1) as writer:
+        writes = deque[Future[int]]()
+        for text in texts:
+            writes.append(writer.submit(file.write, text))
+            if len(writes) > _TEXTS_BEHIND:
+                writes.popleft().result()
+        for write in writes:
+            write.result()
 
 
 def _in_order(waiting: IO[bytes]) -> Iterator[bytes]:
