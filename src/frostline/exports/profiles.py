@@ -133,7 +133,8 @@ def plain_profiles(readings: Readings, metadata: SurveyMetadata, probe: ProbeLay
     is_plain &= (ats_s >= TICK_S) & (ats_s < LAST_TICK * TICK_S)
     is_plain[np.flatnonzero(np.abs(values_c) > MEASURED_C_MAX) // len(probe.depths_m)] = False
     if any(in_doubt := readings.are_in_doubt()):
-        is_plain[in_doubt] = False
+        is_plain[in_doubt] &= own_s[in_doubt] > 0  # a sensor's own time stands, unless it is impossible
+        taken_s[in_doubt] = np.maximum(taken_s[in_doubt], datetime.now(UTC).timestamp())
     leads_s = times_s - taken_s
     if not all(
         is_possible(_time(times_s[row]), _time(taken_s[row])) for row in (leads_s.argmin(), leads_s.argmax())

@@ -16,10 +16,11 @@ time. They stay in doubt, since a crystal that ran fast or slow would have shown
 A reading's *salt* is a number in its id, which counts up within one boot of its mote.
 """
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cache, cached_property
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from math import inf
 from typing import NamedTuple
 
@@ -77,7 +78,8 @@ class Visit(NamedTuple):
 _DEPLOYMENT, _FUTURE = Visit(-1, 0, 0), Visit(1 << 62, inf, inf)
 
 
-class Period(NamedTuple):
+@dataclass(frozen=True)
+class Period:
     """The time from one visit to the next."""
 
     since: Visit
@@ -88,12 +90,12 @@ class Period(NamedTuple):
     def span_s(self) -> tuple[float, float]:
         return self.since.at_s, self.until.by_s
 
-    @property
+    @cached_property
     def drift_s(self) -> float:
         """How far out a sound clock may be by the period's end."""
         return allowed_s(self.until.at_s - self.since.at_s)
 
-    @property
+    @cached_property
     def is_steady(self) -> bool:
         """Whether the mote ran on with no restart and no step, so that its clock can only have crept."""
         has_crept = all(abs(lead_s) > self.drift_s for lead_s in self.leads_s)  # or else it told of a step
@@ -206,6 +208,7 @@ class TrueTimes:
         self._flights = flights
         self._reports = reports
         self._candidates: dict[int, list[Period]] = {}  # by flight
+        self._landings_s: dict[int, float] = {}  # likewise
 
     def of(self, stamped: Readings) -> Readings:
         """These readings with their true times, in order of those.
@@ -257,9 +260,30 @@ class TrueTimes:
         return periods_of(self._errors, self._reports(), self._flights.dates)
 
     @cached_property
-    def _may_be_late(self) -> list[bool]:
-        """For each period, whether a flight after its end may bring readings that were taken in it."""
-        return [one.late_until_s(self._flights.windows, 0, inf) > -inf for one in self._periods]
+    def _may_be_late(self) -> list[int]:
+        """The indexes of the periods of which a flight after their end may bring readings."""
+        windows = self._flights.windows
+        return [at for at, one in enumerate(self._periods) if one.late_until_s(windows, 0, inf) > -inf]
+
+    @cached_property
+    def _last_flights(self) -> list[int]:
+        """For each period, the last flight to have ended it or an earlier one."""
+        return list(accumulate((one.until.flight for one in self._periods), max))
+
+    def _candidates_of(self, flight: int) -> list[Period]:
+        """The periods that began before the flight landed, but for those that earlier flights emptied."""
+        if flight not in self._candidates:
+            periods, landed_s, late = self._periods, self._landed_s(flight), self._may_be_late
+            stop = bisect_right(periods, landed_s, 1, key=lambda one: one.since.at_s)
+            ending = range(bisect_left(self._last_flights, flight), stop)
+            places = {
+                *late[: bisect_left(late, stop)],
+                *(at for at in ending if flight <= periods[at].until.flight),
+            }
+            self._candidates[flight] = [
+                periods[at] for at in sorted(places) if periods[at].since.at_s <= landed_s
+            ]
+        return self._candidates[flight]
 
     def _judged(self, reading: Recovered, flight: int) -> Recovered:
         errors, stamp_s, salt = self._errors, reading.at_s, salt_of(reading.reading)
@@ -284,14 +308,8 @@ class TrueTimes:
         brought it.
         """
         windows, landed_s = self._flights.windows, self._landed_s(flight)
-        if flight not in self._candidates:
-            self._candidates[flight] = [
-                one
-                for one, may_be_late in zip(self._periods, self._may_be_late, strict=True)
-                if one.since.at_s <= landed_s and (flight <= one.until.flight or may_be_late)
-            ]
         found: list[Period] = []
-        for one in self._candidates[flight]:
+        for one in self._candidates_of(flight):
             if one.until.follows(salt) and one.since.next_salt is not None and not one.since.follows(salt):
                 return [one]
             if one.until.precedes(salt):
@@ -320,10 +338,12 @@ class TrueTimes:
         """The latest true time at which this flight may have landed. If its own clock is in doubt, a later
         one's is used.
         """
-        dates, landings_s = self._flights.dates, self._flights.landings_s
-        while any(landings_s.get(flight) == landings_s.get(one, -1) for one in dates.misleading):
-            flight += 1
-        return dates.latest_s(self._flights.fetched_by_s(flight))
+        if flight not in self._landings_s:
+            dates, landings_s, later = self._flights.dates, self._flights.landings_s, flight
+            while any(landings_s.get(later) == landings_s.get(one, -1) for one in dates.misleading):
+                later += 1
+            self._landings_s[flight] = dates.latest_s(self._flights.fetched_by_s(later))
+        return self._landings_s[flight]
 
     def _within(
         self, periods: Sequence[Period], flight: int, from_s: float = -inf, until_s: float = inf
