@@ -209,6 +209,23 @@ def fly_once_more(home: Path, missed: int = 0) -> None:
         Season(home, 0, 1).fly(archive, len(archive.flights()) + missed)
 
 
+def export_in_doubt(home: Path) -> None:
+    """Every mote's clock is found five hours out, and may have been so ever since the first flight."""
+    shutil.rmtree(copy := home.with_name(f"{home.name}-in-doubt"), ignore_errors=True)
+    apart(put_in_doubt, shutil.copytree(home, copy, ignore=shutil.ignore_patterns("exports")))
+    run("export, all in doubt", *PROGRAM, "export", copy, "--out", copy / "exports")
+    shutil.rmtree(copy)
+
+
+def put_in_doubt(home: Path) -> None:
+    with open_archive(home / "drone/archive.sqlite", create=True, scratch=True) as archive:
+        state, last = archive.rosters(), len(archive.flights()) - 1
+        for mote in range(MOTES):
+            set_s, found_s = (int(report_of(mote, flight).heard_s) for flight in (0, last))
+            state.clocks.jumps[mote] = [(set_s, found_s, 5 * 3_600)]
+        archive.keep_rosters(state)
+
+
 def merge(home: Path) -> None:
     """Two teams' copies of the archive, of which each has one more flight."""
     teams = [home.with_name(f"{home.name}-team-{team}") for team in range(2)]
@@ -305,7 +322,9 @@ ROWS = {
     "load": partial(load, "load, everything", motes=None, table=f"borehole({BOREHOLE})"),
     "load-table": partial(load, "load, all as a table", motes=None, table="readings"),
     "export": export,
+    "in-doubt": export_in_doubt,
     "merge": merge,
+    "check": lambda home: run("archive check", *PROGRAM, "archive", "check", home),
     "size": size,
 }
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from frostline import forks
-from frostline.drone.archive import blocks, open_archive, sharing
+from frostline.drone.archive import blocks, open_archive, sharing, tables
 from frostline.errors import UserError
 from frostline.exports import by_mote
 from frostline.formats.probe import ProbeLayout
@@ -83,6 +83,24 @@ def test_a_merge_and_its_exports_are_the_same(desk: Desk, monkeypatch) -> None:
     assert merge_and_export("shared") == alone
     assert len(shared) >= 6 and {"boreholes/mote-5.csv", "flags.csv"} <= alone[1].keys()
     assert any(name == "blocks" for name, *_ in alone[0])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_check_finds_the_same(desk: Desk, monkeypatch, is_damaged: bool) -> None:
+    def check(name: str) -> tuple[int, str]:
+        result = frostline("archive", "check", desk.folder / name)
+        return result.exit_code, result.output.replace(str(desk.folder / name), "")
+
+    if is_damaged:
+        with closing(sqlite3.connect(desk.folder / "drone/archive.sqlite")) as connection, connection:
+            connection.execute("DELETE FROM health WHERE mote = 4")
+    shutil.copytree(desk.folder / "drone", desk.folder / "copy")
+    alone = check("drone")
+    shared = share(monkeypatch, may_fail=is_damaged)
+    monkeypatch.setattr(tables, "_PARTS_AT_ONCE", 2)
+    assert check("copy") == alone and shared
+    assert ("DAMAGED" in alone[1]) == is_damaged
 
 
 @pytest.mark.slow

@@ -69,7 +69,10 @@ def write_exports(
     with sole_writer(folder), ExitStack() as at_last, atomic_writes(may_drop=True) as draft_of:
         say("checking the archive")
         # The files that this export replaces may be of any motes.
-        archive.check(None if has_an_export(folder) else chosen.motes)
+        if has_an_export(folder) or chosen.motes is None:
+            archive.check_apart()
+        else:
+            archive.check(chosen.motes)
         files = Drafts(folder, draft_of, archive, metadata, chosen)
         motes = archive.motes()
         for mote, place_m in zip(range(len(motes)), metadata.places_m or (), strict=False):

@@ -1,11 +1,14 @@
 """Checking all of an archive, where other commands check only what they read."""
 
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from frostline.drone.archive import series
 from frostline.drone.archive.building import Progress
+from frostline.drone.archive.sharing import in_chunks, shared_out
 from frostline.drone.archive.tables import Row, select
 from frostline.drone.archive.updates import Archive
 from frostline.formats.reading import describe_reading, is_authentic, raw_of
@@ -22,23 +25,43 @@ class Checked(NamedTuple):
     is_index_true: bool
 
 
+class _Part(NamedTuple):
+    """What the check found of some motes."""
+
+    hours: dict[int, list[int]]  # as in `HourCounts`
+    counts: dict[int, int]  # of readings, by mote
+    reports: int
+    forged: list[str]
+
+
 def check_archive(archive: Archive, survey: Survey | None, progress: Progress) -> Checked:
     """Every checksum and SQLite's own structure; then every block's rows, against the index and their MACs.
 
     `Archive.damage` says afterwards what the checksums have shown.
     """
-    archive.check()
-    hours, counts, reports, forged = series.HourCounts(), Counter[int](), 0, []
-    for done, mote in enumerate(archive.sources(), 1):
+    archive.check_apart()
+    hours, counts, reports, forged = series.HourCounts(), Counter[int](), 0, list[str]()
+    chunks = in_chunks(sources := archive.sources())
+    for part in shared_out(partial(_check_motes, archive, survey), chunks, _Part, [archive.tables]):
+        hours.pool(part.hours)
+        counts.update(part.counts)
+        reports += part.reports
+        forged += part.forged
+        progress(len(counts), len(sources))
+    indexed = {hour: sums for hour, *sums in archive.tables.run(select("hours"))}
+    is_true = indexed == hours and +counts == archive.reading_counts()
+    return Checked(len(archive.flights()), counts.total(), reports, forged if survey else None, is_true)
+
+
+def _check_motes(archive: Archive, survey: Survey | None, motes: Sequence[int]) -> _Part:
+    hours, counts, reports, forged = series.HourCounts(), {}, 0, []
+    for mote in motes:
         readings = series.rows_of(archive.tables, "readings", mote)
         hours.add(readings)
         counts[mote] = len({row[0] for row in readings})
         reports += len(series.columns_of(archive.tables, "health", mote)[0])
         forged += [row[0] for row in readings if survey and not is_signed(survey, row)]
-        progress(done, len(archive.sources()))
-    indexed = {hour: sums for hour, *sums in archive.tables.run(select("hours"))}
-    is_true = indexed == hours and +counts == archive.reading_counts()
-    return Checked(len(archive.flights()), counts.total(), reports, forged if survey else None, is_true)
+    return _Part(dict(hours), counts, reports, forged)
 
 
 def is_signed(survey: Survey, row: Row) -> bool:

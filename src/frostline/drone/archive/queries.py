@@ -9,11 +9,13 @@ state* is what the drone remembers of rosters, keys, clocks and devices.
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain, pairwise
 from math import inf
 from operator import lt
 from pathlib import Path
 from statistics import median_low
+from types import NoneType
 from typing import Any, NamedTuple
 
 import msgspec
@@ -81,6 +83,12 @@ class Queries(Record):
         for mote in motes:
             self.tables.require_part("readings", mote)
             self.tables.require_part("blocks", mote)
+
+    def check_apart(self) -> None:
+        """Check the whole archive, on several cores if it is large. The program must have no other thread
+        that uses SQLite.
+        """
+        self.tables.require_all(partial(shared_out, kind=NoneType, read=[self.tables]))
 
     def check_recent(self) -> None:
         """Find any damage to what motes may still hold, and a flight could fetch again."""
@@ -188,7 +196,14 @@ class Queries(Record):
         times.
         """
         summaries = self.summaries()
-        redated = sum(self._redated_sum(mote, summaries[mote], until_s) for mote in summaries.keys() & motes)
+        chosen = sorted(summaries.keys() & motes)
+        unsummed = [mote for mote in chosen if (span := summaries[mote].redated_s) and span[1] >= until_s]
+        redated = sum(summaries[mote].redated_sum for mote in set(chosen).difference(unsummed))
+        redated += sum(
+            shared_out(
+                lambda mote: self._redated_sum(mote, summaries[mote], until_s), unsummed, int, [self.tables]
+            )
+        )
         stamped = self._ask("hours", "checksum", "WHERE hour < ? ORDER BY hour", until_s / HOUR_S)
         return checksum("hours", [stamped, redated & SUM_MASK, self.undated_flights()])
 
@@ -207,9 +222,7 @@ class Queries(Record):
         return not extent
 
     def _redated_sum(self, mote: int, summary: Summary, until_s: float) -> int:
-        if not summary.redated_s or summary.redated_s[1] < until_s:
-            return summary.redated_sum
-        rows = self._dated(series.columns_of(self.tables, "readings", mote, *summary.redated_s)).rows()
+        rows = self._dated(series.columns_of(self.tables, "readings", mote, *summary.redated_s or ())).rows()
         redated = (one for one in rows if one.is_corrected or one.between_s)
         return sum_of_times(one for one in redated if min(one.at_s, one.stamp_s) < until_s)
 

@@ -10,7 +10,7 @@ import sqlite3
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 from hashlib import blake2b
 from struct import Struct
 from typing import Any, NamedTuple, TypeVar
@@ -31,6 +31,7 @@ UNREADABLE = sqlite3.Error, UnicodeError, MemoryError  # what SQLite makes of a 
 
 Row = tuple[Any, ...]
 Part = tuple[str, int]  # a table, and the value of its column in `PARTS`, or 0
+Share = Callable[[Callable[[list[Part]], None], list[list[Part]]], Iterable[None]]
 _Result = TypeVar("_Result")
 
 # Every value is in its row's own record, and none in SQLite's rowid, so that a row can be read from any page.
@@ -91,6 +92,7 @@ SCHEMA = [
     "CREATE UNIQUE INDEX awaiting_once ON awaiting_seal (name, reading)",
     "CREATE UNIQUE INDEX codeword_once ON codewords (name, mote, row)",
 ]
+_PARTS_AT_ONCE = 64
 _CHECKSUM = Struct(">q")
 _HASHES = {table: blake2b(digest_size=8, person=table.encode()) for table in _TABLES}
 
@@ -175,14 +177,21 @@ class Tables:
         if not self.is_a_copy and not self._checked.issuperset(wanted := ("totals", *tables)):
             self._mending(self._check_tables, [table for table in wanted if table not in self._checked])
 
-    def require_all(self) -> None:
+    def require_all(self, share: Share = map) -> None:
+        """`share` works as `map` does. It may fork workers, until it has given its first result."""
         self.require(*(table for table in COLUMNS if table not in PARTS))
+        parts = [(table, part) for table in PARTS for part in self.totals(table)]
+        chunks = [parts[first : first + _PARTS_AT_ONCE] for first in range(0, len(parts), _PARTS_AT_ONCE)]
         with ThreadPoolExecutor(1) as helper:
-            check_structure = self._structure_check_by(helper, "1")
-            for table in PARTS:
-                for part in self.totals(table):
-                    self.require_part(table, part)
-            self._mending(lambda: self._check_structure("1") if self.is_a_copy else check_structure())
+            begin = cache(lambda: self._structure_check_by(helper, "1"))
+            for chunk, _ in zip(chunks, share(self._require_parts, chunks), strict=True):
+                begin()
+                self._checked.update(chunk)
+            self._mending(lambda: self._check_structure("1") if self.is_a_copy else begin()())
+
+    def _require_parts(self, parts: Sequence[Part]) -> None:
+        for table, part in parts:
+            self.require_part(table, part)
 
     def require_part(self, table: str, part: int) -> None:
         if not self.is_checked(table, part):

@@ -73,7 +73,7 @@ def merge_archives(
         for one in [path] * path.exists() + list(others):
             archives.append(archive := stack.enter_context(open_archive(one, False, False, survey, progress)))
             archive.require_of(survey)
-            archive.check()
+            archive.check_apart()
         own = archives[: path.exists()]
         is_kept = any(one.tables.is_a_copy or one.damaged_hours() for one in archives)
         with replacing(path, is_kept) as draft:
