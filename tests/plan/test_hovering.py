@@ -51,10 +51,10 @@ def test_a_drone_of_25_minutes_hovers_for_as_long_as_the_visits_take(apart_m: in
 
 
 def test_the_first_motes_that_may_be_alive_are_given_time_for_their_shares(tmp_path: Path) -> None:
-    """Six may be dead, and the shares of two others then have all the readings."""
+    """Six may be dead, and the drone then wants the shares of three others. Each is half of all readings."""
     [sortie] = Flights(boreholes(tmp_path, 280), Drone()).all[-1].sorties
     stops_s = [hover_s for _, hover_s in hovering_of(sortie, tmp_path)]
-    assert len(stops_s) == 12 and min(stops_s[: 6 + 2]) > 72 * 890 * (64 + 14) / 20_000 > stops_s[-1]
+    assert len(stops_s) == 12 and min(stops_s[: 6 + 3]) > 72 * 890 * (64 + 14) / 20_000 > stops_s[-1]
 
 
 def test_a_plan_that_knows_no_endurance_says_that_few_drones_last(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """How long the drone needs over its motes. journal/waits-in-a-visit.md has the measurements."""
 
+from frostline.drone.pages import AGREEING_MIN
 from frostline.formats.survey import Survey
 from frostline.mote.sizes import room_of, shape_of
 from frostline.mote.store.readings import READING_FOOTPRINT
@@ -44,11 +45,12 @@ class Hover:
         self._share_s = room_of(config).hour_bytes * byte_s
         own_bytes = (survey.record_bytes + _BESIDE_A_PAYLOAD_BYTES) * survey.readings_per_hour
         self._own_s = own_bytes / survey.deployed * byte_s
-        self._shares: float = survey.quorum  # so many add rank
+        self._shares: float = survey.quorum  # so many are fetched
         self._decoders = survey.quorum  # any so many motes have those among them
         plan = choose_with_slack(config.stripe_motes, 0, shape_of(config), config.quorum, PART_BYTES_MAX)
         if plan and survey.stripes == 1:
-            self._shares, self._decoders = plan.coding.unknowns / plan.coding.sums, plan.blind_max() + 1
+            self._shares = max(plan.coding.unknowns / plan.coding.sums, AGREEING_MIN)
+            self._decoders = max(plan.blind_max() + 1, AGREEING_MIN)
 
     def stop_s(self, motes: int, alive_before: int) -> float:
         """For so many motes that are in reach together, if earlier stops have surely met `alive_before`.
