@@ -191,7 +191,8 @@ def test_the_drone_is_slow_enough_for_the_densest_part_of_its_route(tmp_path: Pa
     (sortie,) = Flights(proposal, Drone()).all[-1].sorties
     hover_s = sum(one.hover_s for one in sortie.stops if math.dist(one.place_m, places_m[-1]) < 135)
     in_reach_s = (2 * 140 + 30) / sortie.speed_m_s + hover_s
-    assert in_reach_s >= 200 * 4  # each holds 50 KB of its window, which is 1.6 s of bare air
+    # A window's readings may come from their sources and in shares, at 20,000 bytes a second at best.
+    assert in_reach_s >= 2 * 800 * 48 * (64 + 14) / 20_000 + 200 * 1  # and each mote has a second besides
 
 
 def test_a_small_surveys_window_takes_time_to_fetch_too(tmp_path: Path) -> None:
