@@ -370,7 +370,9 @@ class SurveyData:
 
     @cached_property
     def _measurements(self) -> _Measurements:
-        """The measurements with an object for each, which only a dataset needs."""
+        """Each mote's temperature profiles as separate objects. That is slow, and only
+        `to_xarray` needs it.
+        """
         found, lacking = [], []
         for mote, readings in self._readings.items():
             left_out: LeftOut = Counter()

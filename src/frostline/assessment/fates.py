@@ -30,8 +30,8 @@ def fates_of(history: History, home: Container[str] | None, unopened: Sequence[f
     def has_a_sound_quorum(sealed_at: float) -> bool:
         """Whether a quorum of motes surely still holds shares of a reading that sealed at hour `sealed_at`.
 
-        A mote does not count if it has lost data, or was off a roster under which the reading may have
-        sealed. It may have refilled since, but only from others that still had the data.
+        A mote does not count if it has lost data since, or was not on every roster under which the reading
+        may have sealed.
         """
         sound = can_give.copy()
         for roster in history.rosters.versions:

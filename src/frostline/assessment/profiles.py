@@ -338,8 +338,9 @@ def _breaks_at(lost: Sequence[Span], by_time: Mapping[float, object]) -> list[fl
 
 
 def _breaks_in(times: Sequence[float]) -> Iterator[float]:
-    """Yield times at which to break the series, at both ends of each gap, so that the cells keep their
-    widths.
+    """Yield the times at which a chart's line must break: both ends of each gap in these `times`.
+
+    With two breaks, the coloured cells beside a gap do not stretch into it.
     """
     if not len(steps := np.diff(times)):
         return

@@ -115,8 +115,8 @@ def _has_stopped(gaps: Sequence[Gap], holdings: Holdings, flown_s: float) -> boo
     """Whether a logger seems to have stopped: it lacks more than one record that was due before the last
     flight.
 
-    One record may merely be on its way from the logger. Records since its mote's last visit may be waiting
-    for their seals.
+    A single record may merely be on its way from the logger. Recent records are not counted either, since
+    they may still be waiting to seal.
     """
     lacking: dict[tuple[int, str, int], int] = {}  # by logger, up to each time
     for from_s, until_s, count, _, mote, logger in gaps:

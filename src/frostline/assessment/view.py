@@ -170,8 +170,9 @@ class View:
 
     @property
     def is_sealing_by_the_office(self) -> bool | None:
-        """Whether the office finds the mesh sealing, or None if it does not know or a flight has
-        later news.
+        """Whether the office finds that the mesh is sealing.
+
+        None if the office does not know, or if a flight has later news.
         """
         office, visited_at = self.office, self.visited_at
         if not office or office.known_at is None or (visited_at is not None and office.known_at < visited_at):
@@ -216,10 +217,10 @@ class View:
         return self.geography.place_text(*place_m) if place_m else "place unknown"
 
     def find_mote(self, text: str) -> int | None:
-        """The mote with this id, or else with this name, or None.
+        """The mote with the id or else the name `text`, or None.
 
-        With no text, it is the first mote that has a temperature, or else any reading. An id always means its
-        own mote, even where a team's numbers have made it another's name.
+        With no text, it is the first mote that has a temperature, or else any reading. If `text` is one
+        mote's id and another's name, the id wins.
         """
         if text:
             by_id = (mote for mote in range(len(self.motes)) if str(mote) == text)
@@ -400,7 +401,7 @@ class View:
 
     @cached_property
     def complete_hours(self) -> Counter[float | None]:
-        """The number of complete hours, by the hour of the flight as of which they are complete."""
+        """How many hours are `complete`, counted by the time of the flight that confirmed them."""
         return Counter(hour.complete_until for hour in self.hours if hour.verdict == "complete")
 
     @cached_property

@@ -82,10 +82,11 @@ class Clocks:
         return Jumps(back + drift, forward + drift)
 
     def error_once_corrected(self, mote: int, at: float) -> Jumps:
-        """How far a reading's time may be behind and ahead, once the archive has corrected it by the next
-        visit.
+        """How far a reading's time may still be behind and ahead, once the archive has corrected it by the
+        next visit.
 
-        A long step of the clock forbids counting back, so each step adds only a few minutes here.
+        The archive corrects no reading across a long jump of the clock, so each jump adds only a few minutes
+        here.
         """
         by = min(self.next_setting(mote, at), self._timeline.record.hours)
         skews = self._timeline.faults_of(mote, ["skew"], by + self._lag_hours)
@@ -125,8 +126,8 @@ class Clocks:
         return is_whole or (is_marked and copies >= _COPIES)
 
     def _was_never_written(self, mote: int, setting: float, boots: list[FaultRow]) -> bool:
-        """Whether the mote's flash took no write from the `setting` of its clock until a boot, so the setting
-        was lost.
+        """Whether the drone's setting of the mote's clock was lost, because its flash took no write until it
+        rebooted.
         """
         return any(
             fault.chance == 1 and fault.at <= setting <= boot.at <= fault.until

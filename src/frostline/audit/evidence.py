@@ -138,7 +138,9 @@ class FlightEvidence:
         return self.attempts[-1]
 
     def places(self, order: Iterable[int] | Motes) -> Motes:
-        """Each mote's index in `order`. Motes that are left out come after all others."""
+        """An array that gives each mote's index in `order`. Motes that `order` lacks come after
+        all others.
+        """
         motes = np.fromiter(order, dtype=np.intp)
         places = np.full(self.record.survey.motes, len(motes))
         places[motes] = np.arange(len(motes))

@@ -79,7 +79,7 @@ class FaultRow(NamedTuple):
 
     @property
     def end(self) -> float:
-        """The hour at which the fault stopped doing harm to a mote's flash or clock."""
+        """The hour after which the fault can do no more harm to a mote's flash or clock."""
         return self.until if self.kind in BOOTS else self.at
 
 

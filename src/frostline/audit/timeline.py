@@ -95,8 +95,8 @@ class Timeline:
     def keeping_time(self) -> Mask:
         """Which motes' clocks count time in each interval.
 
-        It is like `running`, but leaves out the hours of a failing flash that a boot may have made the mote
-        forget.
+        It is like `running`, but leaves out a mote that rebooted while its flash was failing, since it may
+        have forgotten those hours.
         """
         return self._running_unless_booted_in(FLASH_FAILURES)
 

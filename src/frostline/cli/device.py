@@ -115,9 +115,9 @@ def _known_to_the_drone(path: Path, survey: Survey) -> dict[int, bool]:
 
 
 def _require_unknown_to_the_drone(path: Path, survey: Survey, first_id: int | None, ids: int) -> None:
-    """Refuse to give out an id that the archive already has.
+    """Raise `UserError` if a new mote would get an id that the archive already knows.
 
-    The archive has the ids that another copy of the survey's folder gave out, once it has met those motes.
+    That happens if another copy of the survey's folder has given out ids, and the drone has met those motes.
     """
     if ids > max(survey.motes, first_id or 0):
         raise UserError(

@@ -174,7 +174,10 @@ def _mote_named(text: str, archive: Archive, metadata: SurveyMetadata) -> int:
 
 
 def _origin(given: Origin | None, known: Origin | None) -> Origin | None:
-    """The origin of the map. `known` came with the motes' places, and `given` may not contradict it."""
+    """The longitude and latitude of the map's point (0, 0), or None.
+
+    `known` came with the motes' places. The user's `given` one is refused if it contradicts that.
+    """
     if known and given and math.hypot(*known.metres(given.longitude, given.latitude)) > SAME_PLACE_M:
         degrees = f"{known.longitude:.5f},{known.latitude:.5f}"
         raise UserError(f"--origin is elsewhere, but x = y = 0 is known to be at {degrees}; leave it out")
@@ -182,9 +185,10 @@ def _origin(given: Origin | None, known: Origin | None) -> Origin | None:
 
 
 def _origin_of(path: Path, known: Origin | None, places_m: list[Point]) -> Origin:
-    """The origin of the map by the outline at `path`, which is refused if motes lie outside it.
+    """The longitude and latitude of the map's point (0, 0), taken from the site's outline at `path`.
 
-    Any outline has a corner to count metres from, so only such motes show that it is the wrong one.
+    The outline is refused if motes would lie outside it, since that is the only sign that it is the wrong
+    one.
     """
     import shapely
 

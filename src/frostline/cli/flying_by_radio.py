@@ -231,10 +231,10 @@ def _with_layout(known: Places, survey_path: Path, motes: int, orders: Orders) -
 
 @contextmanager
 def _noting_signals() -> Iterator[Callable[[], float]]:
-    """Catch the signals that ask for a landing, so that they do not kill the flight.
+    """Catch the signals, such as Ctrl-C, that ask a flight to end, so that it can land and is not killed.
 
-    A flight that lands is sure of what it has heard so far, and one that is killed is sure of nothing. The
-    function that is yielded gives the real time since the first signal, and is negative before that.
+    A flight that lands can confirm hours from what it has heard so far, and one that is killed confirms none.
+    The function that is yielded gives the real seconds since the first signal, and is negative before that.
     """
     noted_s: list[float] = []
     before = [signal.signal(number, lambda *_: noted_s.append(uptime_s())) for number in _LANDING_SIGNALS]

@@ -120,7 +120,7 @@ def _submit_profiles(
     def wait(reading: str, left_s: float) -> str:
         """Wait for the reading's seal, and return its state, or "unknown" if the mote cannot tell.
 
-        A mote that works and yet cannot tell may never be able to, so that row counts as lost.
+        If the mote otherwise works, it may never be able to tell, so the row then counts as lost.
         """
         for _ in range(2):
             try:

@@ -116,7 +116,9 @@ class Binding:
         return bytes([self.is_another_board]) + pack_eui64(self._found or "")
 
     def tend(self) -> None:
-        """Write the binding to the disk and the flash, if either has yet to take it."""
+        """Save which radio the mote's id is bound to, on the disk and the flash, if an earlier try has failed
+        or is due.
+        """
         settings = self._settings
         if self._state and settings.dismissal and self._found is not None and self.is_another_board:
             with suppress(OSError):  # the flash has logged it
@@ -145,7 +147,7 @@ class Binding:
         return True
 
     def _settle(self) -> None:
-        """Tell the booted mote whether it is on another board, and save and log that."""
+        """Tell the booted mote whether this board is a duplicate, and save and log that."""
         if not self._state:
             return
         self._state.is_on_another_board = self.is_another_board
@@ -165,7 +167,7 @@ class Binding:
 
 
 def _read_bound(folder: MoteFolder, settings: MoteSettings) -> MoteSettings | None:
-    """This mote's settings as the daemon last kept them, if the folder has those."""
+    """This mote's settings as the daemon last saved them in `bound.toml`, or None if the folder has none."""
     path = folder.bound_settings
     if not path.exists():
         return None

@@ -321,9 +321,9 @@ class Daemon:
             begin_life(mote.state, mote.config)
 
     def _checked_s(self, read_clock: Callable[[], float]) -> float:
-        """Read the clock for a reading or a visit, and tell the mote if the clock has stopped or stepped.
+        """Read the clock, to date a reading or a visit, and tell the mote if the clock has stopped or jumped.
 
-        The mote itself cannot see its clock stop, or take a small step.
+        The mote cannot notice a stop or a small jump by itself.
         """
         clock_s, is_steady = self._pace.read(read_clock)
         if self._keeps_pace and not is_steady:

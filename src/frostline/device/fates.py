@@ -211,9 +211,9 @@ def _runs_in(text: bytes) -> Iterator[Run]:
 
 
 def _run_line(packed: bytes) -> bytes:
-    """The file's line for a packed run.
+    """The file's line for one packed range of readings with the same fate.
 
-    It has a checksum, since one wrong digit could give the run's fate to other readings.
+    It has a checksum, since one wrong digit could give that fate to other readings.
     """
     return b"\n#%s%06x" % (packed.hex().encode(), crc32(packed) >> 8)
 

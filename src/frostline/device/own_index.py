@@ -94,7 +94,7 @@ class _Index:
     def _catch_up(self) -> None:
         """Add the readings that were accepted since the last call.
 
-        The index is made anew if it is stale, or if reading on does not find all of them.
+        The index is made anew if it has too many stale entries, or if some of the new readings are not found.
         """
         accepted = self._source.next_number - self._next_number
         if len(self._positions) > self._ids_max or self._read_on() < accepted:

@@ -251,10 +251,10 @@ def _draft_folders(
     draft: Callable[[Path], Path],
     eui64s: Mapping[int, str],
 ) -> None:
-    """Draft each mote's settings, and the first flash image of each `new` mote.
+    """Write each mote's settings, and the first flash image of each `new` mote, under temporary names.
 
-    All that takes room is written before the ledger, and no file has its name until after it. So a full disk
-    leaves the ledger as it was, and a power cut leaves no image that the ledger lacks.
+    The ledger is updated after this, and only then do the files get their names. So a full disk leaves the
+    ledger as it was, and a power cut leaves no image that the ledger lacks.
     """
     clock = SurveyClock.of(survey)
     make_private_folder(out)

@@ -92,10 +92,11 @@ def note_unread(folder: MoteFolder, config: MoteConfig, flash: DeviceFlash, form
 
 
 def _test(flash: DeviceFlash, block: int, contents: bytes) -> tuple[bytes, bool]:
-    """Test whether a block was read whole, by clearing a bit. Return the contents to use, and the answer.
+    """Test whether a block was read whole, by clearing one bit and reading it back. Return its contents and
+    the answer.
 
-    The bit is in the marker of the entry that would come next. So it harms no entry that is really there, and
-    otherwise looks like a torn write. If the test fails, the markers are returned as set, which means damage.
+    The bit is where the next entry would begin, so it harms no entry that is really there. If the test fails,
+    the contents are returned with that place marked as damaged.
     """
     if (ends := ends_in(contents, block)) is None:
         return contents, False

@@ -185,7 +185,7 @@ def _block_of(image: bytes, block: int) -> bytes:
 def _rewrite(flash: DeviceFlash, image: bytes, without: Callable[[Collection[int]], bytes]) -> bytes:
     """Write `image` to the flash, read it back, and return the image that was written.
 
-    `without` makes the image again, with nothing in the blocks that turn out to be worn.
+    If some blocks turn out to be worn, `without` is called to make an image that leaves them empty.
     """
     blocks, worn = range(FLASH_BYTES // BLOCK_BYTES), set[int]()
     while len(worn) <= BAD_BLOCKS_MAX:

@@ -81,7 +81,11 @@ class ClockErrors(NamedTuple):
 
     @property
     def has_conclusions(self) -> bool:
-        """Whether a release up to 0.5.0 has named readings as wrong. It may have noted no jump for them."""
+        """Whether an archive of release 0.5.0 or earlier has marked some of this mote's readings as wrongly
+        timed.
+
+        It may have done so without recording a jump of the clock.
+        """
         return bool(self.doubts) or any(one.next_salt is None for one in self.corrections)
 
     @property
@@ -105,6 +109,6 @@ class ClockErrors(NamedTuple):
         return min(some, key=lambda one: one.made_s, default=None)
 
     def next_salt_at(self, found_s: float) -> int | None:
-        """The salt of the mote's next reading, as it was last reported to the visit at `found_s`, or None."""
+        """The salt that the mote's next reading was to have, as it told the visit at `found_s`, or None."""
         told = (one for one in reversed(self.corrections) if abs(one.made_s - found_s) <= AGREES_WITHIN_S)
         return next((one.next_salt for one in told), None)

@@ -1,13 +1,15 @@
 """What a `Flight` fetches from the motes, and what it can then conclude (docs/design.md).
 
-A mote's *index* lists the heads of the records in its log of pages. Its *horizon* is the time since which it
-has lost nothing.
+A visit reads the mote's *index*, which lists its shares without their contents. It then fetches each share
+that adds an independent equation, so a mote that has ended its visit has nothing more to give.
 
-A visit fetches each share that adds rank, so a mote that has ended its visit has nothing more to give.
-
-A flight's *cover* is the span of time for which it fetched all that sealed, and its *frontier* is the last
-page that it accounts for (page_cover.py). A *late vote* is for a page that was stored in an earlier round,
-and is *void* if the mote has since lost the share (late_votes.py).
+- A mote's *horizon* is the time since which it has lost nothing.
+- A flight's *cover* is the span of time for which it fetched all that sealed, and its *frontier* is the last
+  page that it accounts for (page_cover.py).
+- A *batch* is a group of a page's readings that are coded together.
+- A *late vote* is for a page that was stored in an earlier round. It is *void* if the mote has since lost the
+  share (late_votes.py).
+- The *survey state* is what the drone remembers of rosters, keys, clocks and devices.
 """
 
 import zlib
@@ -67,7 +69,7 @@ _SINCE_THE_NOTICE = 1  # any tick will do
 
 
 class VisitEnd(NamedTuple):
-    """A mote's horizon by the drone's survey state, as of the end of its visit."""
+    """From when one mote can count towards a quorum, going by the drone's records at the end of its visit."""
 
     horizon_s: float
     claimed_horizon_s: float  # as in a `VisitClient`
@@ -128,7 +130,10 @@ class Collector:
         self.plan()
 
     def plan(self) -> None:
-        """Work out how far back to read the motes' logs. That changes if an earlier flight loses its date."""
+        """Work out how far back this flight must read the motes' logs.
+
+        Call it again if an earlier flight's clock proves wrong.
+        """
         archive, flight = self._archive, self._flight
         self.needed_s = needed_s(archive, flight)
         self._starts = Starts(self._survey, archive, flight, self._rosters.devices)
@@ -138,11 +143,10 @@ class Collector:
     # A visit
 
     def pull_shares(self, client: VisitClient, counts: bool = True) -> Dialogue[tuple[int, int]]:
-        """Read the mote's index, and fetch its useful shares.
+        """Read the mote's index and fetch its useful shares. Return how many it listed, and how many were
+        fetched.
 
-        Return how many it listed, and how many were fetched.
-
-        If the visit `counts`, this index replaces any other under the mote's id.
+        If the visit `counts`, this index replaces any earlier one under the mote's id.
         """
         mote, haul, archive = client.mote, self._haul, self._archive
         if counts:
@@ -199,9 +203,10 @@ class Collector:
         return self._starts.visited_s.get(mote, -inf) if mote in self._were_current else -inf
 
     def _date_birth(self, mote: int) -> None:
-        """Date the boots in the mote's log from what the drone knows of them.
+        """Fill in, from the drone's own records, the times by which the mote's first and last boots had
+        happened.
 
-        The log may lack those dates, since a flight tells motes no time before it trusts its clock.
+        Its log may lack them, since a flight tells motes no time until it trusts its own clock.
         """
         self._logs[mote].date_boot(self._indexes[mote].met_s)
         if (index := self._indexes[mote]).is_from_birth:
@@ -249,7 +254,11 @@ class Collector:
             yield from client.fetch(ArchivedNotice(end, is_recent, zlib.crc32(b"".join(cuts))))
 
     def _known_readings(self, mote: int) -> KnownReadings | None:
-        """The longest run of numbers among the mote's sealed readings that pages have lately given."""
+        """The longest run of consecutively numbered sealed readings that the archive has lately got from this
+        mote.
+
+        The mote need not list those. Returns None if the run is too short to be worth naming.
+        """
         sealed = (
             one.reading for one in self._archive.recent_readings_of(mote).rows() if one.state == "sealed"
         )
@@ -262,10 +271,10 @@ class Collector:
         return KnownReadings(longest[0], list(map(page_log.short_id_in, cuts)))
 
     def _sent_its_last_notice(self, client: VisitClient) -> bool:
-        """Whether the mote's last visit was a whole one for this archive, so only newer readings need
-        listing.
+        """Whether the mote's last visit was a recent and complete one by this archive.
 
-        The pages tell what has sealed since.
+        The mote then need list only the readings that it has taken since. Its pages show which older ones
+        have sealed.
         """
         visited_s = self._starts.visited_s.get(client.mote, -inf)
         is_recent = visited_s >= self._at_s - self._survey.windows.at(self._at_s) and client.was_told_time
@@ -274,18 +283,20 @@ class Collector:
         return 0 <= date_of(visited_s) - client.freshness.visited_s <= _OPENING_S_MAX
 
     def _knows_of_older_seals(self, client: VisitClient, new: int) -> bool:
-        """Whether the mote, apart from `new` new readings, has fewer pending readings than the
-        archive shows.
+        """Whether some of the mote's older readings have sealed without the archive knowing.
+
+        That shows if the mote, apart from its `new` readings, has fewer pending than the archive has for it.
         """
         flights = self._archive.pending_or_since(client.mote, inf).flight
         has_waited = any(flight < self._flight - 1 for flight in flights)  # so no page of the last one told
         return has_waited and client.freshness.pending - new < len(flights)
 
     def _own_in_archive(self, mote: int) -> dict[bytes, tuple[bool, bytes]]:
-        """The archived readings that the mote may have listed, by short id: whether sealed, and the bytes.
+        """The archive's copies of the readings that the mote may list, by short id: whether each sealed, and
+        its bytes.
 
-        What the mote gave an earlier flight lies before the drone's notice, so a reading with the same short
-        id after the notice is another reading.
+        Readings that an earlier flight told the mote it had archived are left out. The mote no longer lists
+        those, so a reading with the same short id is a different one.
         """
         found = self._archive.recent_readings_of(mote, since_s := self._listed_since_s[mote])
         readings = [
@@ -306,7 +317,7 @@ class Collector:
             )
 
     def with_readings_left(self) -> list[int]:
-        """The motes with sealed readings of their own that no page has given."""
+        """The motes that have sealed readings of their own which the drone has not decoded from any page."""
         return [
             mote for mote, left in self._left.items() if left and not left <= self._sealed_in_archive(mote)
         ]
@@ -323,7 +334,9 @@ class Collector:
                 self._whole.add(mote)
 
     def is_unbroken(self, mote: int) -> bool:
-        """Whether the mote's log shows no loss, so that it needs no other mote's index to be current."""
+        """Whether the mote's own log shows that it has lost nothing, so that it is `current` without more
+        evidence.
+        """
         *earlier, _ = self._logs[mote].runs
         has_lost_earlier = self._rosters.devices.behind_s.get(mote, 0) > self.window_start_s
         has_lost_earlier |= any(one.since_s > self.window_start_s for one in self._logs[mote].void)
@@ -359,7 +372,9 @@ class Collector:
         return self._haul.count_short()
 
     def has_found_nothing_sealing(self) -> bool:
-        """Whether the last rounds of most motes met so far have sealed nothing, under the standing roster."""
+        """Whether most of the motes met so far show that their last rounds, under the present roster, sealed
+        nothing.
+        """
         return len(self._stopped) >= min(_WITNESSES_OF_A_STOP, self._survey.quorum // 2 + 1) and (
             2 * len(self._stopped) > len(self._logs)
         )
@@ -368,7 +383,9 @@ class Collector:
         return self._haul.ranks()
 
     def is_sure(self) -> bool:
-        """Whether the flight covers all that the archive needs, and lacks no sums of a sealed batch."""
+        """Whether the flight has all that the archive needs: its cover is long enough, and every sealed batch
+        decodes.
+        """
         is_due = len(self.reaching) >= self._judged_at + int(_JUDGED_AGAIN_AFTER * self._judged_at)
         is_due |= self._survey.is_quorum(self._whole)
         if not is_due or not self._survey.is_quorum(self.reaching) or self._haul.lacks_a_sealed_batch():
@@ -378,11 +395,7 @@ class Collector:
         return is_sure
 
     def cover(self) -> Cover:
-        """The span of time for which this flight has fetched all that sealed.
-
-        Later covers join it through its frontier, the last pages that it accounts for, or at a time that is
-        surely before that.
-        """
+        """The span of time for which this flight has fetched all that sealed."""
         ends = {mote: end for mote, end in self.heard.items() if end}
         on_rosters_s = {mote: end.horizon_s for mote, end in ends.items()}
         stripes, since_s = self._judge(self._logs_for_the_archive(), on_rosters_s, self._frontiers())
@@ -403,10 +416,11 @@ class Collector:
         return {mote: log.for_the_archive(to_join) for mote, log in self._logs.items()}
 
     def _joins_from_s(self, on_rosters_s: dict[int, float], by_stripe: Sequence[list[bytes]]) -> float:
-        """The time from which the flight's cover holds without counting any void late vote, or 0 if it has
-        none.
+        """The time from which this flight also has every old page that sealed late, or 0 if that sets no
+        limit.
 
-        It must also hold up to the frontier, of which `by_stripe` has the pages.
+        It can differ from the start of the cover only if some mote has a void late vote. `by_stripe` has the
+        pages of the frontier.
         """
         logs, earlier = self._logs_for_the_archive(True), earlier_frontiers(self._archive, self._flight)
         if not any(log.void for log in logs.values()) and all(
@@ -438,9 +452,10 @@ class Collector:
         return stripes, undated_s(max(one.horizon_s for one in stripes), self._rosters.clocks.slow_clocks)
 
     def certain_since_s(self, survey: Survey) -> float:
-        """How far back the flight covers, whatever rosters there were.
+        """How far back the flight has fetched everything, even if some roster existed that the drone does not
+        know.
 
-        `survey` has the ids that it learnt of.
+        `survey` must include any ids that the flight has learnt of.
         """
         if any(self._haul.short_batches()):
             return inf
@@ -464,10 +479,10 @@ class Collector:
         )
 
     def current(self) -> set[int]:
-        """The motes that count for all of the window.
+        """The motes that are `current`: they have lost nothing of the window, and so count towards a quorum.
 
         Each is judged by its own log, with what earlier flights found of the part that was not read again.
-        The record keeps the others' horizons, since the next flight may not read back as far as their losses.
+        The other motes' horizons are saved, since the next flight may not read back as far as their losses.
         """
         kept, clocks = self._rosters.devices.behind_s, self._rosters.clocks.slow_clocks
         on_rosters_s = {mote: end.horizon_s for mote, end in self.heard.items() if end}
@@ -497,10 +512,7 @@ class Collector:
         return replace(log, runs=[replace(first, since_s=since_s), *later])
 
     def _cleared_pages(self, mote: int) -> set[bytes]:
-        """The earlier flights' frontier pages that the mote had when a flight last found it current.
-
-        It lacked no earlier page.
-        """
+        """The earlier flights' frontier pages up to which the mote is already known to lack nothing."""
         visited_s = min(self._indexes[mote].current_s, self._starts.visited_s.get(mote, -inf))
         if visited_s == -inf:
             return set()
@@ -509,9 +521,10 @@ class Collector:
         return {page for page in pages if dates_s.get(page, inf) <= recorded_by_s(visited_s)}
 
     def claimed_since_s(self) -> float:
-        """How far back the flight has fetched everything, by the motes' own word of when they first booted.
+        """How far back the flight has fetched everything, if the motes are believed about when they first
+        booted.
 
-        No mote's clock may date a loss for a verdict, so this bears only on the deadline.
+        This is used only for the next flight's deadline, since no verdict may rely on a mote's clock.
         """
         archive, survey = self._archive, self._survey
         fetched_s = unfetched_since_s(survey, archive.chain_if_upheld(), archive.damaged_hours())
@@ -526,9 +539,10 @@ class Collector:
         return self._judge(logs, claimed_s, frontiers)[1]
 
     def _log_as_claimed(self, mote: int, booted_s: float) -> MoteLog:
-        """The mote's log, taking its word for when it first booted.
+        """The mote's log, with the time of its first boot taken on trust.
 
-        A board may have been set up again, so it vouches for no earlier time in which a page could seal.
+        The board may have been set up afresh, so it still does not count for any earlier time in which a page
+        could seal.
         """
         log = self._logs[mote].for_the_archive()
         if not self._indexes[mote].is_from_birth or len(log.runs) < 2:
@@ -546,10 +560,10 @@ class Collector:
     def missing(self, cover: Cover) -> list[MissingBatch]:
         """The batches that failed to decode, with the hours that they may have held.
 
-        A batch that nobody knows to have sealed stays among them, whoever later flights meet, until it lies
-        between a horizon and its frontier. A quorum that has cast its last vote for it has then failed too.
-        No horizon passes a restart of all motes, so there the failure of a quorum that was on its rosters
-        will do. Either way this makes no hour `complete`.
+        A batch that nobody knows to have sealed stays on this list, from flight to flight, until it surely
+        never sealed. That is so once a quorum that has finished voting on it, and has lost nothing since,
+        cannot decode it. After a restart of all motes, any quorum that was on its rosters will do. Dropping
+        such a batch does not by itself make an hour `complete`.
         """
         frontier_s = min(map(page_log.tick_in, self._frontier[-1:]), default=-1) * TICK_S
         earlier = [one for one in self._archive.maybe_sealed() if not self._haul.has_heard_of(one.name)]
@@ -562,8 +576,8 @@ class Collector:
         ]
 
     def _is_dead(self, name: BatchName) -> bool:
-        """Whether the batch `name` surely never sealed: a quorum that would hold it has been met since its
-        round.
+        """Whether the batch `name` surely never sealed, since a quorum that would hold it has been met and
+        lacks it.
         """
         began_s = name.start_tick * TICK_S
         is_held = self._haul.has_heard_of(name) or began_s >= self.window_start_s
@@ -576,8 +590,8 @@ class Collector:
     def _hours_of(self, name: BatchName) -> range:
         """The hours whose readings this batch may hold.
 
-        If the motes stored it long after the time in its name, its leader's clock was slow. It then stands
-        for the hours that were not yet clear at their visits before that.
+        Usually its name says so. If the motes stored it long after the time in its name, its leader's clock
+        was slow, and the hours are worked out from the drone's last visits before that.
         """
         page = name.pack()[: page_log.PAGE_NAME_BYTES]
         began_s = stored_after_s(page, self._logs, self._starts.visited_s) - _ROUND_ENDS_WITHIN_S
@@ -586,8 +600,8 @@ class Collector:
         return range(began_s // HOUR_S, max(one.at_s for one in self._indexes.values()) // HOUR_S + 1)
 
     def _was_owed(self, sealed_by_s: float) -> bool:
-        """Whether the motes met after `sealed_by_s` have lost nothing, and so must hold a batch that sealed
-        by then.
+        """Whether a batch that sealed by `sealed_by_s` must decode, since a quorum met after that has lost
+        nothing.
         """
         ends = {
             mote: end for mote, end in self.heard.items() if end and self._indexes[mote].at_s >= sealed_by_s

@@ -140,7 +140,7 @@ class CoverChain:
         return range(floor(self.covers[-1].at_s / HOUR_S) + 1 if self.covers else 0)
 
     def without_those_before(self, flight: int) -> "CoverChain":
-        """This chain as it would be if the flights before `flight` had covered nothing."""
+        """A copy of this chain in which the flights before `flight` cover nothing."""
         covers = [*(Cover(cover.at_s) for cover in self.covers[:flight]), *self.covers[flight:]]
         return CoverChain(covers, self.unwatched_s, joins_from_s=self.joins_from_s)
 
@@ -165,7 +165,9 @@ class CoverChain:
 
     @cached_property
     def _confirmed_by(self) -> dict[int, int]:
-        """The last flight that confirmed each hour. Flights of one instant share their verdicts."""
+        """For each hour, the last flight that confirmed it. Of flights at the same instant, the last gets the
+        credit.
+        """
         last_at = {cover.at_s: flight for flight, cover in enumerate(self.covers)}
         flights: dict[int, int] = {}
         stop = self.hours.stop  # later flights have confirmed all that this one could, from here on
@@ -186,9 +188,7 @@ class CoverChain:
         return flight == len(self.covers) - 1 or self.lasts(hour, flight)
 
     def covered_until_s(self, from_s: float) -> float:
-        """The time back to which another flight's cover must reach, for all hours from `from_s` on to be
-        complete.
-        """
+        """How far back a new flight must cover, for every hour from `from_s` on to be `complete`."""
         start_s = whole_hour_s(from_s)
         pairs = zip(self.covers, self.backs_s, strict=True)
         return max([start_s, *(cover.until_s for cover, back_s in pairs if back_s <= start_s)])

@@ -236,7 +236,10 @@ class _Decoder:
         return outcomes, page.garbled
 
     def _recover(self, raw: bytes, sealed: bool, batch: str) -> None:
-        """Keep a reading once: sealed if anyone says so, and with a sealed batch's name if it has one."""
+        """Add a decoded reading, or update it if it is known.
+
+        It counts as sealed if any mote says so, and gets the name of a sealed batch if it is in one.
+        """
         key, mote, at_s, payload = describe_reading(raw)
         known = self.readings.get(key)
         if known is None:

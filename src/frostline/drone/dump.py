@@ -82,11 +82,11 @@ class Drone:
         return self._pull(self._take_off(link), motes, link)
 
     def pull_moving(self, motes: Sequence[int], link: MeshLink) -> list[MoteDump]:
-        """Visit the motes as `pull` does, in a mesh whose clock cannot be paused.
+        """Visit the motes as `pull` does, but in a mesh that keeps running during the flight.
 
-        A batch that is spread and sealed meanwhile may be in the last few answers only, and so look lost.
-        By then the others have it too, so they are asked once more. One that has lost its flash or
-        rebooted in between keeps its first answer.
+        A batch that seals meanwhile may be in the last few answers only, and so look lost. In that case all
+        motes are asked once more. A mote that has lost its flash or rebooted in between keeps its first
+        answer.
         """
         flight = self._take_off(link)
         answers = {dump.mote: dump for dump in self._pull(flight, motes, link)}

@@ -240,7 +240,9 @@ class Flight:
 
     @property
     def has_met_a_newer_roster(self) -> bool:
-        """Whether motes have shown that the drone's survey state is an old copy, or was lost."""
+        """Whether motes have shown a newer roster or key than the archive's, so that it must be an old copy
+        or a new one.
+        """
         return self._context.has_old_record
 
     @property
@@ -547,7 +549,7 @@ class Flight:
     def _note_fetched(self, cover: Cover) -> list[int]:
         """Record how much this flight has fetched, which moves the next flight's deadline.
 
-        Return the motes that may still hold unfetched readings, and so keep the deadline from moving.
+        Returns the motes that may still hold unfetched readings, and so keep the deadline from moving.
         """
         rosters, archive, survey = self.rosters, self._archive, self._survey
         fetched_s = unfetched_since_s(survey, archive.chain_if_upheld(), archive.damaged_hours())
@@ -716,9 +718,9 @@ class Flight:
         return has_ended
 
     def _lacks_a_board(self, mote: int) -> bool:
-        """Whether another board may be waiting under this id.
+        """Whether a second board that uses this mote's id may still be waiting for a visit.
 
-        Nobody knows how many duplicates there are, and one that restarts passes for another.
+        The drone cannot know how many duplicates there are, since one that restarts looks like a new one.
         """
         return mote in self.twins or (mote in self._copies and mote not in self._counted)
 
@@ -742,7 +744,10 @@ class Flight:
         return has_ended
 
     def _note_answer(self, mote: int) -> None:
-        """Note that the mote has answered under its own key, which outranks the survey's file and state."""
+        """Record that the mote has answered under its own key.
+
+        That proves that it exists and is alive, even if the survey's file lacks it or it was retired.
+        """
         rosters = self.rosters
         if mote not in self.answered:
             self.answered.add(mote)
@@ -860,8 +865,8 @@ class Flight:
     def _pull_health(self, client: VisitClient, opened_s: float, refused: int | None) -> Dialogue[None]:
         """Fetch and store the mote's health report and links.
 
-        `refused` is its count of refusals as the visit opened. Later refusals are for the next report to
-        count.
+        `refused` is how many readings it had refused when the visit began. Any more are left for the next
+        report to count.
         """
         vitals, battery = yield from client.fetch_health()
         has_new_ones = refused is not None and refused < vitals.readings_refused
@@ -894,10 +899,10 @@ def find_a_mote(
     motes: Sequence[int],
     other_formats: dict[int, int],
 ) -> bool:
-    """Wait until a mote opens a visit, and return whether one did.
+    """Wait until some mote accepts a visit, and return whether one did. No flight is recorded until then.
 
-    Until then there is no flight to record, and motes that refuse go into `other_formats`. That a retired
-    mote has replied at all must be recorded too.
+    Motes that refuse, because they run another release, are added to `other_formats`. A retired mote's reply
+    is recorded too.
     """
     survey, rosters, opened = setup.survey, setup.rosters, set[int]()
     context = VisitContext(

@@ -113,9 +113,9 @@ def head_in(raw: bytes) -> Head | None:
 class Haul:
     """Chooses the shares that a flight fetches, decodes their pages, and adds the readings to the archive.
 
-    `hours_of` gives the hours whose readings a batch may hold, as far as the motes have shown.
-
-    `note_sealed_late` gets the name of each page that a later round has sealed, and that the archive lacks.
+    - `hours_of` gives the hours whose readings a batch may hold, as far as the motes have shown.
+    - `note_sealed_late` is called with each page that the archive lacks, and that was sealed by a later round
+      than its own.
     """
 
     def __init__(
@@ -145,7 +145,7 @@ class Haul:
     def _known(self, name: bytes) -> _Page | None:
         """What this flight or the archive knows of a page, or None.
 
-        Only the weeks that motes list are loaded.
+        The archive's record is loaded only for the weeks of which motes list pages.
         """
         if (period := period_of(name)) not in self._periods:
             self._periods.add(period)
@@ -337,8 +337,8 @@ class Haul:
         return sum((page.held & ~page.rebuilt).bit_count() for page in self._open.values())
 
     def ranks(self) -> dict[int, tuple[int, int]]:
-        """For each hour, how many independent sums of the pages that may hold it are in hand, and how many
-        needed.
+        """The progress of decoding, by hour: how many independent sums of its pages are in hand, and how many
+        are needed.
         """
         needed, missing = Counter[int](), Counter[int]()
         for page in self._pages.values():
@@ -420,10 +420,7 @@ class Haul:
 
 
 def _numbers_in(batches: int) -> list[int]:
-    """The batch numbers in a bitmap of any length.
-
-    A page may have more batches than a round's frames can name.
-    """
+    """The numbers of the batches whose bits are set in this bitmap, which may have any length."""
     return [number for number in range(batches.bit_length()) if batches >> number & 1]
 
 

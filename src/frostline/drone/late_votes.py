@@ -42,9 +42,9 @@ class LateVoteReader:
         self._awaited = b""  # the round whose share has been read, and whose late vote record may follow
 
     def note_break(self, run: int, is_hole: bool) -> None:
-        """Note a break in the index, after which `run` begins.
+        """Note a break in the index, after which the unbroken part numbered `run` begins.
 
-        If the break is a hole, it may have taken a late vote record, or shares that one covers.
+        If the break is a hole, a late vote's record may be missing there, or shares that one covers.
         """
         if self._awaited:
             self._judge(self._awaited, b"", None)

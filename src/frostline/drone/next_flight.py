@@ -129,8 +129,10 @@ def unfetched_since_s(survey: Survey, flights: CoverChain, damaged_hours: Mappin
 
 
 def leaves_nothing(survey: Survey, at_s: float, back_s: float, fetched_s: float) -> bool:
-    """Whether a flight at `at_s` that covers back to `back_s` has fetched all of its window since
-    `fetched_s`.
+    """Whether a flight at `at_s`, which covers the time back to `back_s`, leaves nothing behind on the motes.
+
+    It does if it reaches back to the start of its window, or to `fetched_s`, up to which earlier flights have
+    everything.
     """
     return back_s <= max(window_start_s(survey, at_s), date_of(fetched_s))
 

@@ -163,8 +163,9 @@ def boots_of(
 ) -> list[Boot]:
     """Divide one source's readings, which are in order of their numbers, into boots, with what each proves.
 
-    `up_s` has, for each health report, its boot's time and its own. Each span of `ran_s` lies within one
-    boot, which may have begun earlier. `met_s` is given for a source that may have been upgraded.
+    - `up_s` has, for each health report, the time of the mote's last boot and the time of the report.
+    - Each span in `ran_s` is known to lie within one boot.
+    - `met_s` is given for a source that may have run a release from before serial numbers.
     """
     times_s, boots = _times_of(numbered), []
     for readings in _parted(numbered, times_s, up_s, ran_s):
@@ -194,9 +195,10 @@ def _parted(
 def _is_one_boot(
     before: Numbered, one: Numbered, times_s: Sequence[float], up_s: Sequence[Span], ran_s: Sequence[Span]
 ) -> bool:
-    """Whether two readings with no number between theirs are of one boot.
+    """Whether two readings are of the same boot, given that the archive has none with a number between
+    theirs.
 
-    `times_s` are all the source's times.
+    `times_s` are the times of all the source's readings.
     """
     lacking = one.number - before.number - 1
     if one.is_bridged or lacking <= 0 or lacking < numbers.surely_before(one.number):

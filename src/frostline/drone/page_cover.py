@@ -1,13 +1,17 @@
-"""How far back a flight covers, and where the next may begin to read the motes' logs (docs/design.md).
+"""How far back in time a flight has fetched everything, and where the next may begin to read the motes' logs.
 
-A flight *covers* the time for which it fetched all that sealed. That time begins at its *horizon*, and ends
-at its *frontier*, which is the last page that it accounts for.
+A flight *covers* the time for which it fetched all that sealed (docs/design.md). That time begins at its
+*horizon*, and ends at its *frontier*, which is the last page that it accounts for. A `Coverage` works both
+out.
 
-The archive keeps each flight's frontier as a few pages, and their horizon is that flight's. So whatever voids
-or moves a flight's cover does the same to its frontier.
+The archive keeps each flight's frontier as a few pages, with that flight's horizon. So whatever cancels or
+moves a flight's cover does the same to its frontier.
 
-A *stripe* is a subset of the motes that stores a subset of the rounds. Only very large surveys have more than
-one. A page is *assigned* when its leader closes it.
+- A *stripe* is a subset of the motes that stores a subset of the pages. Only very large surveys have more
+  than one.
+- A page is *assigned* when its round's leader has fixed its contents.
+- A mote has *offered* a share once it has listed it to a flight.
+- A *late vote* is a mote's vote for shares that it stored in earlier rounds.
 """
 
 from collections import Counter, defaultdict
@@ -54,9 +58,10 @@ def _furthest(
     frontiers: Sequence[Frontier],
     ids: int,
 ) -> Coverage:
-    """The coverage of one stripe that reaches further back: that of all its motes, or of its earliest quorum.
+    """Work out one stripe's coverage in two ways, and return the one that reaches further back.
 
-    In a mesh that is split, the chain of pages with the most shares may be of the side that counts for less.
+    One uses all the motes, and the other only the quorum that has been on the rosters longest. The second can
+    do better after the mesh was split.
     """
     of_all = Coverage(logs, on_rosters_s, quorum, now_s, frontiers, ids=ids)
     joined_s = sorted(on_rosters_s[mote] for mote in logs)[quorum - 1 :]
@@ -73,10 +78,10 @@ def certain_coverages(
     now_s: float,
     frontiers: Sequence[Frontier],
 ) -> list[Coverage]:
-    """The coverage of each stripe that holds under any roster, or an empty list if too few motes were met.
+    """The coverage of each stripe that holds even under a roster that the drone does not know.
 
-    It takes all motes but half a quorum, since one of those has whatever sealed under any roster. The
-    frontiers must be of such coverages too, since others rest on rosters.
+    That takes all motes but half a quorum, since one of those must have whatever sealed under any roster.
+    With fewer, the list is empty. The `frontiers` must come from such coverages too.
     """
     stripes = []
     for stripe, size in Counter(map(survey.stripe_of, range(survey.motes))).items():
@@ -88,26 +93,26 @@ def certain_coverages(
 
 
 def frontier_pages(coverage: Coverage) -> list[bytes]:
-    """The last few pages up to the frontier, for the archive to keep.
-
-    A frontier holds for earlier pages too.
+    """The frontier and the few pages before it, for the archive to keep. The next flight can go on from any
+    of them.
     """
     frontier = coverage.frontier()
     return coverage.chain[: coverage.chain.index(frontier.page) + 1][-FRONTIER_PAGES:] if frontier else []
 
 
 def assigned_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:
-    """The time of the latest earlier visit that is known, on two motes' word, to precede the closing of
-    `page`.
+    """A time before which `page` cannot have been assigned: that of an earlier visit, as two motes' logs
+    show.
 
-    A mote is in one round at a time. So that is so of the second page that it stores after a visit.
+    A mote is in one round at a time. So the second page that it stores after a visit was assigned after that
+    visit.
     """
     return _visited_before_s(page, 1, logs, visited_s)
 
 
 def stored_after_s(page: bytes, logs: Mapping[int, MoteLog], visited_s: Mapping[int, float]) -> int:
-    """The time of the latest earlier visit that is known, on two motes' word, to precede the storing of
-    `page`.
+    """A time before which `page` cannot have been stored: that of an earlier visit, as two motes'
+    logs show.
     """
     return _visited_before_s(page, 0, logs, visited_s)
 
@@ -126,7 +131,9 @@ def _visited_before_s(
 
 
 def needed_s(archive: Archive, flight: int) -> float:
-    """How far back a flight must cover to leave no new gap, and to confirm all that the last one did."""
+    """How far back a flight must cover to leave no new gap, and to confirm every hour that the last flight
+    did.
+    """
     chain = archive.chain_if_upheld()
     earlier = zip(chain.covers[:flight], chain.backs_s, strict=False)
     joins_s = [max(back_s, cover.until_s) for cover, back_s in earlier if back_s < inf]
@@ -134,9 +141,10 @@ def needed_s(archive: Archive, flight: int) -> float:
 
 
 def undated_s(at_s: float, clocks: SlowClocks) -> float:
-    """`at_s`, or if a slow clock may have shown it, the time of the flight that found that clock slow.
+    """A safe stand-in for the time `at_s`, in case a slow clock showed it.
 
-    A horizon is picked from times by their order, which this keeps. So it need be applied only to the result.
+    That is the time of the flight which found the clock slow, or else `at_s` itself. Times stay in order, so
+    this need be applied only to a final horizon.
     """
     for from_s, until_s, _ in sorted(clocks.spells):
         if from_s <= at_s < until_s:
@@ -169,9 +177,10 @@ def earlier_frontiers(archive: Archive, flight: int) -> list[Earlier]:
 
 
 def _sound_visits_s(archive: Archive, flight: int) -> dict[int, float]:
-    """The time of each mote's last visit, unless damage may have taken what that visit fetched.
+    """The time of each mote's last visit, leaving out visits whose data the archive may have lost to damage.
 
-    Only a report says which flight a visit was of. Its time does not: flights may overlap or be undated.
+    A visit is matched to its flight by the mote's health report, since flights' times may overlap or be
+    wrong.
     """
     if (first := archive.first_sound_flight()) >= flight:
         return {}
@@ -191,13 +200,13 @@ def recorded_by_s(visited_s: float) -> int:
 
 
 class Starts:
-    """Decides from where a flight reads each mote's log of pages.
+    """Decides from where a flight reads each mote's log of pages, so that it need not read all of it.
 
-    That is before the last frontier that leaves nothing to confirm, and before the mote's last whole visit.
-    So every share of every mote is offered to some flight, whether or not its page can seal.
-    A mote's standing rests on what earlier flights made of the part that is not read. So all is read of a
-    mote whose last visit was by a flight that judged nobody by a quorum, such as one that never landed.
-    All is also read of a mote whose late vote covers shares from further back.
+    Usually it starts before both the mote's last complete visit and the last frontier up to which all is
+    confirmed. So every share of every mote is offered to some flight. The whole log is read in two cases:
+
+    - The mote's last visit was by a flight that could not judge it, such as one that never landed.
+    - The mote has a late vote for shares from further back.
     """
 
     def __init__(self, survey: Survey, archive: Archive, flight: int, devices: Devices) -> None:
@@ -213,16 +222,16 @@ class Starts:
         self._unjudged = {one.mote for one in reports if covers[one.flight].since_s == inf}
 
     def tick_for(self, mote: int) -> int:
-        """The tick from which to read this mote's log, or 0 to read all of it."""
+        """The time, in the motes' ticks, from which to read this mote's log, or 0 to read all of it."""
         if mote in self._unjudged or self._whole[self._survey.stripe_of(mote)] < _WHOLE_INDEXES:
             return 0
         return min(self._tick, tick_of(self.visited_s.get(mote, 0) - _ROOT_LEAD_S))
 
     def is_far_enough(self, mote: int, tick: int, log: MoteLog) -> bool:
-        """Whether `log`, which was read from `tick` on, reaches far enough back.
+        """Whether `log`, which was read from the time `tick` on, reaches far enough back.
 
-        It may begin at a later page that a slow clock has named, so only the mote's record of its last visit
-        shows that it reaches back to that visit.
+        A slow clock may have dated a later page too early. So the log must include the mote's own record of
+        its last visit.
         """
         pages = [page for series in log.series for page in series]
         has_frontier = not self._pages.isdisjoint(pages)
@@ -240,10 +249,10 @@ class Starts:
         return page if at_s >= self.visited_s.get(mote, inf) else b""
 
     def note_offered(self, mote: int, log: MoteLog, at_s: int) -> None:
-        """Record that the mote has given all the wanted shares of `log`, which reached far enough back.
+        """Record that the mote has offered all its shares up to the end of `log`.
 
-        Shares that it loses from now on cost no verdict, even if it votes for them late. That is not so of a
-        share in a hole, which may be read again later.
+        If it loses those from now on, no verdict suffers, even if it votes for them late. Nothing is recorded
+        if part of the log could not be read, since more shares may turn up there.
         """
         is_wanted = log.has_open_pages or self.offered_by(mote)
         is_whole = not (log.has_inner_hole or log.for_the_archive().void or mote in self._devices.twins)

@@ -145,7 +145,9 @@ class RealSortie:
 
     @property
     def has_added_nothing(self) -> bool:
-        """Whether this sortie continues a flight, and no visit got so far as to compare clocks."""
+        """Whether this sortie continues a flight, and no visit of it got far enough even to
+        compare clocks.
+        """
         return self.earlier is not None and not self.flight.clock.is_trusted and not self.flight.clock.leads_s
 
     @property

@@ -253,8 +253,8 @@ class Coverage:
         return np.minimum(self._dates_s, quorum_s)
 
     def _apply_void_votes(self, log: MoteLog, since_s: NDArray[np.float64]) -> None:
-        """Raise `since_s` for each stretch in which the mote may have cast a late vote for a share that it
-        has lost.
+        """Raise the times in `since_s` for the stretches in which this mote may have cast a void
+        late vote.
         """
         for one in log.void:
             own_s = since_s[self._stretches_of_pages.get(one.round, slice(None))]
@@ -339,8 +339,10 @@ class Coverage:
 def _where_it_has_all(
     log: MoteLog, stretches: Mapping[bytes, slice], times_s: NDArray[np.float64]
 ) -> NDArray[np.float64]:
-    """A copy of `times_s`, which is by stretch, with infinity wherever the mote may lack one of
-    these pages.
+    """A copy of `times_s`, which has a time for each stretch, with infinity wherever the mote may lack a
+    page.
+
+    `stretches` says where each page may have been assigned.
     """
     times_s = times_s.copy()
     for page in set(stretches).difference(*(run.pages for run in log.runs)):
@@ -349,7 +351,7 @@ def _where_it_has_all(
 
 
 def _has_in_order(log: MoteLog, first: bytes, then: bytes) -> bool:
-    """Whether the mote has page `first` before page `then`. It may have pages between that another missed."""
+    """Whether the mote stored the page `first` before the page `then`, with or without others between."""
     return any(first in series and then in series[series.index(first) + 1 :] for series in log.series)
 
 

@@ -140,10 +140,11 @@ def place_in(paused: Paused, sortie: Sortie, roll_call: bool) -> Sortie:
 def flight_to_repeat(
     archive: Archive, survey: Survey, now_s: float, sortie: Sortie, changes: Changes
 ) -> Paused | None:
-    """For a first sortie: the paused flight that waits for it to be flown again, or None if no flight waits.
+    """For a first sortie: the paused flight whose own first sortie it repeats, or None if it begins a new
+    flight.
 
-    Raises `UserError` if a flight waits for a later sortie, since a new flight's roll call would write off
-    the motes that the paused one has met.
+    Raises `UserError` if a paused flight waits for a later sortie, since a new flight's roll call would write
+    off the motes that the paused one has met.
     """
     try:
         paused = read_paused(archive, survey, now_s)

@@ -138,7 +138,8 @@ def read_picked(
     places: Sequence[int],
     take: Callable[[Sequence[int], list[Item]], None],
 ) -> Dialogue[None]:
-    """Fetch the entries at these places from `origin`.
+    """Fetch some entries of a listing. `places` are their indexes, counted from where the request `origin`
+    starts.
 
     `take` gets each reply before the next is asked for.
     """
@@ -241,7 +242,11 @@ class Sections:
             self._known[digest] = _Known(heads, {page_log.name_in(head) for head, _ in heads})
 
     def _heads_if_finished(self, record: bytes, marks: int, has_voted_late: bool) -> list[Item]:
-        """The known heads for an item of an outline, or an empty list if the mote must be asked for them."""
+        """The heads for one item of an outline, if the drone knows them and needs nothing more of their
+        pages.
+
+        Otherwise the list is empty, and the mote must be asked for them.
+        """
         if not _is_section(record):
             return [(record, marks)]
         known = self._known.get(page_log.parse_section(record)[2])
@@ -252,7 +257,9 @@ class Sections:
         )
 
     def _spans_to_list(self, outline: Sequence[Item], parts: Sequence[list[Item]]) -> list[_Span]:
-        """Group the sections that have no heads yet, as many together as one request can pick."""
+        """Group the sections whose heads must be asked for, putting as many together as one request can
+        fetch.
+        """
         spans: list[_Span] = []
         total = 0
         for at, (record, _) in enumerate(outline):

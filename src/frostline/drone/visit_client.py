@@ -256,10 +256,9 @@ class VisitClient:
                 return
 
     def turn_to_own_board(self) -> Dialogue[None]:
-        """Open the visit again if the board that answered is not the mote's own.
+        """Open the visit again if a duplicate board has answered, so that the mote's own board gets its turn.
 
-        Two boards may have answered the opening. A board that has had a request answers no repeat of that
-        opening.
+        A board that has already had a request does not answer a repeat of the same opening.
         """
         told = yield from self._ask(
             visit.BoardRequest(self._context.rosters.devices.boards_of(self.mote).own), Data
@@ -480,9 +479,9 @@ class VisitClient:
         )
 
     def _note_replaced(self) -> None:
-        """Note that the mote has another flash, so that the operator is told to look for a second board.
+        """Record that the mote's flash has changed, so that the operator is told to look for a second board.
 
-        That is left out if the radios have already shown such a board.
+        That is not needed if the radios' addresses have already shown such a board.
         """
         if not self._are_boards_told_apart:
             self._context.replaced.add(self.mote)

@@ -177,9 +177,9 @@ def _merged(
 
 
 def is_possible_for(own_time: datetime, reading: Recovered, metadata: SurveyMetadata) -> bool:
-    """Whether a sensor's own time fits the time at which its mote took the reading.
+    """Whether the time that a sensor gave a reading is possible, given when its mote took that reading.
 
-    Where the mote's clock cannot say when that was, it was no later than now.
+    If the mote's clock cannot be trusted, the reading is only known to have been taken by now.
     """
     is_stamp_sound = not reading.is_in_doubt and not is_clamped(reading.at_s)
     taken = metadata.time_of(reading.at_s)

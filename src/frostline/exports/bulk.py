@@ -1,7 +1,7 @@
-"""The CSV files that grow with every flight: readings.csv, health.csv, and each mote's series.
+"""Writing the CSV files that grow with every flight: readings.csv, health.csv, and each mote's series.
 
-Each may begin with a copy of the earlier export's older rows (its `Head`), so that an export after a flight
-works out only the last days' rows.
+Each may begin with a copy of the earlier export's older rows, which are called its *head*. So an export after
+a flight works out only the last days' rows.
 """
 
 import os
@@ -222,10 +222,11 @@ def write_health(
     head_s: float,
     begin_other_work: Callable[[], object] = lambda: None,
 ) -> Head:
-    """Write health.csv, and return its `Head`.
+    """Write health.csv, and return a description of its head, which the next export may copy.
 
     The file is in order of mote, so each mote has its own head. `begin_other_work` is called for each mote.
-    It may start a thread, which it could not safely do before any workers have been forked.
+    That is the first moment at which it may safely start a thread, since any workers have been forked by
+    then.
     """
     head = Head(head_s, flights=archive.settled_flights(), spans={})
     if kept and not all(one.finished for one in archive.flights()[kept.head.flights :]):

@@ -172,11 +172,10 @@ class Drafts:
                 require_no_loss(archive, path)
 
     def require_no_lost_values(self) -> None:
-        """Raise `UserError` if this export would drop values of an earlier one's series.
+        """Raise `UserError` if this export would drop values that an earlier export's series have.
 
-        Call it once all is drafted.
-
-        The series of a selection may have readings that its readings.csv lacks.
+        Call it once all is drafted. The series must be checked themselves, since an export of a selection may
+        have values there that its readings.csv lacks.
         """
         if self._has_only_grown or (self.earlier.is_of_everything and "readings.csv" in self.earlier.files):
             return

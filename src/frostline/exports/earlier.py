@@ -145,10 +145,11 @@ def _readings_lost(archive: Archive, rows: Iterator[list[str]]) -> int:
 
 
 def _reports_lost(archive: Archive, rows: Iterator[list[str]]) -> int:
-    """How many health reports in an earlier health.csv the archive lacks.
+    """How many health reports in an earlier export's health.csv the archive lacks.
 
-    After a restore a later flight has the same number, and after a merge the same flight has a higher one. A
-    flight may also replace a report of its own. An undated flight's report has no time.
+    Reports cannot be matched by their flight's number alone, since a restore or a merge changes those
+    numbers. A flight may also replace a report of its own, and a report has no time if its flight's clock was
+    not trusted.
     """
     lost, take_offs_s = 0, {one.flight: one.at_s for one in archive.flights()}
     for mote, told in groupby(rows, itemgetter(0)):

@@ -60,9 +60,10 @@ def write_exports(
 ) -> Exported:
     """Write an export to `folder`, and return its counts.
 
-    `also` adds files of the same instant. It is given the function that says where to draft each.
+    `also` adds further files. It is given the function that says where to draft each.
 
-    Nothing is removed or replaced until all is drafted, and the earlier export is known to hold no only copy.
+    Nothing is removed or replaced until every file is drafted, and the earlier export is known to have no
+    data that would be lost.
     """
     if parquet:
         from frostline.exports.parquet import convert

@@ -31,10 +31,10 @@ class SurveyMetadata(NamedTuple):
         return Calendar(self.start)
 
     def or_else(self, start: datetime | None, depths_m: Sequence[float]) -> "SurveyMetadata":
-        """This metadata, with the survey's own start and depths where it has none.
+        """This metadata, with the survey's own `start` and depths filled in where it has none.
 
-        A command's options outweigh the survey's, since a survey's file cannot be edited. Wrong depths do no
-        harm: each payload's check covers them.
+        So a command's options override the survey's file, which cannot be edited. Wrong depths give no wrong
+        value, since each payload's checksum covers the depths.
         """
         return self._replace(start=self.start or start, probe=self.probe or probe_at(depths_m))
 

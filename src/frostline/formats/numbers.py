@@ -24,7 +24,7 @@ def follows_refusal(salt: int) -> bool:
 
 
 def surely_before(number: int) -> int:
-    """The least number of readings that the same boot had accepted before the one with this number."""
+    """A lower bound on how many readings the same boot had accepted before the one with this number."""
     return number % (BASE_STEP // 2)
 
 

@@ -67,9 +67,10 @@ class OpenRequest(NamedTuple):
 
 
 def parts_of_nonce(nonce: bytes) -> tuple[bytes, bytes, bytes]:
-    """Split an opening's nonce into the drone's time, its count of openings and the sortie's name.
+    """Split the unique number (`nonce`) of an opening into the drone's time, its count of openings and its
+    sortie's name.
 
-    Each part's bytes compare as its number does.
+    Each part's bytes sort in the same order as its number.
     """
     size = NONCE_PART_BYTES
     return nonce[:size], nonce[size : 2 * size], nonce[2 * size : 3 * size]
@@ -77,10 +78,10 @@ def parts_of_nonce(nonce: bytes) -> tuple[bytes, bytes, bytes]:
 
 @named("earliest_s latest_s newest name", bytes)
 class TimeSync(NamedTuple):
-    """The drone's time for the mote: the visit opened between `earliest_s` and `latest_s` of true time.
+    """Tells the mote the true time: this visit opened between `earliest_s` and `latest_s`.
 
-    It speaks of the opening and not of now, so it stays true however late or often it arrives. The reply is a
-    `FreshnessReport`.
+    It gives the time of the opening and not the present time, so it stays true however late or often it
+    arrives. The reply is a `FreshnessReport`.
     """
 
     earliest_s: int
@@ -91,8 +92,9 @@ class TimeSync(NamedTuple):
 
 @named("is_early")
 class FreshnessRequest(NamedTuple):
-    """Asks for a `FreshnessReport`. It is sent once after the data, so no earlier report can pass for the
-    reply.
+    """Asks for the mote's `FreshnessReport`.
+
+    It is sent once, after the mote's data has been fetched, so that no earlier report can pass for the reply.
     """
 
     is_early: int = 0  # which makes it another request, to be asked before the mote is told the time
@@ -262,8 +264,8 @@ class Sizing(NamedTuple):
 class JointRequest(NamedTuple):
     """Several short requests in one frame, each after a byte for its length.
 
-    The reply is `Data` with as many of their replies as fit in one fragment, since a mote's figures may
-    change between two fragments.
+    The reply is `Data` with as many of their replies as fit in one fragment. It has no more, since the mote's
+    figures might change between two fragments.
     """
 
     requests: bytes

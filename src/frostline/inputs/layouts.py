@@ -241,9 +241,10 @@ def _refuse_degrees_as_metres(rows: list[Row], path: Path) -> None:
 
 
 def _has_motes_ids(rows: list[Row], named: Mapping[str, int], motes: int, path: Path) -> bool:
-    """Whether the column `id` has the motes' ids, rather than a team's own numbers.
+    """Whether the column `id` has the motes' ids, rather than a team's own numbers for its boreholes.
 
-    A team's own numbers usually start at 1 or higher, and a file of metres has never had such numbers.
+    A team's own numbers usually start at 1 or higher. In a file of metres the column always has the motes'
+    ids.
     """
     ids = [row.text("id") for row in rows]
     if not all(one.isdecimal() for one in ids):
@@ -328,7 +329,7 @@ def _own_name(row: Row) -> str:
 def _names_in(rows: list[Row]) -> list[str]:
     """The name of each mote, from rows in the order of the motes.
 
-    Beside a stated id, numbers in `id` are names too, unless they count from 0.
+    A row with no name is named by its column `id`, unless that column just counts the motes from 0.
     """
     numbers = [_whole_number(row, "id") for row in rows]
     are_the_motes = all(number in (None, mote) for mote, number in enumerate(numbers))
@@ -338,9 +339,9 @@ def _names_in(rows: list[Row]) -> list[str]:
 
 
 def _in_stated_order(rows: list[Row], path: Path) -> list[Row]:
-    """The rows in the order of the ids that they state.
+    """The rows in the order of the mote ids that they state.
 
-    A row that states no id, such as one that was added to a plan, needs the others to be in order already.
+    If some row states no id, as when it was added to a plan by hand, the others must be in order already.
     """
     stated = list(map(_stated_mote, rows))
     if all(mote in (None, count) for count, mote in enumerate(stated)):

@@ -60,9 +60,10 @@ class MeshKeys:
         self._layer.mesh_key = lone_key if is_in_doubt else self.key
 
     def review(self) -> None:
-        """Check whether the flash may hide a newer key, and save the keys again. May raise `OSError`.
+        """Check whether a newer key may be in a part of the flash that cannot be read, and save the keys
+        again.
 
-        Call this after a boot, or after a failure of the flash.
+        Call this after a boot, or after a failure of the flash. May raise `OSError`.
         """
         self._store.store.review_keys()
         self._follow_doubt()

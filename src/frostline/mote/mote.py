@@ -193,7 +193,9 @@ class Mote:
             self.keys.use_next()
 
     def _deliver(self, sender: int, frame: bytes) -> None:
-        """Take a frame, and fire any timer that it makes due, so a reply can go while the sender listens."""
+        """Handle a received frame, and run any timer that it makes due, so that a reply can go while the
+        sender still listens.
+        """
         if self._take_frame(sender, frame):
             self._timers.fire()
 

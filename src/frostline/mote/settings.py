@@ -95,7 +95,7 @@ def check_on_alike_channels(survey: Survey, where: str = "") -> None:
 
 
 def most_readings_per_hour(survey: Survey) -> int:
-    """The highest k that the survey could seal and hold with its batches, stripes, quorum and window."""
+    """The highest k that the survey could seal and store, if all its other settings stay as they are."""
     fixed = replace(survey, shape=astuple(shape_of(survey.config_of(0))), chosen_quorum=survey.quorum)
     has_wide_batches = shape_of(fixed.config_of(0)).readings >= _WIDE_BATCH_READINGS
 
@@ -115,24 +115,26 @@ def most_readings_per_hour(survey: Survey) -> int:
 def most_in_service(deployed: int) -> int:
     """The most motes that may ever be in service in a survey that began with `deployed`: half as many again.
 
-    The limit exists because its batches keep one shape for all its life.
+    There is a limit because the size of its batches is fixed at the start, and must suit the number of motes.
     """
     return deployed + -(-deployed // 2)
 
 
 def shaped(survey: Survey) -> Survey:
-    """The survey, with narrower batches if it could not otherwise seal through the deaths of promise 7.
+    """The survey, with smaller batches if it needs them to go on sealing with as many motes dead as promise 7
+    allows.
 
-    That applies only if the survey has chosen its own quorum or holders.
+    That applies only if the user has chosen its quorum or holders.
     """
     survey = replace(survey, shape=None)
     return (_is_chosen(survey) and _narrowed(survey, survey.deployed)) or survey
 
 
 def shaped_to_grow(survey: Survey) -> Survey:
-    """The survey, shaped for a basin that has grown as far as it may, and so has larger blind sets.
+    """The survey, with batches small enough to keep sealing after it has grown to its largest number of
+    motes.
 
-    It gets no room to grow if the rounds or the flash could not take such batches.
+    If the rounds or the flash could not take such batches, it is shaped only for its present size.
     """
     grown = _narrowed(replace(survey, shape=None), most_in_service(survey.deployed))
     is_sound = grown and _has_room(grown) and survey.window_hours <= longest_window_hours(grown)
@@ -175,14 +177,18 @@ def _is_chosen(survey: Survey) -> bool:
 def _plan(
     heard: int, silent: int, shape: BatchShape, quorum: int, has_spares: bool = True
 ) -> thin_bound.Plan | None:
-    """The code that a leader with flash to spare would choose, with so many motes `heard` and `silent`."""
+    """The code that a leader with ample flash would choose, with so many motes `heard` and so many `silent`,
+    or None.
+    """
     return thin_bound.choose_with_slack(
         max(heard, 1), silent, shape, quorum, thin_bound.PART_BYTES_MAX, has_spares
     )
 
 
 def _narrowed(survey: Survey, motes: int) -> Survey | None:
-    """The survey with the widest batches that suit so many `motes`, or None if rounds cannot carry those."""
+    """The survey with the largest batches that let so many `motes` seal, or None if rounds could not carry
+    those.
+    """
     if _has_room(survey, motes):
         return survey
     config = survey.config_of(0)
@@ -206,8 +212,8 @@ def _has_few_batches(survey: Survey) -> bool:
 def _has_room(survey: Survey, motes: int = 0) -> bool:
     """Whether the survey can seal with as many motes silent as promise 7 allows.
 
-    `motes` are in service, or else those deployed. With so many silent, wide batches take several rows on
-    each mote, and so need spare holders, which a small basin lacks.
+    It assumes so many `motes` in service, or else those deployed. With many silent, large batches need a code
+    that takes a few extra votes, which a small site may not have.
     """
     config, motes = survey.config_of(0), motes or survey.deployed
     shape, quorum, members = shape_of(config), config.quorum, -(-motes // survey.stripes)
@@ -222,7 +228,9 @@ def _has_room(survey: Survey, motes: int = 0) -> bool:
 
 
 def _highest_quorum(survey: Survey) -> int:
-    """The highest quorum at which a majority is left when as many are silent as promise 7 allows."""
+    """The highest quorum with which most of the motes are left, even when as many are silent as promise 7
+    allows.
+    """
     return last_that(1, survey.deployed, lambda quorum: 2 * most_silent(quorum) < survey.deployed)
 
 
@@ -277,9 +285,10 @@ def _too_many_holders(survey: Survey) -> str | None:
     in_service = config.spread_against(survey.deployed)
 
     def can_be_found(holders: int) -> bool:
-        """Whether enough motes answer to seal with so many `holders`.
+        """Whether the survey has enough motes to seal, if it asks for so many `holders`.
 
-        Having too few motes for promise 1 excuses a wait, but having too few for the spare holders does not.
+        If the code needs a few votes beyond that number, they must be there even with the allowed number of
+        motes silent.
         """
         shape = shape_of(shaped(replace(survey, holders=holders)).config_of(0))
         plan = _plan(motes - silent, silent, shape, config.quorum)
@@ -312,7 +321,9 @@ def _flash_unfit(survey: Survey) -> str | None:
 
 
 def _carried_as_a_small_site(survey: Survey) -> int:
-    """The readings an hour that the survey can seal as a small site, or 0 if it is no small site."""
+    """The highest k that the survey may have under the limits for small sites, or 0 if it is not a small
+    site.
+    """
     motes, quorum = survey.deployed, survey.quorum
     if quorum > motes or (motes > _FEW_MOTES and (motes > _SMALL_SITE_MOTES or 5 * quorum < 2 * motes)):
         return 0
@@ -321,9 +332,10 @@ def _carried_as_a_small_site(survey: Survey) -> int:
 
 
 def _carried_at_full_size(survey: Survey) -> int:
-    """The readings an hour that the survey can seal if it is of full size, or else 0.
+    """The highest k that the survey may have under the limits for about 3,000 motes, or 0 if those do not
+    apply.
 
-    Between the two lengths that were measured, the time that a reading takes grows evenly with its bytes.
+    The limit was measured for two lengths of record, and is interpolated between them.
     """
     has_the_motes = _FULL_SIZE_MOTES <= survey.deployed <= _ONE_STRIPE_MOTES and survey.stripes == 1
     if not has_the_motes or survey.quorum < _FULL_SIZE_QUORUM or survey.link_layer != DEFAULT_SLEEPING:

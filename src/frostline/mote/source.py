@@ -346,7 +346,9 @@ class Source:
         return fresh + spent
 
     def _count_until(self, end: int) -> int:
-        """Count the new readings before position `end`, including any that newer readings have overtaken."""
+        """Count the new readings before position `end` that have not been counted yet, even those that were
+        never sent.
+        """
         start, fresh = self._counted_until, 0
         self._counted_until = max(start, end)
         with suppress(OSError):
@@ -394,8 +396,9 @@ class Source:
             self._save_sent()
 
     def note_load(self, is_overloaded: bool, is_heavy: bool) -> None:
-        """Count how many rounds were overloaded, and how many were heavy: offered twice the usual new
-        readings.
+        """Record the load of the last round, to tell whether an overload has lasted long.
+
+        A round `is_heavy` if it was offered twice the usual number of new readings.
         """
         now_s = self._clock.monotonic_s
         if now_s > self._heavy_s + self._config.window_s:

@@ -167,10 +167,10 @@ class State:
         return clock
 
     def _begin(self) -> None:
-        """Write the first state to a new flash, and the record that the mote has just been deployed.
+        """Write the first state to a new flash, and a record that the mote has just been deployed.
 
-        That record is left out on a real device, whose first image is a file that might be put back later. A
-        testbed's image is used only once.
+        A real device writes no such record, since its first flash image is a file that might be put back
+        later. The testbed uses each image only once.
         """
         with suppress(OSError, NoRoom):
             self.save_state()  # first, or a rollback to now would pass for the deployment
@@ -247,7 +247,9 @@ class State:
         return self.overloaded_s >= max(self.now_s - within_s, 0)
 
     def room_bytes(self) -> int:
-        """The flash that is free for pages. It is 0 while the mote is too full to take every reading."""
+        """The bytes of flash that are free for shares. It is 0 while the mote is too full to take every new
+        reading.
+        """
         return 0 if self.store.is_full(self.now_s) else self.store.page_room_bytes(self.now_s)
 
     def works(self) -> bool:

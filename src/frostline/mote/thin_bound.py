@@ -147,7 +147,10 @@ def choose(
 def choose_with_slack(
     motes: int, absent: int, shape: BatchShape, quorum: int, most_bytes: int, has_spares: bool = True
 ) -> Plan | None:
-    """A plan that still seals if `usual_slack` more motes fail before they vote, or as many as can."""
+    """Choose a plan that still seals if a few more motes (`usual_slack`) fail before they vote.
+
+    If there is none, choose the plan that tolerates the most such failures.
+    """
     allowed = quorum - 1 - absent
     low, high = allowed - usual_slack(quorum), allowed
     if best := choose(motes, low, shape, quorum, most_bytes, has_spares):
@@ -203,7 +206,7 @@ def _number(motes_per_row: int, slices: int, sums: int, degree: int) -> int:
 def _thicknesses(shape: BatchShape, is_lean: bool = False) -> list[tuple[int, int, int]]:
     """The possible sizes of a share, the smallest first, as (bytes for a full batch, slices, sums).
 
-    A number of slices is left out if a smaller number gives the same width.
+    A number of slices is left out if fewer slices would give sums of the same length.
     """
     found = []
     last_width = 0

@@ -220,8 +220,8 @@ class MoteView:
     def take_archived(self, notice: visit.ArchivedNotice) -> None:
         """Handle the drone's notice that the archive has this mote's readings, and mark them as fetched.
 
-        The next visit lists all readings again if this visit may have missed any, or did not give the mote
-        the time.
+        If this visit may have missed some, or did not set the mote's clock, the next visit lists all readings
+        again.
         """
         readings = self._state.store.readings
         start = readings.fetched.until if notice.is_recent else 0

@@ -317,9 +317,9 @@ def _picked(entries: Iterator[Entry], bitmap: bytes) -> Iterator[Entry]:
 
 
 def cut_entries(entries: Iterator[Entry], part_of: Callable[[bytes], bytes]) -> Iterator[Entry]:
-    """Yield a copy of each entry, with its record cut down by `part_of`.
+    """Yield a copy of each entry, with its record shortened by the function `part_of`.
 
-    The entries themselves must not change, since a stream reads each again to check the next block's link.
+    The entries themselves must not change, since the log's reader still needs them to check the next block.
     """
     for one in entries:
         cut = Entry(one.position, part_of(one.record), one.is_flagged, one.before)

@@ -182,10 +182,10 @@ class Office:
         self.memory.gateways.pop(gateway, None)
 
     def _charge(self, gateway: int, cost_s: float, now_s: float) -> None:
-        """Add `cost_s` to the gateway's penalty, which wears off with time.
+        """Add `cost_s` to the gateway's penalty for misbehaving, which wears off with time.
 
-        Raises `Throttled` if the penalty is already over an hour. So the upload that passes the hour is still
-        taken.
+        Raises `Throttled` if the penalty was already over an hour. So the upload that takes it past the hour
+        is still accepted.
         """
         if (paid_s := max(self._forgiven_s.get(gateway, now_s), now_s)) > now_s + HOUR_S:
             raise Throttled("this gateway has lately sent too many false batches, or readings of its own")

@@ -90,8 +90,8 @@ class CalmRun:
         return Budget("Links", not strays, detail, "add motes to bridge the gaps, or use a longer range")
 
     def _frames(self) -> Budget:
-        """Check the budget of frames. A mote never exceeds it, so it fails if any mote comes close to the
-        limit.
+        """Check the budget of radio frames. A mote never exceeds it, so the check fails if any mote comes
+        close.
         """
         peak = self.figures.peak_frames
         detail = f"at most {peak:,} of {FRAMES_PER_HOUR:,} radio messages in 60 min"
@@ -104,7 +104,8 @@ class CalmRun:
         return Budget("Radio time", holds, detail, "widen the necks, or lower k")
 
     def _flash(self) -> Budget:
-        """Check that a window's shares fit the flash. A mote's own readings make way, and so do not count.
+        """Check that a window's shares fit the flash. A mote's own sealed readings can be erased, and so do
+        not count.
 
         The need is calculated as the motes do it, since flash is metered in whole blocks and a few hours
         cannot be scaled up. If the run lasted a whole window, the measured use counts too.
@@ -119,7 +120,7 @@ class CalmRun:
     def _metered_window_bytes(self, room: Room) -> float:
         """A lower bound on the flash that the median mote's shares took in the run's first window.
 
-        Later hours show nothing, since the store then erases.
+        Later hours would show nothing more, since the motes then erase old shares.
         """
         survey, hours = self.record.survey, self.record.survey.window_hours
         used_bytes = [row.flash_bytes for row in self.record.radio if row.hour == hours - 1]

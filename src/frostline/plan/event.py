@@ -1,7 +1,8 @@
-"""An event: the sensors near a slope speed up, and some hours later it fails. How many last minutes are lost?
+"""Simulating an *event*, in which the sensors near a slope speed up, and some hours later it fails.
 
-The loss is the plan's own, of 40% of the motes. A flight over the survivors follows, and its answers are
-decoded. How much is lost depends on where in a round the slope fails, so the event is played a few times.
+The question is how many of their last minutes of readings are lost. The slope destroys 40% of the motes, as
+in the rest of the plan. A flight over the survivors follows, and its answers are decoded. The loss depends on
+the moment in a round at which the slope fails, so the event is played a few times.
 """
 
 import math
@@ -35,7 +36,7 @@ _FLIGHT_AFTER_S = HOUR_S  # by when the survivors have stored all that the dead 
 
 
 class Event(NamedTuple):
-    """What the team expects of its sensors before a slope fails."""
+    """How the team expects its sensors to speed up before a slope fails."""
 
     every_s: float  # between the readings of a sensor that has sped up
     hours: float
@@ -163,7 +164,10 @@ def _fates_in(run: Path, slide: Landslide, fails_s: float) -> list[_Fate]:
 
 
 def _minutes_lost(fates: Sequence[_Fate]) -> list[float]:
-    """For each lost mote that took a reading: the age of its oldest that is not home, or 0."""
+    """For each destroyed mote that took a reading, how many of its last minutes of readings were lost.
+
+    That is the age of its oldest reading that did not come home, or 0.
+    """
     minutes = defaultdict[int, float](float)
     for one in fates:
         if one.is_of_a_lost_mote:

@@ -105,9 +105,9 @@ class PlannedFlight(NamedTuple):
 
 
 class Flights:
-    """The flights of a plan. `all` are the pull, the next and the roll call.
+    """A plan's three flights, in `all`: the usual one, the next if that falls short, and a roll call.
 
-    The air is taken to carry no further than the ground does, which errs on the safe side.
+    The drone's radio range is taken to be no longer than a mote's on the ground, which errs on the safe side.
     """
 
     def __init__(self, proposal: Proposal, drone: Drone) -> None:
@@ -249,9 +249,10 @@ class Flights:
         return np.flatnonzero(np.hypot(*(self._proposal.site.points - place_m).T) <= reach_m).tolist()
 
     def _heard_at(self, place_m: Point) -> set[int]:
-        """The motes that a drone above this place is sure to hear, with the margin of a lane.
+        """The motes that a drone above this place is sure to hear, allowing a margin on its range, and for
+        the terrain.
 
-        Nothing hides a mote that is straight below.
+        A mote that is straight below is always heard.
         """
         motes = self._within(place_m, _LANE_SHARE * self._reach_m)
         aside = [mote for mote in motes if self._positions_m[mote] != place_m]
@@ -319,7 +320,8 @@ class Flights:
     def _mission(self, path_m: list[Point], speed_m_s: float) -> Mission:
         """A mission along the path, from whichever take-off is nearest to its two ends.
 
-        Where the battery counts, a long way out or home is flown at full speed, but for one range of it.
+        If the battery's endurance is given, a long way out or home is flown at full speed, except for the
+        last radio range of it.
         """
         ends_m = path_m[0], path_m[-1]
         take_off_m = min(self.take_offs_m, key=lambda one: sum(math.dist(one, end_m) for end_m in ends_m))
@@ -341,9 +343,9 @@ class Flights:
         )
 
     def _least_scale(self, path_m: list[Point]) -> float:
-        """The least scale of the map wherever a sortie may fly.
+        """The smallest ratio of distance on the map to distance on the ground, wherever a sortie may fly.
 
-        Far north, the map understates the site's southern edge.
+        Far north, the map makes the site's southern edge shorter than it is.
         """
         scales = [1 / (1 + _MAP_ERROR_MIN)]
         if origin := self._geography.origin:
@@ -354,8 +356,8 @@ class Flights:
     def _split(self, path_m: list[Point], speed_m_s: float) -> list[Mission]:
         """Cut the path into sorties that the battery lasts for.
 
-        Each sortie takes the path up where the last left it, or after an empty leg from there, and follows it
-        as far as it can.
+        Each sortie takes the path up where the last left it, skipping any stretch with no motes, and follows
+        it as far as it can.
         """
         endurance_s, whole_m = self._drone.endurance_s * self._least_scale(path_m), length_of(path_m)
 
@@ -388,9 +390,9 @@ class Flights:
         return bool(met_along(path_m, self._positions_m, self._proposal.range_m))
 
     def _longest_lull_s(self, sortie: Mission, dead: int) -> float:
-        """The longest time in which the sortie meets no living mote, if so many in a row are `dead`.
+        """The longest time in which the sortie meets no living mote, if so many motes in a row are `dead`.
 
-        The way home does not count, since nothing is left to do.
+        The way home does not count, since nothing is left to do then.
         """
         met_s = sorted(self._met_s(sortie, sortie.path_m).values())
         last_living_s = np.concatenate([np.zeros(dead + 1), met_s])[: len(met_s)]

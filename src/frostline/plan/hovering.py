@@ -21,8 +21,8 @@ def places_over(
 ) -> list[Point]:
     """Choose points to hover over, so that every one of `motes` is heard from some point.
 
-    Each point is a mote's position or the start. It reaches the nearest mote that is left, and as many more
-    as it can.
+    Each point is above a mote or the start. It is picked to reach the nearest mote that is left, and as many
+    more as it can.
     """
     left, places_m = set(motes), [start_m]
     while left:

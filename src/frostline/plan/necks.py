@@ -52,9 +52,9 @@ def find_necks(site: Site, quorum: int) -> list[BusyNeck]:
 
 
 def _cut(site: Site, inside: Mask, joined: Mask, quorum: int) -> tuple[int, int] | None:
-    """The size of the smallest cut through the motes `inside`, and the number of motes that it cuts off.
+    """The fewest motes among `inside` whose loss would split the mesh, and how many motes that would cut off.
 
-    Return None if those are too few to slow sealing (promise 7).
+    Returns None if so few would be cut off that sealing would not slow down (promise 7).
     """
     graph = site.graph
     near = graph.largest_part(joined & ~inside)

@@ -28,7 +28,7 @@ CALM_RUN, _LANDSLIDE_RUN = "as-given", "landslide"  # their folders
 
 
 class PeakLoad(NamedTuple):
-    """The worst among some motes."""
+    """The highest energy and the highest rate of frames among some motes."""
 
     energy_mj: float
     peak_frames: int
@@ -89,7 +89,7 @@ class SurveyPlan:
 
     @property
     def holds(self) -> bool:
-        """The one verdict, which the terminal, the page and the exit code all give."""
+        """Whether every budget holds. The terminal, the page and the exit code all give this one verdict."""
         return all(budget.holds for budget in self.budgets)
 
     @property
@@ -150,7 +150,10 @@ def _play(
 
 
 def _refuse_idle_hours(scenario: ResolvedScenario, hours: int) -> None:
-    """Hours after a scenario's own readings end would pass for a cheap survey."""
+    """Raise `UserError` if the plan would run on after the scenario's own readings end.
+
+    Those idle hours would make the survey look cheap.
+    """
     busy_hours = hours if scenario.traffic is None else max(scenario.traffic, default=-1) + 1
     if hours > busy_hours:
         raise UserError(

@@ -42,7 +42,9 @@ class Erasures:
             self._held_since[stored] &= ~(1 << mote)
 
     def flaws(self, mote: int, given_up: list[StoredBatch], is_full: bool) -> Iterator[tuple[LedgerRow, str]]:
-        """Yield what is wrong with the mote's erasure of these batches. Call this before `note_loss`."""
+        """Yield each breach in the mote's erasure of its shares of these batches. Call this before
+        `note_loss`.
+        """
         held = (one for one, motes in self._held_since.items() if (motes & one.holders) >> mote & 1)
         oldest_at = min((one.stored_at for one in held), default=math.inf)
         for stored in filter(self._sealed.__contains__, given_up):

@@ -116,9 +116,9 @@ class Holdings:
         return sum(1 << mote for mote in holders if self._has_voted_late(mote, stored))
 
     def _has_voted_late(self, mote: int, stored: StoredBatch) -> bool:
-        """Whether the mote has a late vote record that covers this batch.
+        """Whether the mote has a late vote on its flash that covers this batch.
 
-        The vote's first page may since have been erased, but the monitor has seen it.
+        The first page of that vote may since have been erased, but the monitor remembers when it was stored.
         """
         spans = ((page_log.covered_by(one)[0], page_log.name_in(one)) for one in +self._late_votes[mote])
         return stored.is_open and any(

@@ -34,10 +34,10 @@ class LateSeals:
         self._held: dict[StoredBatch, LedgerRow] = {}  # each with one of its readings
 
     def see_held(self, row: LedgerRow) -> Iterator[tuple[str, str]]:
-        """Check the voters of a reading that has just been held.
+        """Check that a reading which has just become held is really stored by enough motes.
 
-        It is enough if one of the reading's batches passes. A holder that a fault has just taken still
-        counts.
+        It is enough if one of the reading's batches passes. A mote whose share a fault has only just
+        destroyed still counts.
         """
         batches = list(self._holdings.symbols[row.reading])
         counts = {one: (_holders_lately(one, row.held_at) & ~(1 << row.mote)).bit_count() for one in batches}

@@ -63,10 +63,9 @@ class CatchingUp(Checker):
 
     @cached_property
     def _stored_rosters(self) -> RosterHistory:
-        """The history of the rosters, counting a mote as having a new roster only if its flash could store
-        it.
+        """The history of the rosters, in which a mote has a new roster only if its flash could store it.
 
-        Motes that could not store a new one may seal under the old.
+        A mote whose flash could not may go on sealing under the old roster.
         """
         return RosterHistory(self.record, needs_writes=True)
 

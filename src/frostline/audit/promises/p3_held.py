@@ -143,9 +143,9 @@ class HeldReadings:
         self._finding.breach(f"{evidence.name}: a held share was erased within the window", gone)
 
     def _is_untold(self, evidence: FlightEvidence, row: LedgerRow) -> bool:
-        """Whether the source knows that the reading has sealed, and yet never tells its sensor.
+        """Whether the source knows that this reading has sealed, and yet never tells its sensor.
 
-        The source knows if its own share of the reading's only batch is marked as sealed.
+        It knows if it has marked its own share of that reading's batch as sealed.
         """
         numbers, at = evidence.symbols.get(row.reading, {}), evidence.flight.at
         if row.sealed_at < math.inf or len(numbers) != 1 or at + _TELLING_HOURS > self._record.hours:

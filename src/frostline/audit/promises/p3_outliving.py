@@ -128,10 +128,10 @@ class Outliving:
         )
 
     def _had_its_chance(self, row: LedgerRow) -> bool:
-        """Whether this offer counts towards the promise. An accepted reading always does.
+        """Whether this offered reading counts towards the promise. An accepted reading always does.
 
-        A refused one counts only if the source could reach enough motes to have its readings held, and so
-        make room.
+        A refused one counts only if the source could reach enough motes to store its readings, since it could
+        then have made room.
         """
         if row.outcome != "refused":
             return row.outcome == "accepted"

@@ -120,9 +120,10 @@ class Liveness(Checker):
         return sum(owed.values()), sum(missed.values()), [row for hour in worst_first for row in late[hour]]
 
     def _is_excused_by_a_neck(self, row: LedgerRow, deadline: float) -> bool:
-        """Whether a reading's delay is excused by a bottleneck (*neck*) that was at its capacity.
+        """Whether a reading's delay is excused by a bottleneck that was at its capacity.
 
-        A reading that waited for a bottleneck is a backlog from the end of that hour, and is due as one.
+        Such a reading counts as backlog from the end of that hour, and must meet a backlog's deadline
+        instead.
         """
         due = deadline
         is_held = False

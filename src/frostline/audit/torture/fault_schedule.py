@@ -33,7 +33,7 @@ class FaultSchedule:
     def __init__(self, positions_m: Points, frail: set[int], rng: random.Random, fades: bool = False) -> None:
         """Start an empty schedule.
 
-        The batteries of `frail` motes will run out, so they count among the dead.
+        `frail` are the motes whose batteries will run out, so they count among the dead.
         """
         self.faults: list[Table] = []
         self.flights: list[Table] = []
@@ -78,7 +78,9 @@ class FaultSchedule:
         self.flights.append({"at": round(at, 6), **selection})
 
     def when_and_whom(self, rng: random.Random, patch_share: float = 0) -> tuple[float, list[int]]:
-        """Draw the hour and the motes of one more fault from `rng`, leaving this schedule's stream alone."""
+        """Draw the hour and the motes of one more fault from `rng`, without using up this schedule's own
+        random numbers.
+        """
         other = copy(self)
         other._rng = rng
         return other._instant(), other._some(patch_share or rng.choice(_SHARES), together=patch_share > 0)
@@ -146,9 +148,9 @@ class FaultSchedule:
         self.fly(fault["until"] - _AT_ONCE_HOURS, motes=fault["motes"])
 
     def _rollback_across_a_roll_call(self) -> None:
-        """Add a roll call, and then roll a patch of motes back to before it.
+        """Add a roll call, and then a fault that puts a patch of motes' flash back to before it.
 
-        Some motes sleep through the roll call, so that it makes a new roster for the patch to forget.
+        Some motes are paused during the roll call, so that it makes a new roster for the patch to forget.
         """
         to, roll_call, at = sorted(self._instant() for _ in range(3))
         self._fault("freeze", round(roll_call - 0.02, 5), self._some(0.05), until=round(roll_call + 0.02, 5))

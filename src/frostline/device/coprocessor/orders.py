@@ -174,9 +174,10 @@ class NumberedOrders:
         return pack_order(order)
 
     def unpack_outcome(self, fields: OutcomeFields) -> Result:
-        """The outcome of a recent order, or `LATE` if the order is unknown or cannot have ended so.
+        """Unpack the outcome of a recent order.
 
-        After `LATE` the mote starts afresh.
+        If the order is unknown, or the outcome is impossible, return `LATE`, which makes the mote start its
+        timing afresh.
         """
         order = next((order for number, order in self._recent if number == fields.order), None)
         return unpack_outcome(fields, order) if order and _is_possible(fields, order) else LATE

@@ -119,7 +119,9 @@ def _part_of(contents: Contents, settled: int, motes: Sequence[int]) -> _Part:
 
 
 def number_without_holes(tables: Tables, sources: list[int]) -> None:
-    """Add blank rows for any motes and flights that damage has taken, so that their numbers have no holes."""
+    """Add blank rows for any motes and flights that damage has taken, so that their numbers stay
+    consecutive.
+    """
 
     def last(column: str, *names: str) -> int:
         query = "SELECT coalesce(max({}), -1) FROM {}"

@@ -130,9 +130,9 @@ class Dates:
         return sortie is not None and not is_a_first
 
     def is_visit_dated(self, heard_s: float) -> bool:
-        """Whether the time of a mote's last visit can be trusted.
+        """Whether `heard_s`, the time of a mote's last visit, can be trusted.
 
-        No flight's number is stored with that time.
+        It is judged by the time alone, since the archive does not store which flight made that visit.
         """
         if heard_s in self._filed_s:
             return False

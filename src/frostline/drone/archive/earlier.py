@@ -105,10 +105,9 @@ def take_over_whole(image: Path, new: Archive, progress: Progress) -> None:
 
 
 def take_over_damaged(images: Sequence[Path], new: Archive, progress: Progress) -> bool:
-    """Copy the sound rows of a damaged earlier archive with checksums into `new`, as `salvage` does for
-    today's.
+    """Copy the undamaged rows of an earlier release's archive into `new`, going by their checksums.
 
-    Returns False if nothing shows the first image to be such an archive.
+    `images` are copies of its file. Returns False if nothing shows the first to be such an archive.
     """
     with closing(Heap(new.path.with_name("earlier-heap"))) as heap:
         if (damaged := gather(images, heap, _identified)) is None:
@@ -130,10 +129,10 @@ def is_earlier(image: Path) -> bool:
 def take_over_unchecked(
     images: Sequence[Path], new: Archive, survey: Survey | None, progress: Progress
 ) -> None:
-    """Copy an archive that `lacks_checksums` into `new`. `survey` checks the readings.
+    """Copy an archive from before checksums into `new`. The key of `survey` checks its readings.
 
-    Nothing ties such an archive's log to its file. So the verdicts are those of the first image that SQLite
-    finds whole, and the other images add none.
+    `images` are copies of its file, with and without SQLite's log. That log may not belong to the file, so
+    verdicts are taken only from the first image that SQLite finds whole.
     """
     whole = [image for image in images if passes_without_checksums(image)]
     damaged: set[Part] = set() if whole else {EVERY_HOUR}

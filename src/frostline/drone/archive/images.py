@@ -224,9 +224,9 @@ def has_todays_number(image: Path) -> bool:
 
 
 def give_todays_number(image: Path) -> None:
-    """Give the image today's format number and tables.
+    """Give this copy of the archive today's format number and tables.
 
-    An earlier release then refuses the archive, as it must: it would drop any fields that it does not know.
+    An earlier release then refuses it, as it must, since it would drop any fields that it does not know.
     """
     with closing(sqlite3.connect(image, isolation_level=None)) as connection:
         add_later_tables(connection, are_temporary=False)

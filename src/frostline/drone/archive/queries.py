@@ -43,7 +43,9 @@ _READINGS_AT_ONCE = 400_000  # of all motes in order of time, which take about 2
 
 
 class KeptSummary(NamedTuple):
-    """A row of `summaries`: one source's summary, with the facts that show whether it is still up to date."""
+    """A row of the table `summaries`: one source's summary, with the facts that show whether it is still up
+    to date.
+    """
 
     summary: Summary = Summary()
     flights: int = 0  # it has the rows of so many
@@ -137,7 +139,9 @@ class Queries(Record):
             yield from sorted(chain.from_iterable(every), key=lambda one: one.at_s)
 
     def stretches(self) -> list[tuple[float, float]]:
-        """Spans that divide all time at whole hours, so that the readings of each span fit in memory."""
+        """Spans of whole hours that together cover all time, each with few enough readings to fit
+        in memory.
+        """
         cuts_s, count = [-inf], 0
         for hour, readings in sorted(self._stored_by_hour().items()):
             if (count := count + readings) > _READINGS_AT_ONCE:
@@ -173,7 +177,9 @@ class Queries(Record):
         return self._errors().get(mote, ClockErrors())
 
     def _dating_of(self, mote: int) -> object:
-        """A value that changes with all that the survey state says of the times of the mote's readings."""
+        """A value that changes whenever anything changes that bears on the true times of the
+        mote's readings.
+        """
         errors, misleading = self._errors().get(mote), self.dates().misleading
         return (errors, self._rosters().clocks.slow_clocks, misleading) if errors or misleading else None
 
@@ -256,7 +262,7 @@ class Queries(Record):
     def _reports(self, rows: Iterable[Row]) -> list[HealthRow]:
         """These rows as `HealthRow`s, by flight.
 
-        An undated report gets the earlier time where its flight is filed.
+        A report whose time cannot be trusted gets a time just after the flight before.
         """
         dates = self.dates()
         return [

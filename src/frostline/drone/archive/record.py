@@ -91,8 +91,8 @@ class Record:
 
     @contextmanager
     def snapshot(self) -> Iterator[None]:
-        """Check at the end that all the reads inside were of one instant, as they are even while a flight
-        saves.
+        """A context in which all reads see the archive at one instant, even while a flight saves. That is
+        checked on exit.
         """
         yield
         self.tables.require_unchanged()
@@ -192,10 +192,10 @@ class Record:
         return Dates(list(map(StoredFlight._make, rows)), self._rosters())
 
     def undated_flights(self) -> dict[int, float]:
-        """The flights with no trusted date, each with the time at which it is filed, just after the flight
-        before.
+        """The flights whose clocks cannot be trusted, each with the time that it gets instead, just after the
+        flight before.
 
-        Damage may have taken a flight's date too.
+        A flight's date may also have been lost to damage.
         """
         return self.dates().undated
 
@@ -231,7 +231,8 @@ class Record:
     def _first_window_s(self) -> float:
         """The survey's first window in seconds, or inf if it is unknown.
 
-        An earlier release noted only where a flight's window began, once that was after hour 0.
+        An earlier release did not record the window, so it is then worked out from where a flight's window
+        began.
         """
         if window_s := self._rosters().facts.window_s:
             return window_s
@@ -316,9 +317,9 @@ class Record:
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_gap])
 
     def early_hours(self) -> list[tuple[int, int]]:
-        """The first and last of each run of hours before a real survey's first flight.
+        """The first and last hour of each run of hours before a real survey's first flight.
 
-        No mote can vouch for them.
+        Those hours can never be confirmed.
         """
         return spans_of([hour for hour, one in enumerate(self.judged()) if one.is_early])
 
@@ -415,8 +416,8 @@ class Record:
         ]
 
     def lineage(self, flights: int) -> int:
-        """A checksum of the archive's first `flights` flights and its damage. It changes if a merge alters
-        them.
+        """A checksum of the archive's first `flights` flights and its damage, which shows if a merge has
+        altered them.
         """
         query = "SELECT began_s, landings.* FROM landings LEFT JOIN flights USING (flight) WHERE flight < ?"
         others = (self._run(select(table)).fetchall() for table in ("survey", "damage"))
@@ -430,9 +431,9 @@ class Record:
 
     @remembered()
     def landings_s(self) -> dict[int, float]:
-        """By flight: when all its readings had come.
+        """For each flight, a time by which all its readings had arrived.
 
-        For an undated flight, the next dated flight's time is used.
+        For a flight whose clock cannot be trusted, the next trusted flight's time is used.
         """
         undated, last_reports_s = self.undated_flights(), dict(self.times_in_the_air())
         landings_s, by_s = {}, inf
@@ -453,11 +454,11 @@ class Record:
         )
 
     def latest_s(self, visit: Moment, its_clock_s: float) -> float:
-        """The latest true time that a visit may have had.
+        """The latest true time that a visit may have had. `its_clock_s` is what the visited board's clock
+        showed.
 
-        `its_clock_s` is what the visited board's clock showed.
-
-        A merge files a flight with no date too early, so one of the two clocks must allow the bound.
+        A flight with an untrusted clock may be placed too early in a merge. So the bound must be allowed by
+        the drone's clock or by the board's.
         """
         later_s = (at_s for flight, at_s in self.landings_s().items() if flight > visit.flight)
         by_s = min((at_s for at_s in later_s if at_s >= min(visit.clock_s, its_clock_s)), default=inf)
@@ -473,7 +474,7 @@ class Record:
         return next(map(Health._make, self._run(query, (mote,)).fetchall()), None)
 
     def batches(self, period: int | None = None) -> dict[BatchName, bool]:
-        """The rebuilt batches of one `period_of` or of all, and whether each is known to have sealed."""
+        """The decoded batches of one 15-day `period`, or of all, and whether each is known to have sealed."""
         periods = self.tables.totals("batches") if period is None else [period]
         rows = (row for one in periods for row in self.tables.rows("batches", one))
         return {BatchName.unpack(name): bool(sealed) for name, sealed, in_doubt, *_ in rows if not in_doubt}
@@ -509,8 +510,8 @@ class Record:
         return {name[:PAGE_NAME_BYTES] for (name,) in self._run("SELECT name FROM missing")}
 
     def first_sound_flight(self) -> int:
-        """The first flight after the last damage, which may have taken some of what earlier
-        flights fetched.
+        """The number of the first flight after the archive's last damage. What earlier flights fetched may be
+        lost.
         """
         query = "SELECT coalesce(max(flight), 0) FROM damage WHERE what != ?"
         return int(self._run(query, (STRUCTURE,)).fetchone()[0])

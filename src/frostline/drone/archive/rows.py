@@ -111,7 +111,9 @@ class HealthRow(NamedTuple):
 
     @property
     def booted_s(self) -> float:
-        """The latest time at which the mote may have booted. Its uptime may leave out a gap of its clock."""
+        """The latest time at which the mote may have booted. It may have been earlier, since its uptime omits
+        clock jumps.
+        """
         return self.heard_s - self.vitals.up_s
 
     def erase_cycles(self, flash_bytes: int) -> float:

@@ -124,9 +124,10 @@ def head_of(path: Path) -> Head | None:
 
 
 def salvage(images: Sequence[Path], new: Archive, progress: Progress) -> bool:
-    """Fill `new` with the first image's sound rows and the other images' readings.
+    """Fill the archive `new` with what is sound in these copies (`images`) of a damaged one.
 
-    False if there are none.
+    It takes all sound rows of the first, and only the readings of the others. Returns False if there are
+    none.
     """
     with closing(Heap(new.path.with_name("heap"))) as heap:
         if (damaged := gather(images, heap, identified)) is None:
@@ -220,10 +221,10 @@ def _damaged_parts(head: Head | None, found: Totals, recorded: Totals) -> set[Pa
 
 
 def record_damage(new: Archive, lost: set[str], hours: Mapping[int, int | None]) -> None:
-    """Record a loss in the table `damage`, and drop or doubt whatever rested on the lost rows.
+    """Record in the table `damage` what the archive has lost, and cancel any verdict that rested on it.
 
-    `lost` names tables. `hours` has the hours that lost readings, each with the sum that its ids had, if
-    known.
+    `lost` names the tables that lost rows. `hours` has the hours that lost readings, each with the checksum
+    that its readings' ids had, if that is known.
     """
     tables, flights, lost = new.tables, len(new.flights()), lost.intersection(COLUMNS)
     if "flights" in lost and not flights and (saves := saves_in(tables)):  # only the record shows them

@@ -114,7 +114,7 @@ def has_save(saves: Saves, sortie: str, times: int) -> bool:
 
 
 def record_in(tables: Tables) -> Fields:
-    """The stored state with its saves. It is empty before the first flight."""
+    """The stored survey state, including its record of saves. It is empty before the first flight."""
     return joined(text for (text,) in tables.run("SELECT record FROM rosters").fetchall())
 
 
@@ -155,5 +155,5 @@ def pooled(every: Iterable[Saves]) -> Saves:
 
 
 def lacking_in(other: Saves, own: Saves) -> set[float]:
-    """The take-offs of the sorties in `own` of which `other` lacks some save."""
+    """The take-off times of the sorties of which the saves in `own` include some that `other` lacks."""
     return {one.take_off_s for name, one in own.items() if name not in other or one.times > other[name].times}

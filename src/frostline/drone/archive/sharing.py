@@ -27,11 +27,10 @@ def in_chunks(motes: Sequence[int]) -> list[Sequence[int]]:
 def shared_out(
     work: Callable[[_Item], _Result], items: Sequence[_Item], kind: type[_Result], read: Sequence[Tables]
 ) -> Generator[_Result, None, None]:
-    """Yield `work` of each item, as `map` does, on several cores. Whatever `work` changes may be lost.
+    """Yield `work` of each item, as `map` does, but on several cores. Whatever `work` changes may be lost.
 
-    `work` may read the archives in `read`, and its results are of the type `kind`.
-
-    It is done in this process if the archives are small, or if any does not stand still.
+    `work` may read the archives in `read`, and its results are of the type `kind`. It is all done in this
+    process if the archives are small, or if a flight may be writing to one.
     """
     with ExitStack() as stack:
         if len(beginnings := _beginnings(read, min(forks.cores(), len(items), _WORKERS_MAX), stack)) > 1:

@@ -257,7 +257,7 @@ class Tables:
     def _structure_check_by(self, helper: ThreadPoolExecutor, *tables: str) -> Callable[[], None]:
         """Prepare SQLite's integrity check of these tables, and return a function that finishes it.
 
-        The check begins at once, in the `helper` thread, if there is a `second` connection.
+        If there is a `second` connection, the check begins at once on that, in the `helper` thread.
         """
         if self.second and not self.is_a_copy:
             return helper.submit(Tables(self.second)._check_structure, *tables).result

@@ -46,7 +46,9 @@ class Flights(NamedTuple):
     windows: Windows
 
     def fetched_by_s(self, flight: int) -> float:
-        """When all the flight's readings had come. Visits after its last report may have brought some."""
+        """A time by which all of this flight's readings had arrived, even from visits after its last health
+        report.
+        """
         return max(self.landings_s.get(flight, inf), self.dates.set_clocks_until_s(flight))
 
     def follows_closely(self, flight: int, found_s: float) -> bool:
@@ -97,7 +99,9 @@ class Period:
 
     @cached_property
     def is_steady(self) -> bool:
-        """Whether the mote ran on with no restart and no step, so that its clock can only have crept."""
+        """Whether the mote ran through the period with no restart and no jump, so that its clock can only
+        have drifted.
+        """
         has_crept = all(abs(lead_s) > self.drift_s for lead_s in self.leads_s)  # or else it told of a step
         return has_crept and self.is_unbroken
 
@@ -121,10 +125,10 @@ class Period:
         return any(abs(gained_s - lead_s) <= within_s for lead_s in (0, *self.leads_s))
 
     def late_until_s(self, windows: Windows, landed_s: float, at_s: float) -> float:
-        """The latest stamp that a reading of this period may have, if a later flight brings it.
+        """The latest stamp that a reading of this period may have, if it comes home only with a later flight.
 
-        That happens where the visit at its end did not get all: the source was wiped, say, and the reading
-        came from other motes.
+        That happens if the visit at the period's end could not get everything, as when the source was wiped
+        and the reading came from other motes. Otherwise the result is -inf.
         """
         window_s = windows.longest_s
         is_short = self.until.at_s - self.since.at_s <= windows.after(self.since.at_s)
@@ -335,8 +339,9 @@ class TrueTimes:
         return bool(period.leads_s) and has_salts and self._flights.follows_closely(flight, period.until.at_s)
 
     def _landed_s(self, flight: int) -> float:
-        """The latest true time at which this flight may have landed. If its own clock is in doubt, a later
-        one's is used.
+        """The latest true time at which this flight may have landed.
+
+        If its own clock is in doubt, a later flight's landing is used.
         """
         if flight not in self._landings_s:
             dates, landings_s, later = self._flights.dates, self._flights.landings_s, flight
@@ -350,7 +355,7 @@ class TrueTimes:
     ) -> tuple[float, float]:
         """The span from `from_s` to `until_s`, cut to the times that the visits around `periods` allow.
 
-        If nothing is left, the span assumed too much, and the visits' own bounds are returned.
+        If nothing is left, the span must have been wrong, and the visits' own times are returned.
         """
         first_s = max(periods[0].since.at_s - AGREES_WITHIN_S, 0.0)
         last_s = max(min(periods[-1].until.by_s, self._landed_s(flight)) + VISIT_S_MAX, first_s)

@@ -158,8 +158,8 @@ class Archive(Queries):
         return [flight for (flight,) in later if flight not in dates.undated]
 
     def mark_misdated(self) -> None:
-        """Mark the flights whose clocks proved wrong, so that they stay undated if damage takes the survey
-        state.
+        """Mark the flights whose clocks proved wrong in the table of flights too, in case the survey state is
+        damaged.
         """
         query = "UPDATE flights SET is_undated = ? WHERE flight = ? AND NOT is_undated"
         for flight in sorted(self.dates().misdated):
@@ -274,7 +274,7 @@ class Archive(Queries):
         self._run("DELETE FROM codewords WHERE name = ?", (name.pack(),))
 
     def note_lacking(self, name: BatchName, hours: range) -> None:
-        """Record that a batch of these hours has sealed and is not here. `end_flight` may say more of it."""
+        """Record that a batch with readings of these `hours` has sealed, and is not in the archive."""
         packed = name.pack()
         self._run("DELETE FROM missing WHERE name = ? AND NOT spoils AND due_at_flight IS NULL", (packed,))
         if not self._run("SELECT 1 FROM missing WHERE name = ?", (packed,)).fetchone():
@@ -298,9 +298,9 @@ class Archive(Queries):
     def end_flight(
         self, cover: Cover, missing: Iterable[MissingBatch], window_start_s: int, tried_all: bool
     ) -> None:
-        """Mark the flight as finished, with its cover and the batches that are missing.
+        """Mark the flight as finished, with its cover and the batches that are still missing.
 
-        After a flight that `tried_all` motes, later flights stop trying to close gaps before its window.
+        If it `tried_all` motes, later flights stop trying to fill gaps from before its window.
         """
         query = "UPDATE flights SET since_s = ?, in_round_s = ?, finished = 1 WHERE flight = ?"
         self._run(query, (*cover[1:], self._flight))

@@ -162,10 +162,12 @@ class Orders(NamedTuple):
 
 
 def tips_of(branches: Iterable[Branch], unchecked: Sequence[Branch] = ()) -> list[Branch]:
-    """The branches that no other branch continues, with the one that flew last at the end."""
+    """The branches that no other branch includes and continues, with the one that flew last at the end."""
 
     def order(one: Branch) -> tuple[object, ...]:
-        """The key for sorting branches. Of two copies of one branch, the longer has lost less to damage."""
+        """The key for sorting branches by their last flights. Of two copies of one branch, the less damaged
+        sorts later.
+        """
         is_checked, packed = one not in unchecked, one.pack()
         return (
             one.flights[-1:],
@@ -248,7 +250,8 @@ def _overtaken(
     """Yield the flights of `one` whose covers are in doubt, since `other` may have changed the roster before
     them.
 
-    Each comes with the arguments of `Cover.doubted_from`.
+    Each comes with the time from which it is in doubt, and the time since which its cover holds under any
+    roster.
     """
     own, theirs = one.rosters or SurveyState.at_deployment(survey.deployed), other.rosters
     has_doubts = theirs is not None and _has_further_doubts(theirs, own)
@@ -288,8 +291,8 @@ def _was_outdated_only_by(one: Branch, other: Branch, tips: Sequence[Branch]) ->
 
 
 def _has_only_missed_ids(record: SurveyState, tips: Sequence[Branch]) -> bool:
-    """Whether a team's only doubt came from an old survey file that lacked some ids, and the merge explains
-    it.
+    """Whether a team's only doubt came from motes with ids that its survey's file lacked, and another team
+    added those.
     """
     if record.keys.key_epoch != record.keys.next_key_epoch:  # a third team may have put that key to use
         return False
@@ -553,10 +556,10 @@ def _pool(merged: SurveyState, kept: Sequence[tuple[Branch, SurveyState]], clock
 
 
 def _pool_doubts(merged: SurveyState, tips: Sequence[Branch], every: Sequence[SurveyState]) -> None:
-    """Keep in `merged` only the teams' doubts that no other team explains.
+    """Give `merged` those of the teams' doubts that no other team explains.
 
-    Each branch may have seen signs of the others, so only signs of some further branch remain. `every` also
-    has the survey states that were begun after damage took one.
+    Each team may have seen signs of the others' flights, so only signs of some further team remain. `every`
+    has all the survey states, including any that were begun afresh after damage.
     """
     may_lack_retirements = False
     for record in (tip.rosters for tip in tips if tip.rosters):

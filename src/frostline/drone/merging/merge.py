@@ -1,9 +1,12 @@
-"""Making one archive of several: those of teams that flew apart, or an archive and its backups.
+"""Merging several archives into one: those of teams that flew apart, or an archive and its backups.
 
 A merge keeps every reading, report, flight and share that is sound in any of them, in any order and however
 often, and decodes what the pooled shares allow. A value that no checksum covers never replaces a value that
-has one. A flight's *cover*, the time for which it fetched all that sealed, says what its own archive held,
-and stays true of an archive that holds more.
+has one.
+
+A flight's *cover* is the time for which it fetched all that sealed. It stays true in an archive that holds
+more. The *survey state* is what a drone remembers of rosters, keys, clocks and devices. A *branch* is one
+archive's flights with its survey state. The table `damage` records what an archive has lost.
 
 Which flights are the same is in same_flights.py, and what cannot be pooled in branches.py.
 """
@@ -94,7 +97,7 @@ def merge_archives(
 
 
 class _Input:
-    """One of the archives that go into a merge. `keys` names its flights, as `keys_of` gives them."""
+    """One of the archives that go into a merge. `keys` identifies its flights across archives (`keys_of`)."""
 
     def __init__(self, archive: Archive, is_checked: bool, keys: dict[FlightKey, FlightKey]) -> None:
         self.archive, self.is_checked, self.keys = archive, is_checked, list(keys.values())
@@ -133,10 +136,10 @@ class _Input:
         return kept._replace(rows=[rows[key] for key in kept.flights], saves=saves.pooled([noted]))
 
     def has_every_visit_of(self, other: "_Input", flights: Container[FlightKey]) -> bool:
-        """Whether this archive has every visit that `other` made, if one of `flights` is its last.
+        """Whether this archive surely has every visit that `other` made in these `flights`.
 
-        A copy that was made in mid-flight may lack some visits, even if its survey state is up to date. The
-        answer is true if this archive's last flight is finished, or is not one of `flights`.
+        It does unless its own last flight is one of them and is unfinished, as in a copy made in mid-flight.
+        Their visits are then compared.
         """
         if not self.keys or self.keys[-1] not in flights or self.branch.rows[-1].finished:
             return True
@@ -150,7 +153,9 @@ class _Input:
         )
 
     def has_the_covers_of(self, later: "_Input") -> bool:
-        """Whether this archive is a backup of `later`, and its flights' covers and dates still hold there."""
+        """Whether this archive is a backup of `later`, and `later` has not since changed its flights' covers
+        or dates.
+        """
         own, theirs = self.branch.saves, later.branch.saves
         if not (self.keys and self.branch.rosters and later.branch.rosters) or saves.lacking_in(theirs, own):
             return False
@@ -158,8 +163,9 @@ class _Input:
         return are_in_order and saves.count_of(own) >= saves.covers_stand_since(later.archive.tables)
 
     def confine_damage(self, others: Sequence["_Input"]) -> None:
-        """Narrow any damage that affects all hours, so that it voids only covers which no other team's
-        archive has.
+        """Limit the effect of damage that puts all of this archive's hours in doubt, by using the `others`.
+
+        It then cancels only the covers of flights that no other team's archive has.
         """
         own = self.branch
         teams = [
@@ -178,17 +184,19 @@ class _Input:
                 self.damage[place] = flight, *rest, last_hour, CONFINED
 
     def lacks_only(self, other: "_Input", but: Row) -> bool:
-        """Whether all of this archive's damage is also among the earlier damage of `other`, as a backup's
-        would be.
+        """Whether this archive has no damage that `other` did not already have, as is true of a backup of
+        `other`.
 
-        `but` is the damage that is to be made good, which does not count.
+        `but` is the later damage to `other` that the merge is to repair.
         """
         earlier = {row for row in other.tables["damage"] if row[0] <= but[0] and row[:4] != but}
         return all(row[1] == STRUCTURE or row in earlier for row in self.tables["damage"])
 
     @cached_property
     def file(self) -> str:
-        """A name that only copies of this file share. It is from the head, and empty if that is lost."""
+        """A name that only copies of this file share, made from its overall checksum. It is empty if that is
+        lost.
+        """
         with suppress(OSError):  # a sector that the disk cannot read
             if head := head_of(self.archive.path):
                 return f"?{head.total:x}"
@@ -196,7 +204,7 @@ class _Input:
 
     @property
     def may_hide_flights(self) -> bool:
-        """Whether this archive's last damage may have taken every trace of some flights."""
+        """Whether this archive's last damage may have erased every trace of some flights."""
         lost = {row[1] for row in self.tables["damage"] if row[0] == len(self.keys)}
         return lost >= {"flights", "rosters"} and ("health" in lost or not self.keys)
 
@@ -245,9 +253,10 @@ class _Merge:
         self.places = self._places()
 
     def _one_flight(self, key: FlightKey, copies: list[FlightRow]) -> FlightRow:
-        """The one row that stands for a flight's copies. A backup's copy stands in if all of them are lost.
+        """Combine the archives' rows for one flight into one row. If damage has taken them all, use a
+        backup's.
 
-        The table `damage` says how far that copy's cover still counts.
+        The table `damage` says how far that row's cover still counts.
         """
         if all(one.is_lost for one in copies):
             copies = [one.branch.rows[one.keys.index(key)] for one in self._inputs if key in one.keys]
@@ -366,9 +375,9 @@ class _Merge:
         return *row, None if flight is None else self._since(branch.flights, flight)
 
     def _pool_batches(self, tables: dict[str, list[Row]], missing: set[Row]) -> dict[str, str]:
-        """Pool the tables about batches into `tables`.
+        """Pool all the archives' tables of batches into `tables`.
 
-        Returns the readings that one archive had and another knew to have sealed, with their batches.
+        Returns the readings that one archive had and another knew to have sealed, each with its batch's name.
         """
         due = {row[0] for row in missing if row[-1] is not None}
         surest = sorted(self._pooled("batches"), key=lambda row: (row[0], not row[2], row[1]))
@@ -397,8 +406,8 @@ class _Merge:
         return decoded
 
     def _damage(self) -> tuple[list[Row], list[Branch]]:
-        """The damage that remains after the merge, and the branches that can restore lost rows of the table
-        `missing`.
+        """The damage that no other archive makes good, and the branches that can restore lost records of
+        missing batches.
         """
         left, healers = set(), []
         for one in self._inputs:
@@ -422,9 +431,10 @@ class _Merge:
         return sorted(left, key=repr), healers
 
     def _ids_of_lost_flights(self, one: _Input, damage: Row) -> int | None:
-        """The value of the column `ids` for a row of `damage` that took flights.
+        """The value of the column `ids` in a row of `damage` which says that flights were lost.
 
-        It is `CONFINED` if other archives' rows for those flights can be trusted.
+        It is `CONFINED` if other archives' rows for those flights can be trusted, so that the damage costs no
+        verdict.
         """
         if len(self.tips) == 1 and any(
             other.is_whole and other.has_the_covers_of(one) for other in self._inputs
@@ -451,9 +461,9 @@ class _Merge:
         return sum(map(series.digest_of_id, found)) & SUM_MASK
 
     def _places(self) -> Places:
-        """The motes' layout, from the branch that corrected it most often, or else flew last.
+        """The motes' positions, from the archive that corrected them most often, or else flew last.
 
-        Backups fill holes.
+        Positions that it lacks are taken from backups.
         """
         is_any_lost = any(row[1] in ("motes", "geography") for row in self._pooled("damage"))
         backups = sorted((one.branch for one in self._inputs if is_any_lost), key=lambda one: one.flights)

@@ -196,9 +196,9 @@ class Clocks(Struct):
             self._merge_setting(mote, [team for team in teams if mote in team.set_s], order)
 
     def _merge_setting(self, mote: int, teams: Sequence["Clocks"], order: TeamClocks) -> None:
-        """Merge the teams' last settings of one mote's clock.
+        """Merge the teams' records of when they last set one mote's clock.
 
-        If nothing orders two, the mote may remember either.
+        The likely latest is kept. If two cannot be put in order, the mote may remember either.
         """
         last = max(teams, key=lambda team: order.likely_s(team, team.set_s[mote]))
         at_s = self.set_s[mote] = last.set_s[mote]

@@ -62,8 +62,8 @@ class Devices(Struct):
     def note_life(self, mote: int, life: int, now_s: float | None, is_another: bool = False) -> bool:
         """Record the flash that a visit has met, and return whether it is a new one.
 
-        Even the first flash that the drone meets may be a fresh image, put in place of a flash that had
-        voted. If the time is not known, `bring_back_to` dates it.
+        Even the first flash that the drone meets counts as new, since it may have replaced one that had
+        voted. If `now_s` is None, the time is filled in once the drone's clock is trusted.
         """
         if is_news := is_another or self.lives.get(mote, 0) != life:
             self.reflashed.update({mote} & self.lives.keys())
@@ -157,9 +157,10 @@ class Devices(Struct):
         return has_news or now != was
 
     def note_refusals(self, mote: int, told: Iterable[Spell]) -> bool:
-        """Record a mote's final refusals, and return whether any is news.
+        """Record a mote's final refusals of readings, and return whether any is news.
 
-        The mote reports all that it remembers, and merges its intervals of refusals to save room.
+        The mote reports all that it remembers each time, and may have merged several intervals into one to
+        save room.
         """
         known = before = self.refusals.get(mote, [])
         for first_s, last_s, count in told:
@@ -179,9 +180,9 @@ class Devices(Struct):
             sightings[:] = [renumbered(one, numbers) for one in sightings]
 
     def merge(self, teams: Sequence["Devices"], last_to_meet: Mapping[int, "Devices"]) -> None:
-        """Pool the teams' devices.
+        """Pool the teams' records of devices.
 
-        `last_to_meet` is by mote: the team whose visit to it was likely the last.
+        `last_to_meet` gives, for each mote, the team whose visit to it was likely the last.
         """
         for team in teams:
             keep_highest(self.replaced_s, team.replaced_s)

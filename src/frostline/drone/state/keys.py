@@ -69,7 +69,7 @@ class Keys(Struct):
         return {mote for mote in motes if self.given_epochs.get(mote, 0) >= self.key_epoch > 0}
 
     def is_declined(self, told: KeyReport) -> bool:
-        """Whether the mote's next key was made by this survey state, and will not be put to use."""
+        """Whether the mote holds a next key that this archive made, and will not now put to use."""
         is_waiting = told.epoch in self.key_epochs and told.epoch > max(told.epoch_in_use, self.key_epoch)
         return is_waiting and self.may_lack_retirements
 
@@ -92,7 +92,7 @@ class Keys(Struct):
         self.recovered_epoch = self.next_key_epoch
 
     def surpass(self, epoch: int) -> None:
-        """Replace the key of a recovery by one above this epoch, which a mote has shown."""
+        """Replace a recovery's key by one with a version above `epoch`, which some mote has shown."""
         if self.recovered_epoch not in self.given_epochs.values():
             self.key_epochs.remove(self.recovered_epoch)
         self.change_for_named(epoch)

@@ -119,8 +119,8 @@ class Members(Struct):
         return is_member and not any(one.may_lack(mote) for one in self.open)
 
     def doubted_until_s(self, mote: int) -> float:
-        """The time before which the mote vouches for nothing, whatever it has been told or has
-        proved since.
+        """The time before which the mote does not count towards a quorum, whatever it holds. It may be
+        infinity.
         """
         is_in_doubt = any(one.was_overlooked and one.may_lack(mote) for one in self.open)
         return inf if is_in_doubt else self.doubted_s.get(mote, 0)
@@ -136,8 +136,8 @@ class Members(Struct):
         return horizon_s if horizon_s < LAST_S else inf
 
     def wanted_to_close_again(self, survey: Survey) -> int:
-        """How many more motes must get a newer roster before each old roster that was reopened can no longer
-        seal.
+        """How many more motes must get a newer roster before the old rosters that were reopened are closed
+        again.
         """
         again = [one for one in self.open if one.closed_s is not None and not one.is_unknown]
         lacking = [one for one in again if any(map(one.may_lack, self.in_service(survey)))]
@@ -166,8 +166,8 @@ class Members(Struct):
         self.presume_silent(survey, motes, now_s)
 
     def mark_retirement(self, mote: int, mark: int) -> None:
-        """Record a random mark for a retirement, since two copies of the state may count
-        retirements alike.
+        """Record a random number that identifies this retirement, so that a merge can tell it from another
+        team's.
         """
         self.retirement_marks.add((mote, mark))
 
@@ -204,7 +204,7 @@ class Members(Struct):
         return unnamed
 
     def confirm_retirements(self) -> None:
-        """Treat the motes that the operator's latest list left out as retired in the ordinary way."""
+        """Make final the retirement of the motes that the operator's latest list left out."""
         self.unnamed = set()
 
     # New rosters

@@ -137,10 +137,10 @@ class Staleness(Struct):
     # A missed flight
 
     def note_missed_flight(self, clocks: Clocks, latest_s: int, missed_s: int) -> None:
-        """Record that the archive has missed a flight between `missed_s` and `latest_s`.
+        """Record that the archive has missed a flight at some time between `missed_s` and `latest_s`.
 
-        The flights since then are in doubt, and motes that were met before `latest_s` no longer count as
-        upholders.
+        The flights since then are in doubt. Motes that were met before `latest_s` no longer count as
+        upholders, since the missed flight may have come after that.
         """
         before = self.upholders
         if before is None:
@@ -259,7 +259,9 @@ class Staleness(Struct):
         self.forget_missed_visits()
 
     def keep_doubts_of(self, team: "Staleness", missed: MissedVisits) -> None:
-        """In a merge, keep the doubts of a team that has missed these visits, which no other team made."""
+        """In a merge, keep the doubts of one `team`, because no other team made the visits that it has
+        `missed`.
+        """
         keep_highest(self.missed_sorties, missed.sorties)
         keep_highest(self.missed_unnamed_s, missed.unnamed_s)
         self.missed_visits_s.update(missed.times_s if any(missed) else [UNKNOWN_VISIT_S])

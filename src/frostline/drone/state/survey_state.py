@@ -257,10 +257,11 @@ class SurveyState:
     # A missed flight
 
     def note_missed_visit(self, mote: int, told: FreshnessReport, true_s: int, take_off_s: int) -> bool:
-        """Record the mote's last visit, which the archive lacks, and return whether that is news.
+        """Record that the archive lacks the mote's last visit, and so has missed a flight. Return whether
+        that is news.
 
-        `true_s` is its time by this drone's clock. Whatever any clock showed, it came after the record's own
-        last visit to that mote.
+        `true_s` is that visit's time by this drone's clock. Whatever the clocks say, it must have come after
+        this archive's own last visit to the mote.
         """
         name, staleness = VisitName.unpack(told.visit_name), self.staleness
         if not staleness.note_reported(mote, told):
@@ -317,7 +318,7 @@ class SurveyState:
         return max(missed_s, 0 if self.clocks.slow_clocks.may_be_fast(harmless_s) else harmless_s)
 
     def yet_to_uphold(self, survey: Survey) -> set[int]:
-        """The motes that may still hold the roster of a missed flight, and pass it on."""
+        """The motes that have yet to show that they have no newer roster from a missed flight."""
         upholders = self.staleness.upholders
         return set() if upholders is None else set(range(survey.motes)) - upholders - self.members.retired
 
@@ -455,8 +456,8 @@ class SurveyState:
         return told.epoch < keys.recovered_epoch and (is_recovery_flight or is_earlier or is_key_in_use)
 
     def may_be_overlooked(self, mote: int) -> bool:
-        """Whether the mote's id was unknown at the last recovery, so that it may be on a roster that was
-        lost.
+        """Whether the mote's id was unknown at the last recovery, so that it may be on a roster that the lost
+        archive made.
         """
         is_new = mote >= self.staleness.known_ids and mote not in self.members.added
         return self.keys.recovered_epoch > 0 and is_new

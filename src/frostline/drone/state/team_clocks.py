@@ -32,9 +32,9 @@ class TeamClocks:
         self._unproved, self._found = history.unproved, history.findings(in_the_air)
 
     def differ(self, own: Sorties | None, own_s: float, other: Sorties | None, other_s: float) -> bool:
-        """Whether two teams' times are by different clocks, and so cannot be ordered.
+        """Whether two teams' times are by different clocks, and so cannot be put in order.
 
-        A sortie that both teams have came before they parted, so it can be ordered.
+        They can be if either is from a sortie that both teams have, since that came before they parted.
         """
         if not (own and other and self._unproved) or own is other:
             return False

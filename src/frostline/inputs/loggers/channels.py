@@ -85,10 +85,10 @@ def offered(table: Table, told: Told) -> list[Channel]:
 
 
 def _numbers_are_depths(table: Table) -> bool:
-    """Whether bare numbers in the headings are depths.
+    """Whether headings that are plain numbers are depths.
 
-    They may count the sensors instead, if they are headed as `Channel`, or run 1, 2, 3 beside a row of other
-    depths.
+    They may number the sensors instead. That is assumed if the table's corner says `Channel`, or if they run
+    1, 2, 3 and another row gives depths.
     """
     if _OF_CHANNELS.fullmatch(table.headings[table.date].lower()):
         return False
@@ -173,11 +173,12 @@ def _how_to_give_depths(channels: list[Channel], offers: list[Channel], told: To
 
 
 def _by_name(table: Table, offers: list[Channel], told: Told, questions: list[str]) -> list[Channel]:
-    """The channels that the description names by their headings. Columns that it lacks may raise a question.
+    """The channels that the description names by their headings. A column that it does not name may raise a
+    question.
 
-    A description that has `ignore` is complete, so any other column of values is refused. Without `ignore` it
-    need not name the logger's other instruments, but a further sensor of the same string is still refused.
-    That is a column whose heading states a depth, or is like another's, as `T_3` is like `T1`.
+    - If the description has `ignore`, it claims to be complete, so any other column of values is refused.
+    - Otherwise only what looks like a further sensor of the same string is refused: a column whose heading
+      states a depth, or is like another's, as `T_3` is like `T1`.
     """
     given_as = "`columns` in the site file" if told.in_site_file else "--column"
     places, channels = {bare(one.name): one.place for one in offers}, []

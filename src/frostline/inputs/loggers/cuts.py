@@ -67,10 +67,10 @@ def without_open_quotes(lines: Sequence[str], separator: str, broken: dict[int, 
 
 
 def without_run_ons(rows: list[Record], date: int, width: int, broken: dict[int, str]) -> list[Record]:
-    """The rows, without those in which a cut row and the next have run together. Those join `broken`.
+    """The rows, without those in which a cut row and the next have run together. Those are added to `broken`.
 
-    Such a row has a cell that ends with the second row's date, where most rows have none. That, or any other
-    cell too many, also moves the later cells to the right.
+    One sign is a cell that ends with the second row's date, in a column where most rows have none. Another is
+    a cell too many, which moves the later cells to the right.
     """
     firsts, kept = [one.cells for one in rows[:TITLE_ROWS_MAX]], []
     dated = Counter(at for cells in firsts for at, cell in enumerate(cells) if begins_as_a_date(cell))
@@ -115,8 +115,9 @@ def _form_of(date: str) -> re.Pattern[str] | None:
 
 
 def is_cut_from(first: str, cell: str, ends_its_line: bool) -> bool:
-    """Whether a cell that should repeat `first` is only its start, perhaps with the next row's
-    cell after it.
+    """Whether `cell`, which should be the same as `first`, has been cut short.
+
+    It then has only the start of `first`, perhaps followed by the next row's cell.
     """
     return (ends_its_line or cell.endswith(first)) and first.startswith(cell.removesuffix(first))
 

@@ -39,12 +39,12 @@ def has_words(table: Table, at: int) -> bool:
 
 
 class Labels:
-    """Finds what the `unread` columns say of borehole, unit and zone.
+    """Finds what the `unread` columns say of the borehole, the unit and the zone, and checks that they do not
+    change.
 
-    Rows with a cut label become broken lines.
-
-    In a table with a row for each depth, any column could tell two boreholes apart. In the usual table only
-    a label or a name could, or words that differ between rows of one time.
+    A row whose label was cut short is reported as broken. In a table with a row for each depth, any changing
+    column might mean a second borehole. In the usual table only a label or a name might, or words that differ
+    between rows of one time.
     """
 
     def __init__(

@@ -71,7 +71,10 @@ def with_depths(table: Table, rows: list[Record], form: LongForm, times: Sequenc
 def depths_offered(
     table: Table, rows: list[Record], form: LongForm, times: Sequence[int], lengths: Sequence[str], told: Told
 ) -> list[Channel]:
-    """A channel for each depth, which is named by its number. `lengths` are from columns of units."""
+    """For a table with a row for each depth: one channel for each depth that occurs.
+
+    `lengths` are the units of length that the table's columns of units name.
+    """
     written = list(dict.fromkeys(_depth_of(cells, form) for _, cells in rows))
     if len(written) > _DEPTHS_MAX:
         raise UserError(f"{table.path}: over {_DEPTHS_MAX} depths, which is the limit; give one borehole's")

@@ -89,7 +89,8 @@ def read_logged(
 
 
 def _payload_of(probe: ProbeLayout, values_c: list[float | None], time: datetime, told: Told) -> bytes:
-    """Pack a row, or return the payload that release 0.4.0 made of it if the mote has taken that.
+    """Pack a row as a payload. If the mote has already taken the row as release 0.4.0 packed it, return that
+    payload.
 
     That release left the largest error codes out, and its rows must not be offered twice.
     """

@@ -135,7 +135,8 @@ class _Reader:
     def _whole_rows(self, *places: int) -> list[Record]:
         """The rows that have the right number of cells.
 
-        A last line with no line break must not end in a time, a depth or a label, which may be cut unseen.
+        A last line with no line break is left out if it ends in a time, a depth or a label, since a cut there
+        would not show.
         """
         table, rows = self._table, []
         width, needed = len(table.headings), max(*places, *self._times) + 1
@@ -246,9 +247,9 @@ class _Reader:
         return timed
 
     def _name_cut_times(self, read: list[tuple[Written, Line]]) -> None:
-        """Add a fault for each line whose time seems cut.
+        """Report each line whose time seems to have been cut short.
 
-        A cut spoils one line, which in a table with a row for each depth is one value.
+        In a table with a row for each depth, that costs only one value of the profile.
         """
         last, rows = max(self._times), dict(self._rows)
         cut = cut_times(

@@ -172,9 +172,10 @@ def read_table(path: Path, lines: list[str] | None = None, time_headings: Sequen
 
 
 def _separator_in(lines: list[str]) -> str:
-    """The mark that separates the cells.
+    """The character that separates the cells: a comma, a semicolon or a tab.
 
-    It is not the comma if another mark sets the dates apart, and leaves every comma within a number.
+    Commas are taken for decimal marks if another character sets the dates apart, and leaves every comma
+    within a number.
     """
     if (sniffed := separator_of(lines)) != ",":
         return sniffed
@@ -307,9 +308,10 @@ def _has_a_date(cells: list[str], date: int) -> bool:
 
 
 def _is_a_header(cells: list[str], header: list[list[str]], date: int, width: int) -> bool:
-    """Whether a line among the rows heads the dates' column, or has words or units for all the columns.
+    """Whether a line among the rows is a second header.
 
-    `width` is that of the next row.
+    It is if it repeats the heading of the dates, or has words or units for all columns. `width` is the next
+    row's number of cells.
     """
     text = ",".join(cells)
     is_narrow = len(cells) < min(width, len(header[0]))

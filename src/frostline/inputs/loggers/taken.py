@@ -66,9 +66,9 @@ class Taken:
         self._note({_digest(one): (known[0], "withdrawn") for one in payloads if (known := self.get(one))})
 
     def settled(self, wait: Callable[[str, float], str], within_s: float = 0) -> Iterator[tuple[bytes, str]]:
-        """Record and yield the fates of the oldest pending payloads, up to the first that is still pending.
+        """Ask the mote about its pending payloads, oldest first, and record and yield each one's fate.
 
-        It waits up to `within_s` for the first. A mote is slow to find old readings.
+        It stops at the first that is still pending, and waits up to `within_s` for the very first.
         """
         while self._pending:
             reading, _ = self._known[digest := _digest(self._pending[0])]

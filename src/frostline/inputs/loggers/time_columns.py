@@ -23,7 +23,7 @@ _MAY_BE_AN_HOUR = re.compile(
 def timelike(table: Table) -> list[int]:
     """The columns that could be a part of the rows' times. They never count as columns of temperatures.
 
-    No option changes them, so that none shifts the columns that `--depths` counts.
+    The user's options do not affect this, so that no option changes which columns `--depths` refers to.
     """
     return [
         at
@@ -74,10 +74,11 @@ def time_columns(table: Table, told: Told, questions: list[str]) -> list[int]:
 def ask_about_hours(
     table: Table, times: list[str], unread: list[int], is_long: bool, questions: list[str]
 ) -> None:
-    """Ask whether an unread column of small whole numbers holds the hour, if no row has a time of day.
+    """If no row has a time of day, ask the user whether an unread column of small whole numbers holds the
+    hour.
 
-    Its heading may be in any language. A counter or a flag is suspected only if rows share a date, since they
-    must differ in something.
+    Its heading may be in any language, so only its values count. A known counter or flag is suspected only if
+    some rows share a date, since those must differ in something.
     """
     if table.is_toa5 or any(_HAS_A_CLOCK.search(one) and not _MIDNIGHT.search(one) for one in times):
         return

@@ -48,7 +48,7 @@ def begins_as_a_date(cell: str) -> bool:
 
 
 def is_never_a_time(cell: str) -> bool:
-    """Whether what follows the cell's date is no time of day, whichever order that date has."""
+    """Whether the text after the cell's date cannot be a time of day, whatever the order of that date."""
     return bool((found := _WRITTEN.fullmatch(cell)) and not _time_on(datetime(2000, 1, 1), found))
 
 
@@ -100,9 +100,11 @@ def interval_among(cells: Sequence[str], zone: tzinfo | None) -> str:
 
 
 def _days_of(written: Counter[str], order: str | None, shown: ShownOrder) -> dict[str, datetime]:
-    """The day that each written date means. Raises `UnclearDates` if their order is in doubt.
+    """The day that each written date means. Raises `UnclearDates` if the order of day, month and year is in
+    doubt.
 
-    An order is ruled out only by more than a few slips. A 31 September is always a slip.
+    An order is ruled out only if more than a few dates do not fit it, since some may be typing errors. A date
+    such as 31 September always counts as such an error.
     """
     ways = {way: {text: day for text in written if (day := _day_in(text, way))} for way in _ORDERS}
     rows = {text: written[text] for days in ways.values() for text in days}

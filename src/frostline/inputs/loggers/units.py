@@ -63,9 +63,11 @@ def letters_in(headings: Sequence[str]) -> set[str]:
 
 
 def stated_units(heading: str, cells: Sequence[str], letters: set[str]) -> dict[str, str]:
-    """The units that a heading and its cells of units state, each with its words in the file.
+    """The units that a column's heading and its cells in rows of units state, each with its spelling in the
+    file.
 
-    Unknown words in a heading's brackets count only if nothing else is stated, since they may be a label.
+    Unknown words in a heading's brackets count as a unit only if no other is stated, since they may be a
+    label.
     """
     pieces = [one for one in _set_apart(heading) if one not in letters and re.search(r"[^\W\d]|[%°]", one)]
     written = [one for cell in cells if (one := _unit_in(cell)).strip("-–()[]")]

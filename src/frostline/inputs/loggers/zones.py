@@ -76,9 +76,10 @@ def contradicts(heading: str, zone: tzinfo, times: Sequence[datetime]) -> bool:
 
 
 def may_be_offset(number: float, zone: tzinfo, times: Sequence[datetime]) -> bool:
-    """Whether a number may be the zone's offset at all the times: in hours, minutes, seconds or as hhmm.
+    """Whether a number may be the zone's offset from UTC at all these times: in hours, minutes, seconds or as
+    hhmm.
 
-    One with no minus may count either way.
+    A number with no minus sign may stand for either direction.
     """
     hours, minutes = divmod(size := abs(number), 100)
     meanings = size * 3600, size * 60, size, hours * 3600 + minutes * 60

@@ -55,10 +55,10 @@ class Discovery:
         self._timers.within(self._rng.uniform(0.1, 1) * _HELLO_GAP_S, self._send_hello)
 
     def _call_a_few(self, hello: Hello) -> None:
-        """Send `hello` to a few well-linked neighbours, where radios sleep and a broadcast would not be
-        heard.
+        """Send `hello` to a few well-linked neighbours, one by one, since sleeping radios would not hear a
+        broadcast.
 
-        The rest will learn of a roster from the next beacon, and of a repair when they retry their own.
+        The other neighbours will get its news later, from the next beacon or when they ask.
         """
         radio = self._radio
         sound = filter(radio.neighbours.is_sound_asleep, radio.neighbours.worth_calling())

@@ -166,7 +166,7 @@ class LinkEstimator:
 
     @property
     def is_known(self) -> bool:
-        """Whether there is more to go by than a first few frames, which may follow a long absence."""
+        """Whether the estimate rests on the neighbour's own report, or on more than its first few frames."""
         return self.reported > 0 or self.sent > _FEW_FRAMES + _GAP_MAX
 
     @property
@@ -177,7 +177,7 @@ class LinkEstimator:
 
     def age(self) -> None:
         """Age the estimate by an hour. A link that has delivered only a frame or two, and then nothing, is
-        rated down.
+        rated lower.
         """
         if not self.frames and self._heard < _FEW_FRAMES:
             self.sent = min(self.sent + _SILENT_HOUR_FRAMES, _MEMORY_FRAMES)

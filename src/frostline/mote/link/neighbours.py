@@ -132,9 +132,11 @@ class NeighbourTable:
                 link.take_report(heard / 100 if heard else DEAF)
 
     def take_early_report(self, sender: int, links: Sequence[int], lists_all: bool) -> None:
-        """Take from a beacon how well `sender` hears this mote, and how many neighbours the two share.
+        """Learn from a neighbour's beacon how well it hears this mote, and how many neighbours the two have
+        in common.
 
-        The report rests on a few bursts, so a mote that it leaves out may only have been unlucky.
+        The beacon's figures rest on only a few frames. So if it leaves this mote out, the link is rated as
+        poor but not dead.
         """
         link = self.table.get(sender)
         if link:

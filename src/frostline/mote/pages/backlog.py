@@ -23,10 +23,10 @@ class Backlog:
         self._counts = [0] * AGES  # in the order in which the classes are admitted
 
     def quota(self, free: int, forecast: Forecast, luck: int) -> int:
-        """How many of the source's `free` readings it may send in this round.
+        """How many of the source's `free` readings, which are ready to go, it may send in this round.
 
-        `luck` is a random number below `CERTAIN`, which is compared with the chances in the leader's
-        `forecast`.
+        The leader's `forecast` gives each age of reading a chance of being sent. `luck` is a random number
+        below `CERTAIN`, which rounds the total up or down.
         """
         chances = 0
         for at, count in enumerate(self._counts):
@@ -40,9 +40,10 @@ class Backlog:
         self._counts = [0] * AGES
 
     def count(self, free: int, ages_s: list[int], forecast: Forecast, sums: list[int]) -> None:
-        """Record which of the source's `free` readings it holds back, and add them to the totals in `sums`.
+        """Record which of the source's `free` readings it holds back, and add them to the round's totals,
+        `sums`.
 
-        `ages_s` are their ages. Under overload the newest will be sent next, and not the oldest.
+        `ages_s` are their ages. Usually the oldest will be sent next, but under overload the newest.
         """
         sums[ARRIVED] = max(free - sum(self._counts), 0)
         self.forget()
@@ -53,10 +54,10 @@ class Backlog:
 
 
 def admit(forecast: Forecast, last: Forecast, sums: list[int], room: int, usual: int) -> None:
-    """Set each reading's chance of being sent in the next round, so that about `room` readings are.
+    """Set each waiting reading's chance of being sent in the next round, so that about `room` readings are.
 
     The chances are written into `forecast`. `usual` is the number of readings that arrive between two rounds.
-    Loggers that have all read at the same time are expected to do so again.
+    If many loggers have lately read at the same moment, room is left for them to do so again.
     """
     has_counted = last.can_seal and last.room and last.peak  # which a first turn's rivals may have upset
     arrived = sums[ARRIVED] if has_counted else sums[FRESH]

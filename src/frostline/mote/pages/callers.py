@@ -38,7 +38,8 @@ class Callers:
     def is_doubted(self, caller: int, was_deaf: bool, now_s: int) -> bool:
         """Whether `caller` must answer a question before this mote joins its flood.
 
-        `was_deaf` is true if the caller was this mote's parent in the last tree, and took no report.
+        `was_deaf` is true if the caller was this mote's parent in the last round, and never acknowledged its
+        messages.
         """
         self._asked = [one for one in self._asked if now_s < one[1] + _WARY_S]
         is_in_vain = self._vain_turns >= _VAIN_TURNS and now_s >= self._vain_s + _VAIN_S

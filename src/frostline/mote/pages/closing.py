@@ -113,9 +113,11 @@ class Closing:
         self.listing: Listing | None = None  # of the round, once it is closed
 
     def _layout(self, with_absent: bool) -> tuple[int, bytes]:
-        """Which mote ids get a place in the code: a bound on the ids, and the packed gaps of unused ids.
+        """Decide which mote ids get a place in the code. Return an upper bound on the ids, and the packed
+        runs left out.
 
-        With `with_absent`, members that have not reported get places too, since they may yet come.
+        With `with_absent`, motes of the roster that have not joined the round get places too, since they may
+        yet come.
         """
         tally = self._tally
         ids = max(tally.ids() * with_absent, self._branch.marks.ids())

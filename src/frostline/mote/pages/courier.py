@@ -654,8 +654,8 @@ class Transfer:
     def _wait_for_room(self) -> None:
         """Pause the transfer, because the receiver hears the fragments but has no RAM to keep them.
 
-        To go on at once would spend all of this mote's frames within minutes. Where radios sleep it waits
-        only in bad weather, since the highest rates have not been tried with it (journal/scouts.md).
+        To go on at once would spend all of this mote's frames within minutes. On radios that sleep it pauses
+        only in bad weather, since pausing has not been tried at the highest rates (journal/scouts.md).
         """
         self._end_try()
         self.hop, self._hops = -1, [self.to]

@@ -57,10 +57,11 @@ _GONE_HOURS: Final = 2  # of silence, where a living neighbour is overheard in e
 
 
 def _toll_ms(excess: int, unit: int, power: int, most_ms: int) -> int:
-    """How long a mote delays its flood for having spent `excess` more than others, in milliseconds.
+    """How many milliseconds a mote waits before it passes the flood on, for having spent `excess` more than
+    others.
 
-    The delay is a second at an excess of one `unit`, and grows with that `power`. A high power keeps the few
-    most worn motes from relaying, while the many others do not slow the flood.
+    The wait is a second at an excess of one `unit`, and grows with that `power`. A high power keeps the few
+    most worn motes from relaying, without the many others slowing the flood.
     """
     toll_ms, percent = 1_000, min(100 * max(excess, 0) // unit, 1_000)
     for _ in range(power if percent > 50 else 0):
@@ -162,10 +163,10 @@ class Flood:
         self._settle(-1)
 
     def _wear_toll_ms(self, wave: Wave) -> int:
-        """How long this mote delays its flood because it has used more energy than others, in milliseconds.
+        """How many milliseconds this mote waits before it passes the flood on, because it has used more
+        energy than others.
 
-        In a quiet round more motes delay, until the flood runs short of time, as it does where most motes
-        seem worn.
+        In a quiet round more motes wait, until the flood runs short of time.
         """
         mote, usual_mj, toll_ms = self._mote, wave.forecast.wear, 0
         excess_mj = mote.wear_mj() - usual_mj
@@ -197,9 +198,9 @@ class Flood:
             )
 
     def unheard(self) -> int:
-        """How many of this mote's calls went to neighbours that have not been heard from since.
+        """How many of this mote's calls went unanswered by neighbours that have not been heard from since.
 
-        A call that merely collided is mostly not counted, since that neighbour has called back.
+        That mostly leaves out calls which merely collided, since those neighbours call back.
         """
         return len([one for one in self._unanswered if one in self._courier.ways.silent])
 

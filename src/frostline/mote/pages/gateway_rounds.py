@@ -95,8 +95,8 @@ class GatewayRounds(PageRounds):
         return WANTS_NEWS if taken and not taken.lacks_batches() else WANTS_PAGE
 
     def _misses(self, turn: int) -> int:
-        """Which pages before round `turn` the gateway lacks and has not yet reported, packed for
-        `Report.missed`.
+        """A bitmap of the pages before round `turn` that this gateway lacks and has not yet reported. Each
+        bit is an age.
         """
         had = {one.turn for one in self._taken if not one.lacks_batches()}
         ages = range(self._ripe_turns(), min(turn - self._told_turn, MISSED_TURNS))

@@ -57,10 +57,10 @@ def is_held(config: "MoteConfig", bound: int, voters: int) -> bool:
 
 
 def blind_allowed(present: int, quorum: int) -> int:
-    """The largest blind set to plan for in a page that cannot seal now, with `present` motes.
+    """The largest blind set to allow when coding a page that cannot seal now, with so many motes `present`.
 
-    The page is then held even if a few motes fail to vote, and can seal later even if a third of a quorum
-    lack it.
+    It is small enough that the page is held even if a few motes fail to vote, and can seal later even if a
+    third of a quorum lack it.
     """
     others = max(present - 1 - usual_slack(quorum), quorum)
     return min(_held_blind_max(others, quorum), quorum - quorum // 3 - 1)

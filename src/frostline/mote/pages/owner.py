@@ -161,8 +161,8 @@ class Owner:
     def _has_weather_broken(self, branch: Branch) -> bool:
         """Whether the weather has turned bad since the last round, to judge by this flood's unanswered calls.
 
-        It is false in the first round, which has nothing to compare with, and whose calls collide more than
-        most.
+        It is never so in the survey's first round, which has nothing to compare with, and in which many calls
+        collide.
         """
         is_known = self._forecast.is_fading or self._forecast.is_foggy or is_lossy_ground(self._mote.radio)
         return self._turn > 1 and not (is_known or branch.wave.repeat) and has_broken(branch.sums())
@@ -171,9 +171,9 @@ class Owner:
         """Flood again with a forecast of bad weather, so that motes stay awake to relay and wait for each
         other.
 
-        A round that went on as in calm weather would waste its relays' frames on searches, and the next
-        leaders would take it for dead. Motes that have already reported are asleep, so they are called as for
-        an early round.
+        If the round went on as in calm weather, relays would waste their frames on searches, and the next
+        leaders would think it had failed. Motes that have already reported are asleep, so the new flood must
+        wake them.
         """
         self._forecast = forecast = self._forecast.copy()
         forecast.is_sparse = forecast.is_fading = forecast.is_early = 1
@@ -249,7 +249,8 @@ class Owner:
     def _has_its_cargo(self, branch: Branch) -> bool:
         """Whether nearly all the expected readings have reached the leader, or enough to fill a page.
 
-        The leader must ask, since news of who is present travels faster than readings.
+        Having heard from every mote does not show that, since news of who is present travels faster than
+        readings.
         """
         sums, mote = branch.sums(), self._mote
         admitted = sums[FRESH] - sum(sums[WAITING : WAITING + AGES])

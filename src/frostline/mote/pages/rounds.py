@@ -360,9 +360,9 @@ class PageRounds(Round):
             Transfer(self._courier, sender, Report, unknown.pack(), is_brief=True)
 
     def _is_owner_unaware(self, branch: Branch, offer: Offer) -> bool:
-        """Whether the leader, this mote's parent, has started the round too early and does not know it.
+        """Whether this mote's parent is a leader that has started its round too early, and does not know it.
 
-        A leader with a very fast clock closes the page before any report has told it so.
+        A leader with a very fast clock may fix its page before any mote's report has told it so.
         """
         forecast, wave = offer.terms.forecast, branch.wave
         is_sudden = self._timetable.is_sudden and wave.turn == self._timetable.turn and not forecast.is_sudden

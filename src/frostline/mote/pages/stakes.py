@@ -162,7 +162,9 @@ class Stakes:
         return None
 
     def is_echoed(self, name: bytes) -> bool:
-        """Whether the leader had this mote's report before it closed that page."""
+        """Whether this mote's report to its parent is known to have reached the leader before the page `name`
+        was closed.
+        """
         return self._stake_in(name).is_echoed
 
     def news(self) -> list[Outcome]:
@@ -275,8 +277,10 @@ class Stakes:
         return ranked[: max(OFFERED_MAX - len(held), _OFFERED_MIN)]
 
     def _make_room(self, readings: int, newest: _Stake) -> None:
-        """Forget the oldest offers until so many more `readings` can be tracked. Their readings will go
-        again.
+        """Forget which readings were offered in the oldest rounds, until there is RAM to track so many more
+        `readings`.
+
+        The forgotten readings will simply be offered again.
         """
         for stake in reversed(self._stakes):
             readings += len(stake.offered) * (stake is not newest)
@@ -339,7 +343,7 @@ class Stakes:
     def could_vote(self, wave: Wave) -> bool:
         """Whether this mote, as it joins `wave`, expects to be able to vote.
 
-        The first vote after a boot is never for a page that was closed before the mote joined (order.py).
+        It cannot if it has not voted since it booted, and the page was closed before it joined (order.py).
         """
         return self.can_vote(wave) and bool(self.order.votes or not wave.is_closed)
 
@@ -356,11 +360,11 @@ class Stakes:
         stake.turn = wave.turn
 
     def _note_twins(self, stake: _Stake, twins: list[int]) -> None:
-        """Handle the leader's list of duplicated ids (`twins`), and give up this mote's id if it is truly
-        shared.
+        """Handle the leader's list of the ids that joined its round twice (`twins`), and give up this mote's
+        id if need be.
 
-        A lone device can appear twice only by joining a flood twice, in one boot or in two. So the mote gives
-        up its id only if it is sure that it joined once.
+        A lone device can also appear twice, by joining twice in one boot or in two. So the mote gives up its
+        id only if it is sure that it joined once.
         """
         mote = self._mote
         has_joined_once = stake.is_echoed and stake.joined_s > mote.state.remembers_since_s + HOUR_S

@@ -163,10 +163,10 @@ class Timetable:
             mote.timers.cancel(self._start_early)
 
     def note_outcome(self, wave: Wave, reach: int) -> None:
-        """Record that the round is decided and that `reach` motes took part, so that the next waits for as
-        many.
+        """Record that the round is decided and that `reach` motes took part, so that the next leader waits
+        for as many.
 
-        Otherwise motes that came after this page closed would miss every page.
+        Otherwise motes that joined this round too late for its page would miss every page.
         """
         if wave.turn == self.turn:
             self._mote.timers.cancel(self._start_early)
@@ -269,7 +269,7 @@ class Timetable:
         """Record that this mote has led a round in which one child's subtree had `largest_percent` of the
         motes.
 
-        A high figure shows a badly placed leader: its one way out is a relay that must carry the whole page
+        A high figure shows that it is badly placed to lead, since that one child must relay nearly everything
         both ways.
         """
         self._lopsided = (largest_percent - _USUAL_LARGEST_PERCENT) // _LINK_PERCENT * self._mote.is_busy

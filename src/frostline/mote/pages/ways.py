@@ -75,19 +75,20 @@ class Ways:
         return max(int(50 * (now + (max(now, link.best) if self.is_fading else now))), 1)
 
     def note_calls(self, neighbour: int, was_answered: bool, misses: int) -> None:
-        """Update a link's rating from a call to `neighbour` and its `misses`.
+        """Update a link's rating from a call to `neighbour`, of which so many tries went unanswered
+        (`misses`).
 
-        Received bursts measure only the way in. So half of the calls that fail count against a link too.
+        Received frames measure only the way in, so failed calls must count too. Half of them do.
         """
         link = self._radio.neighbours.table.get(neighbour)
         if link and not self.is_sparse:
             link.note_calls(was_answered, misses)
 
     def own_list(self, are_awake: bool = False) -> dict[int, int]:
-        """This mote's best links, as a percentage for each neighbour.
+        """This mote's best links, as a percentage of delivery for each neighbour.
 
-        Unless the neighbours `are_awake`, only links over which a neighbour can be woken are listed. A flood
-        skips a link that has a detour, and that detour must still reach a sleeping mote.
+        Unless the neighbours `are_awake`, only links over which a sleeping neighbour can be woken are listed.
+        A flood skips any link that has a better detour, so that detour must work while motes sleep.
         """
         links = self._radio.neighbours
         worth = [mote for mote in links.worth_calling() if are_awake or not links.is_only_awake(mote)]
@@ -95,9 +96,11 @@ class Ways:
         return {mote: -negated for negated, mote in best[:LINKS_MAX]}
 
     def take_list(self, neighbour: int, percents: dict[int, int]) -> None:
-        """Store a neighbour's list of links, and work out which detours to it beat the direct link.
+        """Store a neighbour's list of links, and work out which detours to it are better than the direct
+        link.
 
-        Both ends judge their link now, by the same two lists, so that neither waits in vain for a call.
+        Both ends judge their link by the same two lists, so that neither waits in vain for a call from the
+        other.
         """
         for gone in [mote for mote in self._lists if mote not in self._radio.neighbours.table]:
             self.forget(gone)
@@ -188,10 +191,10 @@ class Ways:
         return [via for _, via in sorted(found)[:_HELPERS_TRIED]]
 
     def strangers_to(self, target: int, but: list[int]) -> list[int]:
-        """Good neighbours in random order, to try as helpers to `target` although no list shows their link to
-        it.
+        """Good neighbours in random order, to try as helpers to `target` although no list shows that they can
+        reach it.
 
-        Lists leave out some links, so any of them may have one.
+        The lists have only each mote's best links, so any of them may have a link to it.
         """
         links = self.own_list(self.is_fading)
         found = [

@@ -71,9 +71,10 @@ class Ages:
             self._recall([to_signed(field) for field in unpack_integers(saved)])
 
     def _recall(self, fields: list[int]) -> None:
-        """Restore the saved visits, except any that name more segments than the stream now has.
+        """Restore the saved visits from these `fields`.
 
-        Lost blocks may have taken the stream back to before a visit.
+        A visit is dropped if it counts more segments than the log of pages now has, as after a loss of
+        blocks.
         """
         for at in range(_LAST_FIELDS, len(fields) - _VISIT_FIELDS + 1, _VISIT_FIELDS):
             one = _Visit(fields[at], fields[at + 1], fields[at + 2], fields[at + 3])
@@ -138,9 +139,11 @@ class Ages:
         return self.of_a_page(by_clock_s, earned, later[0] if later else None)
 
     def of_a_page(self, by_clock_s: int, earned: int, next_visit: _Visit | None = None) -> int:
-        """The proved age in seconds of a page that the clock says is `by_clock_s` old.
+        """A page's proved age in seconds: the lower of `by_clock_s`, its age by the mote's clock, and the
+        other measure.
 
-        `earned` is the count of earned bytes when the page came.
+        `earned` is the count of earned bytes when the page came, and `next_visit` is the first visit after
+        it.
         """
         by_clock_s -= self.lead_s
         shown_s = self._counted_s(earned, self._pages.note)

@@ -186,10 +186,10 @@ class Chip:
         return error
 
     def _write_failure(self, error: OSError, address: int, change: Callable[[], None]) -> OSError:
-        """The error to raise for a failed write: `BadBlock` if another segment takes writes and this still
-        does not.
+        """Choose the error to raise for a failed write.
 
-        The test is a write that changes nothing. Writes are slow, so only one other segment is tried.
+        It is `BadBlock` if another segment takes a harmless test write, and this one still fails. Otherwise
+        the whole flash is failing. Writes are slow, so only one other segment is tried.
         """
         probe = partial(self._flash.program, self._elsewhere(address, 0), b"\xff")
         if _works(partial(self._durably, probe)) and not succeeds(partial(self._durably, change), 1):

@@ -143,12 +143,11 @@ class Erasure:
     def _move_and_drop(
         self, segment: Segment, tally: Tally, now_s: int, may_go: Callable[[Entry], bool] = _never
     ) -> bool:
-        """Move the segment's unsealed readings, except those that `may_go`, and erase it.
+        """Move the segment's unsealed readings, except those that `may_go`, and erase it. Return whether it
+        did.
 
-        Return whether it did.
-
-        The segment stays if those readings lack room, or no longer read as they did for `tally`, which must
-        be the latest count.
+        The segment stays if there is no room for those readings, or if they now read differently than when
+        `tally` was counted.
         """
         readings, digest, counted = self._readings, 0, self._readings.unsealed_digest
         if counted:

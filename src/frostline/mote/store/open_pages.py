@@ -73,10 +73,10 @@ def _page_of(one: Entry) -> bytes:
 
 
 def read_back(stream: Stream, first: int, names: list[bytes]) -> tuple[int, bytes, int]:
-    """Read the shares of the pages in `names`, for a late vote.
+    """Read back the mote's shares of the pages in `names`, before it votes for them again.
 
-    Returns a bitmap of the pages whose shares are whole, and then what the vote records: the name of the
-    first share that it covers, and a checksum of the names from there on.
+    Returns a bitmap of the pages whose shares are whole, and two things for the vote's record: the name of
+    the first of those shares, and a checksum of the names of all shares from there on.
     """
     found, opened, oldest, digest = 0, b"", b"", 0
     for one in _entries_since(stream, first, min(names)) if names else ():

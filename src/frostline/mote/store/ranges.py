@@ -34,7 +34,7 @@ class Ranges:
         return len(self.edges) >= 2 * RANGES_MAX
 
     def trim(self) -> None:
-        """Forget the shortest ranges, until RAM may keep the rest."""
+        """Drop the shortest ranges, until few enough are left to keep in RAM."""
         while len(self.edges) > 2 * RANGES_MAX:
             _, start, end = min([(end - start, start, end) for start, end in self.pairs()])
             self.put(start, end, False)

@@ -137,7 +137,9 @@ class Readings:
         self.moves.setdefault(number, position)
 
     def save_marks(self) -> None:
-        """Save the marks, with the places of the segments of readings. One about to be erased is left out."""
+        """Save the marks, including which segments of the flash have readings. One that is about to be erased
+        is left out.
+        """
         stream, marks = self.stream, self._marks
         kept = [one for one in stream.segments if stream.end_of(one) != marks.erasing]
         hidden = marks.occupied & bitmap_of(self._chip.unread)
@@ -159,7 +161,8 @@ class Readings:
         return [one for one in self.stream.segments if self.unsettled_from(one) < self.stream.end_of(one)]
 
     def advance_settled(self) -> None:
-        """Move `settled` up to the first pending reading.
+        """Move the position `settled` up to the first pending reading, so that boots need not read the
+        earlier ones.
 
         The sensor must have been told of every seal so far.
         """
@@ -346,9 +349,9 @@ class Readings:
         return one.is_fetched or (tally.proof >= 0 and one.position < self.fetched.until)
 
     def seems_fetched(self, one: Entry) -> bool:
-        """Whether the last tally of its segment counts the reading as fetched.
+        """Whether the reading `one` is in the drone's archive, going by the last counts of its segment.
 
-        That is a hint, and no proof.
+        That is only a hint. Erasing it takes the fresh read of `is_fetched`.
         """
         tally = self._tallies.get(one.position // self.stream.segment_bytes)
         return tally is not None and self.is_fetched(one, tally)

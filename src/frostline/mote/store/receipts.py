@@ -97,7 +97,9 @@ def receipts_in(pages: Stream, start: int) -> Iterator[Receipt]:
 
 
 def proof_for(entries: Iterator[Entry], pages: Stream, saved: Registers) -> Callable[[Entry], bool]:
-    """Read the receipts afresh, and return a test of whether each of these entries is held or sealed."""
+    """Read the receipts afresh, and return a function that says whether one of these readings is held or
+    sealed.
+    """
     asked, unproven, start = Ranges(), Ranges(), first_receipt(saved)
     for one in entries if start >= 0 else ():
         asked.put(serial_in(one.record), serial_in(one.record) + 1)

@@ -148,7 +148,10 @@ class Registers:
         return is_lost or self._is_outdated or bool(self.get(KEYS_IN_DOUBT))
 
     def pass_over_others(self, roster: Stream) -> bool:
-        """Mark every segment that may have registers which this boot lacks. Return whether any is hidden."""
+        """Mark as passed over every segment that may hold registers which this boot has not found.
+
+        Returns whether any such segment cannot be read.
+        """
         chip, stream, hidden = self._chip, self._stream, b""
         own = [one.place for one in stream.segments if self.is_damaged and KEYS not in self._values]
         for place in chip.free + chip.worn + chip.unread + own:
@@ -176,7 +179,9 @@ class Registers:
         return self._values.get(kind, b"")
 
     def may_be_stale(self, kind: int) -> bool:
-        """Whether the boot found damage that may have been a newer value, or the only one."""
+        """Whether the value of this kind may be out of date or missing, because the boot found damage where
+        it might be.
+        """
         return kind in self._stale or (self.is_damaged and kind not in self._values)
 
     def put(self, kind: int, value: bytes) -> None:

@@ -83,9 +83,10 @@ class Room:
         return fresh_readings * self.hour_bytes // self.readings_per_hour
 
     def excused_bytes(self, fresh_readings: int) -> int:
-        """The bytes of a small page beyond what its `fresh_readings` earn, since every page has a least size.
+        """The bytes that a small page takes beyond what its `fresh_readings` earn, since every page has a
+        least size.
 
-        They count neither as excess nor as time passed.
+        That overhead counts neither as excess nor as proof that time has passed.
         """
         return max(PAGE_BYTES_MIN - self.earned_bytes(fresh_readings), 0) if fresh_readings else 0
 

@@ -67,8 +67,8 @@ class Seals:
         return True
 
     def _sealed_around(self, one: Entry) -> tuple[int, Entry]:
-        """The first position and the last entry of the unbroken row of sealed readings that `one`
-        would join.
+        """The unbroken row of sealed readings that `one` would join if it sealed, as its first position and
+        last entry.
         """
         start = one.position - one.position % BLOCK_BYTES
         first, last, end = one.position, one, -1

@@ -288,8 +288,8 @@ class Spreading:
         return not self._store.chip.unread
 
     def _keep(self, spans: list[Span]) -> None:
-        """Make `spans` the table: merge neighbours that are alike, and then the cheapest pairs until the rest
-        fit.
+        """Make `spans` the table. Neighbours that are alike are merged, and then those that lose least, until
+        the rest fit.
         """
         kept = spans[:1]
         for span in spans[1:]:
@@ -311,8 +311,10 @@ class Spreading:
         return self._groups_max * sum([len(span.stripes(self._stripes)) for span in spans])
 
     def _unlikeness(self, span: Span, later: Span) -> int:
-        """The cost of merging two spans: 2 if readings would be sent again now, 1 if sooner than need be,
-        else 0.
+        """How much is lost by merging two spans.
+
+        It is 2 if readings would needlessly be sent again now, 1 if they would be sent sooner than need be,
+        and else 0.
         """
         merged = span.merged(later, self._stripes)
         if len({(not one.holders, self._is_outgrown(one)) for one in (span, later, merged)}) > 1:

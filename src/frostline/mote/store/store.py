@@ -197,7 +197,9 @@ class Store:
         self.are_keys_in_doubt = self._is_review_due = False
 
     def _keep_unexplained(self) -> None:
-        """Set aside each segment that had readings and now shows none, unless it is proven to be free."""
+        """At a boot, set aside each segment that used to have readings and now shows none, unless it is
+        proven empty.
+        """
         chip, marks = self.chip, self.marks
         for place in [one for one in chip.free if marks.occupied >> one & 1]:
             is_free = False
@@ -337,7 +339,8 @@ class Store:
     def add_to_roster(self, record: bytes, now_s: int) -> int:
         """Store a record of the roster, and return its position.
 
-        It takes the last free segment if it must, since a roll call may be what ends the lack of room.
+        It may take the last free segment, since a new roster may be just what lets readings seal and frees
+        room.
         """
         self.ages.advance(now_s)
         return past_bad_blocks(lambda: self._add_to_roster(record, now_s))
@@ -483,9 +486,10 @@ class Store:
                 self._take_in(place, now_s)
 
     def _try_unread(self) -> None:
-        """Try again to read the segments that were set aside, and free them or take their readings back.
+        """Try again to read the segments that were set aside as unreadable.
 
-        A segment of any other stream comes back at the next boot.
+        Each is freed if it proves empty, or taken back if it has readings. Those of the other logs come back
+        at the next boot.
         """
         chip, stream = self.chip, self.readings.stream
         for place in list(chip.unread):

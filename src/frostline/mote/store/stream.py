@@ -346,9 +346,10 @@ class Stream:
         return entry.pack(one.record, self._seed_of(one.position, one.is_fetched))[-CHECK_BYTES:]
 
     def span_of(self, first: int, last: Entry) -> bytes:
-        """Pack the span of entries from position `first` to the entry `last`, which are in one block.
+        """Pack a reference to the entries from position `first` to the entry `last`, which are in one block.
 
-        The span ends with a checksum, so no other history of the stream has the same.
+        It ends with the last entry's checksum, so it cannot match other entries that were later written in
+        the same place.
         """
         offsets = first % BLOCK_BYTES, last.position % BLOCK_BYTES
         return pack(_SPAN, first // BLOCK_BYTES, offsets[0], offsets[1], self._checksum_of(last))
@@ -365,9 +366,8 @@ class Stream:
             return self._read(self._chip.salvage(address), address, position, True)
 
     def has_lost(self, position: int) -> bool:
-        """Whether the entry at `position` is gone, although its segment is still there.
-
-        No entry is ever at 0.
+        """Whether the entry at `position` is gone, although its segment is still there. Position 0 stands for
+        no entry.
         """
         return position > 0 and self._address_of(position // BLOCK_BYTES) >= 0 and not self.entry_at(position)
 
@@ -530,8 +530,8 @@ class Stream:
     def _search(self, chip: Chip, block: int, offset: int, likely: int, written: int) -> Entry | None:
         """Find the next entry after the unreadable bytes at `offset`, or return None.
 
-        A flipped bit is corrected only at the `likely` offset, or noise would sooner or later pass for an
-        entry.
+        It tries to repair a flipped bit only at the `likely` offset. If it tried everywhere, noise would
+        sooner or later pass for an entry.
         """
         address = self._address_of(block)
         for at in range(offset + 1, written):
@@ -565,9 +565,9 @@ class Stream:
                 yield Entry(base + ROOM_END, b"", False, LOSS)
 
     def _probe(self, address: int) -> bytes:
-        """Probe the entry at `address`, and return its length byte.
+        """Test whether a reading was accepted at `address`, by a probe of its flag.
 
-        The result is empty unless the probe shows that no reading was accepted there.
+        If none was, return the entry's length byte. Otherwise, or if the probe fails, return empty bytes.
         """
         data = self._chip.read(address, 2)
         if data[0] == 0xFF:
@@ -588,8 +588,8 @@ class Stream:
         return False
 
     def _ends_at(self, block: int, end: int, latest: Entry | None) -> bool:
-        """Whether the block is proven to have no entry after offset `end`, by the next block's link or a
-        probe.
+        """Whether the block is proven to have no entry after offset `end`. The proof is the next block's
+        link, or a probe.
         """
         if end >= ROOM_END - OVERHEAD_BYTES:
             return True

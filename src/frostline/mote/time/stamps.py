@@ -63,8 +63,8 @@ class Stamper:
         self._run = None
 
     def run_at(self, sample: ClockSample) -> tuple[int, int, int]:
-        """What the drone needs to correct the run's times: its first salt, its length, and its time at
-        `sample`.
+        """What the drone needs to correct the run's times: its first salt, its length, and the stamp that it
+        would give now.
 
         All three are 0 if that is unknown. They are reported at each visit for a window, in case the drone
         failed to keep them.

@@ -52,10 +52,10 @@ def aim_at(
     shift: float = 0.0,
     channel: int = DRONE_CHANNEL,
 ) -> Aim:
-    """Time a call to meet the neighbour's first sample after `earliest`.
+    """Time a call to meet the neighbour's first sample after the tick `earliest`.
 
-    `guard` is the uncertainty of that sample's time either way, and `shift` how much later than predicted to
-    aim.
+    `guard` is how uncertain that sample's time is, either way. `shift` is how much later than the predicted
+    time to aim.
     """
     guard = min(guard, period / 2)
     shift += phase_of(channel)

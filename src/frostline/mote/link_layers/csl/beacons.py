@@ -132,11 +132,11 @@ class SendBeacon(Step):
 
 
 def take_beacon(station: Station, heard: Heard) -> tuple[Peer, Beacon] | None:
-    """Check a received beacon, and note its sender's clock and links. Return the sender and the beacon, or
+    """Check a received beacon, and record its sender's clock and links. Return the sender and the beacon, or
     None.
 
-    A sender that is searching gets a place even in a table of good links, since it may have no other way into
-    the mesh.
+    A sender that is searching for neighbours is added even if the table is full, since it may have no other
+    way into the mesh.
     """
     beacon = open_beacon(station.key, heard.sender, heard.frame)
     if beacon is None:

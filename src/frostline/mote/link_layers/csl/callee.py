@@ -182,7 +182,7 @@ class HearTrain(Step):
     def action(self) -> Action:
         """The radio's action that receives as many frames of the burst as there is RAM for.
 
-        With room for none it takes one all the same, so that the call's messages are answered.
+        Even with no RAM free it takes one frame, so that the call's own messages are still answered.
         """
         self._frames = max(self._callee.layer.train_room(self._frames), 1)
         clock = self._callee.station.clock

@@ -157,8 +157,8 @@ class Caller:
     def _aim(self, peer: Peer, queue: Queue, earliest: float) -> Aim:
         """Choose the time, channel and number of wake-up frames for the next try at calling `peer`.
 
-        Each failed try makes it likelier that the neighbour samples more slowly, or that its clock has
-        strayed, so the aim widens.
+        After each failed try the call is made wider, since the neighbour may be sampling more slowly, or its
+        clock may have strayed.
         """
         station = self.station
         tries, is_last = 0, False
@@ -266,7 +266,7 @@ class Caller:
     def _repeats(self, peer: Peer, channel: int) -> int:
         """How many times to repeat a try with the same timing, before concluding that the timing is wrong.
 
-        On a poor link, silence is mostly loss.
+        It is more on a poor link, where silence usually just means a lost frame.
         """
         if peer.failures:
             return 1

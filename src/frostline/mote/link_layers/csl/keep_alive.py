@@ -45,9 +45,11 @@ class KeepAlive:
         self._bucket.spend(0, _BUCKET)
 
     def widest_guard(self, peer: Peer) -> float:
-        """The widest timing error, in ticks either way, that a call to `peer` can afford to cover.
+        """The largest error in the timing of `peer`, in ticks either way, that a call can afford to allow
+        for.
 
-        One call takes at most half of a lost link's share of the token bucket.
+        The token bucket is shared among all lost neighbours, and one call takes at most half of its
+        neighbour's part.
         """
         tokens = self._bucket.tokens(int(self._station.clock.now))
         free = _GUARD_FREE_WHEN_LOST if peer.failures > 1 else GUARD_FREE

@@ -385,9 +385,9 @@ class Csl(LinkLayer):
         self._has_news, self._busy_since = False, inf
 
     def _add_action(self, order: TimedOrder, until: float) -> Step | None:
-        """Put the action of the next possible step into `order`, and return that step.
+        """Put the radio's action for the next step that can be taken into `order`, and return that step.
 
-        Return None if there is none until well after the order's end, `until`.
+        Returns None if no step is due until well after `until`, when the order ends.
         """
         agenda, now, latest = self.station.agenda, self.station.clock.now, until + 2 * GAP
         while True:

@@ -50,8 +50,9 @@ class Queue:
             self.call = None
 
     def next_parcels(self) -> list[Parcel]:
-        """The parcels to put in the next call. A parcel with cars goes alone, since it is lost if they all
-        are.
+        """The parcels to put in the next call.
+
+        A parcel with cars goes alone, since the call counts as lost if all its cars are.
         """
         parcels = self.parcels
         if self.sent or len(parcels) < 2:
@@ -67,7 +68,8 @@ class Queue:
     def note_sent(self, parcels: list[Parcel]) -> None:
         """Record that these `parcels` went in a call.
 
-        They may have arrived, so each retransmission carries just those of them that are still wanted.
+        A retransmission may carry no others, since the neighbour would take it for a repeat if the first had
+        arrived.
         """
         self.sent = 0
         for parcel in parcels:

@@ -117,7 +117,8 @@ class Peers:
             peer.was_in_tree = mote in motes or (peer.was_in_tree and self.is_lost(peer))
 
     def _across_a_neck(self) -> list[int]:
-        """The neighbours that seem to lie across a bottleneck: they share under half the usual neighbours.
+        """The neighbours that seem to lie across a bottleneck, since they have few neighbours in common with
+        this mote.
 
         They must stay in the table. If both ends forget such a link, nothing finds it again.
         """
@@ -155,7 +156,7 @@ class Peers:
     def _restart(self, peer: Peer, time: float, offset: float, is_expected: bool) -> None:
         """Start the model of a neighbour's clock afresh, after a stamp has shown a jump.
 
-        Only the other neighbours can tell which of the two clocks has jumped.
+        Either mote's clock may have jumped, and only the other neighbours can show which.
         """
         self._jump, self._jumped_between = signed(offset - peer.clock.offset_at(time)), (peer.heard_at, time)
         if time < self.own_jump_until:
@@ -166,8 +167,8 @@ class Peers:
         peer.placed_at = max(time, self.doubted_at)
 
     def _follow_own_jump(self, found: Peer, jump: float) -> None:
-        """Shift the clocks of all lost neighbours by `jump`, since it seems to be this mote's clock that
-        jumped.
+        """Move the predicted clocks of all lost neighbours by `jump`, since it seems to be this mote's clock
+        that jumped.
         """
         self.own_jump_until = -inf
         # Only a stamp bears this mote's clock out, from one that has not been placed anew since the doubt.

@@ -85,7 +85,7 @@ class Sampler:
         return has_changed
 
     def follow_up(self) -> None:
-        """Sample faster for a moment after a slow sample has sensed something, since others may be calling
+        """After a slow sample has sensed a caller, sample faster for a moment, since others may be calling
         too.
         """
         if self.period >= _SLOW_PERIOD:  # not while it does, or any long signal would keep it at that

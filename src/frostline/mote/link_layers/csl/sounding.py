@@ -154,7 +154,7 @@ class Soundings:
     def _lacks_most_tables(self, peers: list[Peer]) -> bool:
         """Whether most of `peers` have yet to say how well they hear this mote on each channel.
 
-        Faint links do not count, since their tables often fail to arrive.
+        Very poor links do not count, since their tables often fail to arrive.
         """
         tables = [peer.channels.told for peer in peers if self.station.links.is_usable(peer.mote)]
         return 2 * tables.count(b"") > len(tables)

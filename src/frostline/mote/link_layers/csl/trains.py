@@ -22,9 +22,10 @@ _COPIES_MAX: Final = 4
 
 
 def with_repeats(station: Station, to: int, cars: Sequence[bytes]) -> Sequence[bytes]:
-    """The frames of a burst, repeated a few times if it is short and the link loses scattered frames.
+    """The frames of a burst, repeated a few times if it is short and the link loses single frames now and
+    then.
 
-    Asking again for a lost frame would take a dozen frames.
+    That is cheaper than asking again for a lost frame, which would take a dozen.
     """
     if station.acks_lost < _SCATTERED_LOSS or station.links[to].prr_out > 1 - _SCATTERED_LOSS:
         return cars
