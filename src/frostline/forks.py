@@ -27,11 +27,12 @@ def in_order(
     kind: type[_Result],
     beginnings: Sequence[Callable[[], None]],
 ) -> Iterator[_Result]:
-    """Yield the result for each item. There is a worker for each of the `beginnings`, which it calls first.
+    """Yield `work` of each item in order, on several cores.
 
-    Results come back as MessagePack of that `kind`. If a worker fails or is killed, its items are done here,
-    so that any error is raised here too. A worker is at most a full pipe ahead, and it ends when its
-    parent does, so it keeps none of its parent's locks.
+    There is one worker for each function in `beginnings`, and it calls that function first. Results come back
+    as MessagePack of that `kind`. If a worker fails or is killed, its items are done here, so that any error
+    is raised here too. A worker gets only as far ahead as its pipe holds. It ends when its parent does, so it
+    keeps none of its parent's locks.
     """
     context, pipes = multiprocessing.get_context("fork"), list[Connection]()
 

@@ -1,6 +1,7 @@
 """A run's folder as it is read back, which is all that a checker may know. Times are survey hours.
 
-A reading is *held* once a quorum of other motes have stored it unsealed.
+The *ledger* is a run's table of every reading that a sensor offered, and of what became of it. A reading is
+*held* once a quorum of other motes have stored it unsealed.
 """
 
 import json

@@ -1,16 +1,17 @@
-"""What the drones' clocks have shown of each other, and which of them were wrong (docs/drone.md).
+"""Deciding which of the drone's past sorties had a wrong clock (docs/drone.md).
 
-A sortie's clock is *proved* if most motes agree with it of their own accord, and nothing takes that back. One
-that overruled the motes has only its operator's word. So has one that is upheld by the motes which that one
-set, and the two count as one clock. Motes keep the time that they were given. So a later sortie that finds
-them out, all by the same amount, *disputes* the clock that set them.
+A sortie's clock is *proved*, for good, if most motes agree with it of their own accord. It is *unproved* if
+the operator made it overrule the motes, or if it only agrees with motes that an unproved clock had set. In
+that last case the two count as one clock.
+
+Motes keep the time that they were given. So a later sortie that finds them all wrong by the same amount
+*disputes* the clock that set them. The later sortie is believed, until it proves wrong in its turn, or the
+motes show that the two clocks were the same. A sortie that visits only one mote disputes nothing. But among
+several motes one is enough, if it is wrong by just the amount by which its clock was overruled.
 
 Only these observations are kept, so two teams' histories are simply pooled. `findings` is the one place that
-concludes from them. The later word stands, until it proves wrong in its turn, or until the motes show that
-the two clocks were the same. A visit to one mote shows nothing. Among others, one is enough if it is out by
-just what the clock had overruled, for then all those motes bear it out.
-
-A sortie is named by the time at which it began, by its own clock, and a clock by its earliest sortie.
+draws conclusions. A sortie is named by the time at which it began, by its own clock, and a clock by its
+earliest sortie.
 
 The *survey state* is what the drone remembers of rosters, keys, clocks and devices.
 """

@@ -197,7 +197,11 @@ class Collector:
         return len(pages), sum(map(len, wanted))
 
     def _current_s(self, mote: int) -> float:
-        """When the last flight found the mote current. A sortie overwrites what the archive says of that."""
+        """The time of the mote's last visit if it was then found `current`, or else -inf.
+
+        Once this flight has visited the mote, it is taken from that visit's index, since the archive's row
+        has been overwritten.
+        """
         if mote in self._indexes:
             return self._indexes[mote].current_s
         return self._starts.visited_s.get(mote, -inf) if mote in self._were_current else -inf

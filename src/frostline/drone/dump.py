@@ -1,7 +1,9 @@
-"""A testbed's flight: a visit to every mote that takes all that it has, then perhaps the roll call.
+"""The simplified flight that the testbed makes: it takes everything from every mote, and may then call the
+roll.
 
-The visits are those of any flight, but many go on at once and nothing is decoded on the way. Every file of a
-flight bears the instant at which it began, so a quorum of them must decode all that was sealed by then.
+The visits are those of any flight, but many go on at once, and nothing is decoded on the way. Each mote's
+*answer* is saved as a file. Every file of a flight has the time at which the flight began, so any quorum of
+them must decode all that was sealed by then.
 
 A *batch* is a group of a page's readings that are coded together.
 """

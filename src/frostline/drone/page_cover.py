@@ -192,9 +192,9 @@ def _sound_visits_s(archive: Archive, flight: int) -> dict[int, float]:
 
 
 def recorded_by_s(visited_s: float) -> int:
-    """The latest time that a mote's own record of that visit may have.
+    """The latest time that a mote's own log may give for a visit that began at `visited_s`.
 
-    It writes that when it is told the time, which on a real link is some seconds after the opening.
+    That can be some seconds later, since the mote writes it only when it is told the time.
     """
     return date_of(visited_s) + _RECORDED_WITHIN_S
 

@@ -118,7 +118,7 @@ def write_readings(archive: Archive, metadata: SurveyMetadata, path: Path) -> No
 
 
 def _write_behind(file: BinaryIO, texts: Iterator[bytes]) -> None:
-    """Write by a thread, so that the next stretch is sorted meanwhile."""
+    """Write these `texts` to the file in a thread, so that the next can be prepared meanwhile."""
     with ThreadPoolExecutor(1) as writer:
         writes = deque[Future[int]]()
         for text in texts:

@@ -1,9 +1,10 @@
 """A mote's own readings, from their submission to their seal (promises 1 and 3).
 
-They stay on flash. RAM has positions in their stream, and never a table of them.
+They stay on flash, in a log (*stream*). RAM has only a few positions in that, and never a table of them.
 
 A pending reading is *held* once a quorum of other motes have stored it while nothing can seal, and *fetched*
-once the drone has archived it. A *list* is a later round's vote on held pages.
+once the drone has archived it. A *list* is a later round's vote on held pages, and a *receipt* records which
+readings are in such a page. A *notice* tells the sensor what has become of a reading.
 
 The *host* is the program that runs the mote, and gives it a radio, a flash and a clock.
 """

@@ -3,7 +3,8 @@
 A record is read by the same code as in an export, so it has the site file's names, corrections and flags. It
 is judged alone, as it arrives: what later readings or flights show of it is only in the archive.
 
-The *site file* is where the user describes the survey's boreholes and other sensors.
+A *record* is one row of a logger's values, and may take several readings, which are its *parts*. The *site
+file* is where the user describes the survey's boreholes and other sensors.
 """
 
 from collections.abc import Sequence

@@ -56,7 +56,7 @@ def play(
 
 
 def has_run_out_of_frames(run: Path) -> bool:
-    """Whether the hours that a run has played so far fail that budget, whatever the later ones bring."""
+    """Whether a run that is still playing has already failed the budget of radio frames."""
     return any(_is_held_back(int(row["peak_frames"])) for row in rows_of(run / "radio.csv"))
 
 

@@ -76,7 +76,10 @@ class EventLoss(NamedTuple):
 
 
 class EventTrials:
-    """The event's few trials, which take the worst of `slides` in turn. `names` are their runs' folders."""
+    """The few simulations of an event, each with one of the worst landslides in `slides`.
+
+    `names` are the folders of their runs.
+    """
 
     def __init__(
         self, scenario: ResolvedScenario, site: Site, slides: Sequence[Landslide], event: Event
@@ -95,7 +98,7 @@ class EventTrials:
         Simulator(played, run, DEFAULT_PROTOCOL).run(None, on_progress)
 
     def read(self, out: Path, jobs: int) -> EventLoss:
-        """What the event loses, by the runs that `play` has left in `out`."""
+        """Work out what the event loses, from the runs that `play` has left in `out`."""
 
         def fates_of(name: str) -> list[_Fate]:
             return _fates_in(out / name, self._slides[name], self._fails_s[name])

@@ -201,7 +201,10 @@ class Flights:
     def _flight(
         self, name: str, purpose: str, motes: Sequence[int], lane_m: float, survey: Survey, dead: int
     ) -> PlannedFlight:
-        """Where visits are long, it is the quicker of a slow pass and a flight that stops to hover."""
+        """Plan one flight over `motes`.
+
+        If visits take long, it is the quicker of a slow pass and a flight that stops to hover.
+        """
 
         def flight(sorties: list[Mission], reached: int, wait_s: float) -> PlannedFlight:
             return PlannedFlight(name, purpose, sorties, reached, 60 * (int(wait_s // 60) + 1))
@@ -227,10 +230,11 @@ class Flights:
         )
 
     def _hovering(self, motes: Sequence[int], survey: Survey, dead: int) -> tuple[list[Mission], int]:
-        """The sorties of a drone that hovers to visit `motes`, and the number of motes that it meets.
+        """Plan the sorties of a drone that hovers to visit `motes`. Return them, and the number of motes that
+        it meets.
 
-        Each stop lasts long enough to visit every mote in reach that no earlier stop was sure to meet,
-        even if so many of those are `dead`.
+        Each stop lasts long enough to visit every mote in reach that no earlier stop was sure to meet. It
+        allows for so many of the earlier motes being `dead`.
         """
         stops, met, hover = [], set[int](), Hover(survey)
         for place_m in places_over(motes, self._positions_m, self.take_offs_m[0], self._heard_at):

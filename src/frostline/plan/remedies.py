@@ -1,12 +1,15 @@
-"""For a plan that fails: a longer range, more motes or a higher quorum with which it passes.
+"""Finding *remedies* for a plan that fails: a longer range, more motes or a higher quorum with which it
+passes.
 
-Each is raised in small steps until the arithmetic of links and landslides allows it. That value is then
-planned in full, as the user would plan it, and is named only if that plan passes.
+Each option is raised in small steps (its *ladder*) until a quick calculation of links and landslides allows
+it. That value is then simulated in full (a *trial*), as the user would plan it, and is suggested only if it
+passes.
 
 A landslide that buries a quarter of the motes cuts a long glacier in two, however many they are. So where
-nothing passes, it also looks for the largest landslide that more motes would withstand.
+nothing passes, the search also looks for the largest *weaker* landslide that more motes would withstand.
 
-All these trials are played side by side, as far as there are cores. The answer does not depend on how many.
+Each simulation answers a yes-or-no *question* (workers.py). They are played side by side, as far as there are
+cores, and the result does not depend on how many.
 """
 
 import math
@@ -40,7 +43,10 @@ Reader = Callable[[Options], Proposal]
 
 
 class Change(NamedTuple):
-    """One option at a new value. `kept` are options that would otherwise follow it."""
+    """A possible remedy: one of the plan's options at a new value.
+
+    `kept` are other options that must be given too, since they would otherwise change with it.
+    """
 
     option: str
     value: int
@@ -59,7 +65,10 @@ class Change(NamedTuple):
 
 
 class Remedies(NamedTuple):
-    """`searched` says in words how far each option could be raised. It is None if there was no search."""
+    """The result of a search for remedies: which changes passed, and which failed.
+
+    `searched` says in words how far each option could be raised. It is None if there was no search.
+    """
 
     given: Options
     is_outline: bool
@@ -103,7 +112,9 @@ class Remedies(NamedTuple):
 
 
 class _Climb(NamedTuple):
-    """What the answers so far say of one ladder of changes. It is final once all `questions` are answered."""
+    """How far the search has got up one option's ladder. It is final once all its `questions` are
+    answered.
+    """
 
     passed: Change | None
     failed: list[Change]
@@ -114,7 +125,8 @@ class _Climb(NamedTuple):
 class Search:
     """Finds at most one remedy for each option, from at most `tries` simulated trials each.
 
-    It is for the plan of `read(given)`, and plays in a folder inside that plan's `out`. Close it afterwards.
+    `read` makes a proposal from options, and `given` are the user's. The trials are played in a temporary
+    folder inside `out`, so close the search afterwards.
     """
 
     def __init__(self, given: Options, read: Reader, tries: int, workers: Workers, out: Path) -> None:
@@ -124,7 +136,10 @@ class Search:
         self._weaker = cache(_weaker_ladder)
 
     def ahead(self, trial: Trial) -> Questions:
-        """What is worth asking while the plan itself is played: nothing, unless it is bound to fail."""
+        """The trials that are worth starting while the plan itself is still being simulated.
+
+        There are none unless the plan is already bound to fail.
+        """
         return self._questions(trial) if self._tries and not trial.may_pass else {}
 
     def remedies(self, plan: SurveyPlan, say: Callable[[str], None]) -> Remedies:
@@ -150,14 +165,19 @@ class Search:
             folder.cleanup()
 
     def _questions(self, trial: Trial) -> Questions:
-        """Every option's first try comes before any second, which is less likely to be needed."""
+        """The questions that the search may still need answered, the most urgent first.
+
+        Every option's first try comes before any second, which is less likely to be needed.
+        """
         self._scratch = self._scratch or [TemporaryDirectory(dir=self._out)]
         climbs, weaker = self._climbs(trial)
         in_turn = (one for some in zip_longest(*(one.questions for one in climbs)) for one in some if one)
         return {name: ask for one in (*in_turn, *weaker.questions) for name, ask in one.items()}
 
     def _climbs(self, trial: Trial) -> tuple[list[_Climb], _Climb]:
-        """That of each option, and that of the weaker trials, which count only if nothing else passes."""
+        """The progress on each option's ladder, and on weaker landslides, which count only if nothing else
+        passes.
+        """
         climbs = [self._climb(trial, ladder) for ladder in self._ladders(trial).values()]
         return climbs, self._climb(trial, [] if any(one.passed for one in climbs) else self._weaker(trial))
 
@@ -195,7 +215,7 @@ class Search:
 
 
 class _Failed(Exception):
-    """A run need not be played to its end."""
+    """Raised to stop a simulation early, once it is sure to fail."""
 
 
 def _is_calm_run_sound(trial: Trial, run: Path) -> bool:
@@ -217,7 +237,7 @@ def _is_landslide_withstood(trial: Trial, run: Path) -> bool:
 
 
 def _ladders(trial: Trial) -> Iterator[tuple[str, list[Change]]]:
-    """For each option that the site's files leave open: how far it is raised, in words, and the steps."""
+    """Yield each option that can be raised for this site: words for how far it is raised, and its steps."""
     proposal, survey = trial.proposal, trial.survey
     motes = survey.deployed
     kept = {"motes": motes} if proposal.is_outline else {}
@@ -254,7 +274,7 @@ def _steps(low: float, high: float) -> list[int]:
 
 
 def _may_pass(trial: Trial, options: Options, read: Reader) -> bool:
-    """By arithmetic alone, which takes seconds at most."""
+    """Whether a quick calculation, with no simulation, finds that a plan with these `options` may pass."""
     first = trial.proposal.scenario.seed
     for seed in reversed(range(first, first + _SEEDS)):  # the plan's own is last
         try:

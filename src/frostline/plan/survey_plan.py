@@ -44,7 +44,7 @@ class _Run(NamedTuple):
 class SurveyPlan:
     """A plan's results. The constructor plays both runs, and the `event` if there is one, into `out`.
 
-    Any `workers` that those leave idle answer the questions that `meanwhile` has for the trial.
+    Any `workers` that those leave idle are given other simulations, which `meanwhile` supplies.
     """
 
     def __init__(
@@ -122,7 +122,7 @@ def _play(
     meanwhile: Callable[[], Questions],
     say: Callable[[str], None],
 ) -> None:
-    """Play each run into the folder of its name, and tell of the one that has come least far."""
+    """Play each of these `runs` into the folder of its name, and report the progress of the slowest."""
     reached = {name: RawValue("d", 0) for name in runs}  # hours, in memory that the workers share
 
     def left() -> list[str]:

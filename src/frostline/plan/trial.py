@@ -1,4 +1,6 @@
-"""The trial that a proposal must pass: some calm hours in the simulator, and the loss of 40% of its motes."""
+"""The *trial* that a planned site must pass: some simulated hours with no fault, and a loss of 40% of its
+motes.
+"""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -22,7 +24,10 @@ from frostline.plan.proposal import Proposal
 
 @dataclass(frozen=True, eq=False)
 class Trial:
-    """Its properties are arithmetic, which takes seconds. Its two runs can be played side by side."""
+    """The trial of one proposal.
+
+    Its properties are quick calculations. Its two simulations can be played side by side.
+    """
 
     proposal: Proposal
     hours: int  # of the calm run
@@ -34,19 +39,21 @@ class Trial:
 
     @cached_property
     def slides(self) -> list[Landslide]:
-        """The worst is first."""
+        """The landslides that are tried on this site, the worst first."""
         proposal = self.proposal
         return landslides(proposal.site, proposal.scenario.seed, self.landslides_m, proposal.buried_percent)
 
     @cached_property
     def failing_percent(self) -> float:
-        """The landslides of a larger sample that are not withstood."""
+        """The percentage of a larger sample of landslides after which the survey would not go on sealing."""
         site, seed = self.proposal.site, self.proposal.scenario.seed
         return percent_not_withstood(site, self.survey, seed, self.landslides_m, self.proposal.buried_percent)
 
     @cached_property
     def holds_together(self) -> bool:
-        """Whether all motes are joined, and the worst of the `slides` is withstood."""
+        """Whether good links join all the motes, and the survey would go on sealing after the worst
+        landslide.
+        """
         return bool(self.proposal.site.graph.largest_part().all()) and self.slides[0].is_withstood(
             self.survey
         )

@@ -17,12 +17,15 @@ _INDEX_SHARE = 0.025  # of a mote's shares: the bytes with which it lists them
 
 
 def own_bytes_an_hour(survey: Survey) -> float:
-    """At most, of the usual mote's own readings."""
+    """An upper bound on the bytes of its own readings that an average mote stores in an hour."""
     return READING_FOOTPRINT * survey.readings_per_hour / survey.deployed
 
 
 def longest_visit_s(survey: Survey) -> float:
-    """While the drone still lacks a whole window: a mote's share of that, and the usual mote's readings."""
+    """The seconds that a visit takes while the drone still lacks a whole window of data.
+
+    It then fetches the mote's shares of that window, and an average mote's own readings.
+    """
     hour_bytes = room_of(survey.config_of(0)).hour_bytes + own_bytes_an_hour(survey)
     return _OPENING_S + survey.window_hours * hour_bytes / _BYTES_PER_S
 
@@ -32,10 +35,10 @@ def has_long_visits(survey: Survey) -> bool:
 
 
 class Hover:
-    """How long a drone must hover to fetch a whole window.
+    """Estimates how long a drone must hover over motes to fetch a whole window of data.
 
-    It fetches only what it lacks. So a reading comes twice at most: from its source, if that is met before
-    the reading has been decoded, and in the shares that decode it.
+    The drone fetches only what it lacks. So a reading comes twice at most: from its source, if that is met
+    before the reading has been decoded, and in the shares that decode it.
     """
 
     def __init__(self, survey: Survey) -> None:
@@ -53,9 +56,11 @@ class Hover:
             self._decoders = max(plan.blind_max() + 1, AGREEING_MIN)
 
     def stop_s(self, motes: int, alive_before: int) -> float:
-        """For so many motes that are in reach together, if earlier stops have surely met `alive_before`.
+        """The seconds to hover over so many `motes`, if earlier stops have surely met `alive_before` living
+        ones.
 
-        Motes that were cut off from those have shares of their own readings, which nobody else could give.
+        Some time is allowed even if those were enough to decode. These motes may have been cut off, and so
+        have shares that nobody else can give.
         """
         survey = self._survey
         lacking = max(self._decoders - alive_before, self._shares * motes / survey.deployed)

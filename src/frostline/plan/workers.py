@@ -1,4 +1,4 @@
-"""Questions of yes or no that take minutes to answer, each in a forked process of its own.
+"""Running simulations side by side, each in a forked process, to answer yes-or-no *questions* about a plan.
 
 A search learns what to ask next only from earlier answers. So it lists all that it may need, with the most
 urgent first, and idle cores work ahead. Work that an answer has made needless is ended at once.
@@ -25,13 +25,18 @@ _BYTES_PER_MOTE = 500_000  # of a worker's memory, if its trial has twice the pl
 
 
 def as_many_as_fit(motes: int) -> int:
-    """A job for each core, unless trials of so many motes would then take over half of the memory."""
+    """How many simulations to run at once: one for each core, unless that would take over half of
+    the memory.
+    """
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return min(cores(), max(memory_bytes // 2 // (motes * _BYTES_PER_MOTE), 2))
 
 
 class Workers:
-    """So many `jobs`, which gather `answers` by the questions' names. One job is this process itself."""
+    """Answers up to `jobs` questions at once, and keeps the `answers` by the questions' names.
+
+    With only one job, the work is done in this process.
+    """
 
     def __init__(self, jobs: int = 1) -> None:
         self.jobs = jobs
@@ -39,7 +44,10 @@ class Workers:
         self._running: dict[Hashable, tuple[BaseProcess, Connection]] = {}
 
     def work(self, wanted: Callable[[], Questions], is_done: Callable[[], bool] = lambda: False) -> None:
-        """Answer the `wanted` questions, until none is left or it `is_done`. Those under way then go on."""
+        """Answer the questions that `wanted` returns, until none is left or `is_done` says so.
+
+        Any that are still under way then go on in the background.
+        """
         while not is_done():
             unanswered = (one for one in wanted().items() if one[0] not in self.answers)
             first = dict(islice(unanswered, self.jobs))

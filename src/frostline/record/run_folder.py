@@ -1,9 +1,10 @@
-"""A run's folder (docs/formats.md): its log of events, and the CSV files that are views of that log.
+"""A run's folder (docs/formats.md): its log of events, and the CSV files (*views*) that are made from that
+log.
 
-Events speak survey seconds, and the views survey hours. radio.csv, kinds.csv and flights.csv grow with the
-log. A row of ledger.csv or faults.csv may change later, so those two are written whole, by `refresh_views`.
-run.json comes last, so a folder without it is a run that did not finish. It has each file's number of lines,
-by which a copy that was cut short is known.
+Events are timed in survey seconds, and the views in survey hours. radio.csv, kinds.csv and flights.csv grow
+with the log. A row of ledger.csv or faults.csv may change later, so those two are written whole, by
+`refresh_views`. run.json comes last, so a folder without it is a run that did not finish. It has each file's
+number of lines, by which a copy that was cut short is known.
 
 The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
 """

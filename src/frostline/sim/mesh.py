@@ -1,8 +1,9 @@
-"""The simulator's `Backend`: motes hosted as `mote.ports` asks, with their power, clocks, alarms and frames.
+"""The simulator's `Backend`, which runs the motes, with their power, clocks, timers (*alarms*) and frames.
 
-A mote runs when it has a core (its RAM) and is not stopped. A call into a core takes no survey time. A mote
-whose power fails in a write has no core and is not yet stopped, so an offer to it gets no reply.
-`_deliver` runs for every reception of the project's every experiment, so it does the least that it can.
+A mote's *core* is its state in RAM. It runs when it has a core and is not stopped, and a call into it takes
+no survey time. A mote whose power fails in a write has no core and is not yet stopped, so a reading that is
+offered to it gets no reply. `_deliver` runs for every frame that any mote hears, so it does the least that it
+can.
 
 The *meter* counts each mote's frames and energy.
 """

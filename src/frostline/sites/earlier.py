@@ -1,10 +1,13 @@
-"""How the rows of revision 0 are read: those of 0.5.0 and before, and those without a site file.
+"""How a station's records are read if they have *revision 0*: from 0.5.0 and before, or sent with no site
+file.
 
-These rows name no logger and no revision. They keep the meaning that 0.5.0 gave them, so nothing here should
-change, and nothing here touches a later record. `taken_until` and `keep` go by the motes' stamps, within what
-the drone's visits allow:
+Later records name their logger, and a revision by which corrections apply to them. These name neither. They
+keep the meaning that 0.5.0 gave them, so nothing here should change, and nothing here touches a later record.
 
-- Consecutive numbers prove an order.
+A correction's `taken_until` and `keep` go by the motes' *stamps*, the times at which the motes took the
+records. Those are believed only as far as the drone's visits allow:
+
+- Consecutive serial numbers prove an order.
 - No reading was taken after the flight that brought it home had landed. A reading with a later stamp is from
   before any boot whose clock that flight found right.
 - A reading whose stamp is in doubt is from after the last visit that did not bring it.

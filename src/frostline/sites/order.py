@@ -1,10 +1,10 @@
-"""The order of a station's readings, by which a correction's `keep` chooses.
+"""The order in which a station's readings were submitted, by which a correction's `keep` picks among
+duplicates.
 
-No mote's clock has a part in it.
-
-Readings are ordered by their revision, then by the visit that brought them home, and then by their numbers.
-Consecutive numbers make a *run*. A restart begins a new run, and nothing orders two runs between the same
-two visits, so rival values from those stay a conflict.
+No mote's clock has a part in it. Readings are ordered by the revision of the site file that they name, then
+by the visit that brought them home, and then by their serial numbers. Consecutive numbers make a *run*. A
+restart begins a new run, and nothing orders two runs between the same two visits, so differing values from
+those stay a conflict.
 
 A *station* is a borehole or another sensor.
 """

@@ -1,7 +1,7 @@
-"""A mote gives up the shares of sealed and held readings only to make room, and the oldest first.
+"""The monitor's check that a mote erases shares only when it needs the room, and erases the oldest first.
 
-The order binds only what a mote has held since the reading was first sealed or held. It cannot know the
-age of a copy from a neighbour, whose word is a lower bound.
+The rule covers the shares of sealed readings, and of *held* ones, which a quorum has stored unsealed. The
+order is not checked for a share that the mote copied from a neighbour, since the mote cannot know its age.
 
 A *batch* is a group of a page's readings that are coded together.
 """

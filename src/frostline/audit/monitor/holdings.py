@@ -2,7 +2,9 @@
 
 Only the segments that have changed are read again.
 
-A *segment* is the part of the flash that is erased at one time.
+Readings are coded together in *batches*, and a *codeword* is one weighted sum of a batch. A *late vote* is a
+mote's vote, in a later round, for shares that it stored in a round which could not seal. A *segment* is the
+part of the flash that is erased at one time.
 """
 
 import math

@@ -1,11 +1,12 @@
-"""Checking the motes' standing: `behind` must have a reason and an end, and `current` must be earned.
+"""Checking the labels `current` and `behind` that flights give to motes, and that motes refill their gaps.
 
-A *disruption* is any time outside the largest part, any boot, a corruption or a skew. Without one a mote is
-current. After one it refills within 3 hours if it is alone in that. A mote that booted is not current while
-it lacks what was sealed in the lost hours.
-
-No mote's clock dates a loss. So a mote is current again once the drone's first visit after the loss has left
-the window. A round that it has erased for room is dated in the same way, by the first visit after that round.
+- A mote may be `behind` only after a *disruption*: a boot, damage to its flash, a jump of its clock, or time
+  cut off from the largest part of the mesh.
+- After one, it must copy what it missed from its neighbours (*refill*) within 3 hours, if they had no
+  disruption too.
+- A mote that has booted is not `current` while it lacks what sealed in the hours that it lost.
+- It must be `current` again one window after the drone's first visit since the loss, or since a round that it
+  has erased for room. A mote's own clock never dates a loss.
 
 A *batch* is a group of a page's readings that are coded together.
 """

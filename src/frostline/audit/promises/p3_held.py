@@ -1,11 +1,14 @@
-"""The part of promise 3 that says what *held* means.
+"""Checking the part of promise 3 about *held* readings: those that a quorum has stored, but that have not
+sealed.
 
-A quorum of other motes, and at least the survey's holders, have shares of a held reading. Any quorum of them
-decodes it, and so do any three fifths. They keep those shares for the window, and its source can still tell
-its fate after erasing it.
+- A quorum of other motes (its *voters*), and at least the survey's `holders`, must have shares of a held
+  reading.
+- Any quorum of the voters must decode it, and so must any three fifths of them.
+- They must keep those shares for the window.
+- The source must still be able to tell its fate after erasing it.
 
-A flight does not see every voter. So a mote that may have been one is counted, as for promise 1, and a blind
-set is sought among the holders that it did see. Sets of motes are integers here, a bit a mote.
+A flight does not see every voter. So a mote that may have been one is counted, and a set that cannot decode
+is sought only among the voters that were seen. A set of motes is an integer here, with a bit for each.
 
 A *batch* is a group of a page's readings that are coded together.
 """

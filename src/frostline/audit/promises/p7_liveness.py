@@ -1,7 +1,11 @@
-"""Promise 7: sealing goes on, at a pace that depends on how many motes of the roster are silent.
+"""Checking promise 7: 99% of the readings seal in time.
 
-Two tiers each ask that 99% seal in time. A reading that fits neither, because too many were silent or its
-source was cut off, joins a backlog, which has a deadline of its own once the way is clear.
+The deadline depends on how many motes of the roster are silent, in two *tiers*: 90 minutes and 3 hours. A
+reading that fits neither tier, because too many were silent or its source was cut off, joins the *backlog*.
+That has a deadline of its own once sealing is possible again.
+
+A *neck* is a bottleneck of the mesh. It *binds* in an hour in which its load is too high, and then excuses a
+delay.
 
 The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
 """

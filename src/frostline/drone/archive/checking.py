@@ -1,4 +1,6 @@
-"""Checking all of an archive, where other commands check only what they read."""
+"""Checking the whole of an archive for damage, for `frostline archive check`. Other commands check only what
+they read.
+"""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -16,7 +18,7 @@ from frostline.formats.survey import Survey
 
 
 class Checked(NamedTuple):
-    """What the check read, and found."""
+    """How much a check of the archive has read, and what it has found."""
 
     flights: int
     readings: int
@@ -26,7 +28,7 @@ class Checked(NamedTuple):
 
 
 class _Part(NamedTuple):
-    """What the check found of some motes."""
+    """What the check found in the rows of one group of motes."""
 
     hours: dict[int, list[int]]  # as in `HourCounts`
     counts: dict[int, int]  # of readings, by mote
@@ -35,9 +37,10 @@ class _Part(NamedTuple):
 
 
 def check_archive(archive: Archive, survey: Survey | None, progress: Progress) -> Checked:
-    """Every checksum and SQLite's own structure; then every block's rows, against the index and their MACs.
+    """Check every checksum of the archive and SQLite's own structure, and then every stored reading.
 
-    `Archive.damage` says afterwards what the checksums have shown.
+    Readings are compared with the archive's index, and their signatures are checked if `survey` is given.
+    Afterwards, `Archive.damage` says what the checksums have shown.
     """
     archive.check_apart()
     hours, counts, reports, forged = series.HourCounts(), Counter[int](), 0, list[str]()

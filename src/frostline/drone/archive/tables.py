@@ -178,7 +178,11 @@ class Tables:
             self._mending(self._check_tables, [table for table in wanted if table not in self._checked])
 
     def require_all(self, share: Share = map) -> None:
-        """`share` works as `map` does. It may fork workers, until it has given its first result."""
+        """Check every table, and SQLite's own structure.
+
+        `share` is used like `map` to check the large tables' parts, and may fork workers until it has given
+        its first result.
+        """
         self.require(*(table for table in COLUMNS if table not in PARTS))
         parts = [(table, part) for table in PARTS for part in self.totals(table)]
         chunks = [parts[first : first + _PARTS_AT_ONCE] for first in range(0, len(parts), _PARTS_AT_ONCE)]

@@ -265,17 +265,22 @@ class TrueTimes:
 
     @cached_property
     def _may_be_late(self) -> list[int]:
-        """The indexes of the periods of which a flight after their end may bring readings."""
+        """The indexes of the periods whose readings may still come home with a flight after the
+        period's end.
+        """
         windows = self._flights.windows
         return [at for at, one in enumerate(self._periods) if one.late_until_s(windows, 0, inf) > -inf]
 
     @cached_property
     def _last_flights(self) -> list[int]:
-        """For each period, the last flight to have ended it or an earlier one."""
+        """For each period, the number of the last flight whose visit ended it or an earlier period."""
         return list(accumulate((one.until.flight for one in self._periods), max))
 
     def _candidates_of(self, flight: int) -> list[Period]:
-        """The periods that began before the flight landed, but for those that earlier flights emptied."""
+        """The periods in which a reading that this flight brought may have been taken.
+
+        They began before the flight landed, and no earlier flight has fetched all their readings.
+        """
         if flight not in self._candidates:
             periods, landed_s, late = self._periods, self._landed_s(flight), self._may_be_late
             stop = bisect_right(periods, landed_s, 1, key=lambda one: one.since.at_s)

@@ -1,8 +1,11 @@
 """How much of the flash a window of shares takes, and what that leaves for larger shares and for readings.
 
-The usual load brings `hour_bytes` an hour. What the pages of the window take beyond that is their *excess*.
-While it is under `spare_bytes`, the flash cannot fill within a window. Each fresh reading *earns* the bytes
-that it takes in fair weather, so at no more than k an hour, earnings show that time has passed.
+The usual load brings `hour_bytes` of shares an hour. What the pages of the window take beyond that is their
+*excess*. While it is under `spare_bytes`, the flash cannot fill within a window.
+
+Each new (*fresh*) reading is said to *earn* the bytes that its shares take in fair weather. An hour has at
+most k readings, so earned bytes show that time has passed. A *batch* is a group of a page's readings that are
+coded together. A share has a *head*, which describes it, and its *sums*.
 
 A *segment* is the part of the flash that is erased at one time.
 """

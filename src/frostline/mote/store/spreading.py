@@ -13,7 +13,8 @@ the present motes is at least the one less the other, so no change of holders go
 - Shares of different pages do not add up, so each margin is that of one page.
 - Readings that cannot be read, or are misread, during a round gain nothing by it.
 
-A *segment* is the part of the flash that is erased at one time.
+A *stripe* is one of the groups into which a very large survey's motes are divided. A *segment* is the part of
+the flash that is erased at one time.
 """
 
 from collections.abc import Iterator

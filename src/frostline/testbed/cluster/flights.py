@@ -11,7 +11,9 @@ No clock can be held here, so the mesh goes on beneath a flight. Its files bear 
 and no mote is visited until every host's clock has surely passed that instant. So whatever the ledger has as
 sealed by then was sealed before any answer was given.
 
-The *ledger* is a run's table of every reading that a sensor offered, and of what became of it.
+This is for a run on many machines. Each *host* runs some of the motes, and the *observer* collects their
+events in its log. The *ledger* is a run's table of every reading that a sensor offered, and of what became of
+it.
 """
 
 import logging
