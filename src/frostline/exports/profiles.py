@@ -101,6 +101,10 @@ def profiles_of(
     if len(plain.readings) == len(readings.at_s):
         return plain
     others = np.delete(np.arange(len(readings.at_s)), plain.readings).tolist()
+    count = len(others)
+    others = [place for place in others if probe.has_packed(readings.payload[place : place + 1])]
+    if len(others) < count:  # a site file's records, which it would be slow to sort and to unpack in vain
+        left_out["other_payloads"] += count - len(others)
     found = measurements_of(readings.at(others).rows(), metadata, probe, left_out)
     places = {readings.reading[place]: place for place in others}
     times_s = np.append([one.time.timestamp() for one in found], plain.times_s)

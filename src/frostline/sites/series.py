@@ -104,17 +104,22 @@ def has_a_value(flags: NDArray[np.int8]) -> NDArray[np.bool_]:
 def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
     shape = raw.values.shape
     judged = _Judged(
-        np.empty(shape), np.empty(shape, np.int8), np.empty(shape, np.int16), np.zeros(shape, np.int8)
+        raw.values.astype(float),
+        np.zeros(shape, np.int8),
+        np.empty(shape, np.int16),
+        np.zeros(shape, np.int8),
     )
     spans, are_open = [], np.zeros(shape, bool)
     for one in station.corrections:
         rows, is_open = reach_of(one, raw)
         spans.append(rows)
         are_open[is_open] |= [channel in one.changes for channel in station.fields]
-    for column, (channel, field) in enumerate(station.fields.items()):
-        given = raw.values[:, column].copy()
-        values, in_doubt = given.copy(), raw.in_doubt.copy()
-        discarded, withdrawn = np.zeros((2, len(given)), bool)
+    in_doubt, (discarded, withdrawn) = (
+        np.repeat(raw.in_doubt[:, None], shape[1], 1),
+        np.zeros((2, *shape), bool),
+    )
+    for column, channel in enumerate(station.fields):
+        values = judged.values[:, column]
         judged.columns[:, column] = channels.index(channel)
         for correction, rows in zip(station.corrections, spans, strict=True):
             if not (change := correction.changes.get(channel)):
@@ -126,30 +131,41 @@ def _judged(station: Station, raw: Raw, channels: Sequence[Channel]) -> _Judged:
             if correction.keep:
                 judged.keeps[rows, column] = 1 if correction.keep == "first" else -1
             if correction.discard:
-                (discarded if correction.up_to_revision is None else withdrawn)[rows] = True
-            in_doubt &= ~(rows & correction.trust_times)
-        is_code = np.isin(given, field.error_codes)
+                (discarded if correction.up_to_revision is None else withdrawn)[rows, column] = True
+            in_doubt[:, column] &= ~(rows & correction.trust_times)
+    least, most = np.array([(field.least, field.most) for field in station.fields.values()]).T
+    reasons = {
+        Flag.missing: np.isnan(raw.values),
+        Flag.withdrawn: withdrawn | are_open,
+        Flag.error_code: _are_codes(station, raw),
+        Flag.discarded: discarded,
+        Flag.time_in_doubt: in_doubt,
+        Flag.not_deployed: raw.deployments < 0,
+        Flag.out_of_range: ~np.isfinite(judged.values) | (judged.values < least) | (judged.values > most),
+    }
+    for flag, has_it in reversed(reasons.items()):  # so that the first one stands
+        judged.flags[has_it] = flag
+    return judged
+
+
+def _are_codes(station: Station, raw: Raw) -> NDArray[np.bool_]:
+    """Whether each raw value is an error code. Fields that have the same codes are judged together."""
+    columns_with: dict[tuple[float, ...], list[int]] = {}
+    for column, field in enumerate(station.fields.values()):
+        columns_with.setdefault(tuple(field.error_codes), []).append(column)
+    are_codes = np.empty(raw.values.shape, bool)
+    for codes, columns in columns_with.items():
+        given = raw.values[:, columns]
+        is_code = np.isin(given, codes)
         for place, deployment in enumerate(station.deployments):
             if deployment.unit:
                 its_own = raw.deployments == place  # whose codes are in the logger's unit
-                is_code[its_own] = np.isin(given[its_own], _in_celsius(field.error_codes, deployment.unit))
+                is_code[its_own] = np.isin(given[its_own], _in_celsius(codes, deployment.unit))
         if station.kind == "borehole":
-            is_code |= np.isin(
-                given, _from_fahrenheit([*field.error_codes, *_in_celsius(field.error_codes, "F")])
-            )
+            is_code |= np.isin(given, _from_fahrenheit([*codes, *_in_celsius(codes, "F")]))
             is_code |= np.abs(given) > MEASURED_C_MAX
-        reasons = {
-            Flag.missing: np.isnan(given),
-            Flag.withdrawn: withdrawn | are_open[:, column],
-            Flag.error_code: is_code,
-            Flag.discarded: discarded,
-            Flag.time_in_doubt: in_doubt,
-            Flag.not_deployed: raw.deployments < 0,
-            Flag.out_of_range: ~np.isfinite(values) | (values < field.least) | (values > field.most),
-        }
-        judged.values[:, column] = values
-        judged.flags[:, column] = np.select(list(reasons.values()), list(reasons), Flag.good)
-    return judged
+        are_codes[:, columns] = is_code
+    return are_codes
 
 
 def reach_of(one: Correction, raw: Raw) -> Sides:

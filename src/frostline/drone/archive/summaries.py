@@ -86,10 +86,12 @@ class Summary(NamedTuple):
 
         Return None if that needs rows which the summary has left out, so that it must be made afresh.
         """
-        rows, moved, since_s = list(readings.rows()), Counter(dict(self.moved)), basis.numbered_s
+        moved, since_s = Counter(dict(self.moved)), basis.numbered_s
+        are_plain = not (any(readings.is_corrected) or any(readings.between_s) or readings.marked_places())
+        rows = [] if are_plain and since_s is None else list(readings.rows())  # which take most of the time
         new = [
             numbered(one, (basis.fetched_s or basis.landings_s).get(flight, inf), flight)
-            for one, flight in zip(rows, readings.flight, strict=True)
+            for one, flight in zip(rows, readings.flight, strict=False)
             if since_s is not None and basis.landings_s.get(flight, inf) + 1 >= since_s
         ]
         if (numbers := condensed(self.numbered, new)) is None:
@@ -108,12 +110,13 @@ class Summary(NamedTuple):
                 kept[len(kept) - kept[-1].is_bridged :] = [report._replace(is_bridged=True)]
             else:
                 kept.append(report)
+        stamps_s = readings.at_s if are_plain else [one.stamp_s for one in rows]
         return Summary(
-            self.readings + len(rows),
-            min([self.first_s, *(one.stamp_s for one in rows)]),
-            max([self.last_s, *(one.stamp_s for one in rows)]),
+            self.readings + len(stamps_s),
+            min([self.first_s, *stamps_s]),
+            max([self.last_s, *stamps_s]),
             max([self.last_own_s, *map(own_time_s, readings.payload)]),
-            self.in_doubt + sum(one.is_in_doubt for one in rows),
+            self.in_doubt + (0 if are_plain else sum(one.is_in_doubt for one in rows)),
             tuple(sorted(moved.items())),
             tuple(numbers),
             tuple(kept),

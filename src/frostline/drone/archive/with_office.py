@@ -162,12 +162,10 @@ class WithOffice(Archive):
     def unflown_rows(self, mote: int, from_s: float = -inf, until_s: float = inf) -> list[Row]:
         """The office's sound rows with these stamps that the archive lacks."""
         where = "INDEXED BY readings_by_mark WHERE mote = ? AND mark < ? AND at_s BETWEEN ? AND ?"
-        mark, rows = self._sure_mark(), []
-        for row in self._ask_office(f"{ARRIVALS} {where}", mote, mark, from_s, until_s):
-            if is_sound(row):
-                rows.append(row)
-            else:
-                self._unreadable.add(row[-1])
+        mark = self._sure_mark()
+        found = self._ask_office(f"{ARRIVALS} {where}", mote, mark, from_s, until_s)
+        if len(rows := list(filter(is_sound, found))) < len(found):
+            self._unreadable.update(row[-1] for row in found if not is_sound(row))
         if not rows or not self.tables.total("readings", mote):  # a source keeps some of its readings loose
             return rows
         stamps_s = [row[2] for row in rows]
@@ -218,8 +216,10 @@ class WithOffice(Archive):
 
     def _summary_with(self, mote: int, flown: Summary, added: Readings) -> Summary:
         landings_s, are_earlier = self.landings_s(), _are_earlier(added, flown, len(self.flights()))
-        earlier = added.at([place for place, is_earlier in enumerate(are_earlier) if is_earlier])
-        later = added.at([place for place, is_earlier in enumerate(are_earlier) if not is_earlier])
+        earlier, later = Readings(), added
+        if any(are_earlier):
+            earlier = added.at([place for place, is_earlier in enumerate(are_earlier) if is_earlier])
+            later = added.at([place for place, is_earlier in enumerate(are_earlier) if not is_earlier])
         basis = Basis(self.windows(), self.numbered_s(), landings_s, ())
         summary = flown.after(earlier, (), basis) if earlier.reading else flown
         if summary is None:  # its numbers fall among those that the summary has left out
@@ -283,7 +283,9 @@ def _are_earlier(added: Readings, flown: Summary, flights: int) -> list[bool]:
 
     It is if it arrived before that flight, or if its number is just below that of such a reading.
     """
-    numbers = [number_in(salt_of(one)) for one in added.reading] if flights else [0] * len(added.reading)
+    if not flights:
+        return [False] * len(added.reading)
+    numbers = [number_in(salt_of(one)) for one in added.reading]
     known = [one.number for one in flown.numbered]
     known += (number for number, flight in zip(numbers, added.flight, strict=True) if flight < flights)
     known = [*sorted(known), NUMBERS + HOLE_MAX]
