@@ -2,8 +2,10 @@
 
     python -m benchmarks.gateways fog fair+storm+rockfalls --motes 3000 --gateways 1 --seeds 1,2 --hours 8
 
-A season is one of benchmarks/weathers, with any of `OWN` added after a +. Each run prints a line of JSON. Use
-`--gateways 0` for the same season's cost without any. Gateways stand at motes drawn from the seed.
+A season is one of benchmarks/weathers, with any of `OWN` added after a +. It may also be a case of
+benchmarks/paces.py, such as rate:3000:3700:64 or urgent:25, which names its own site. Each run prints a line
+of JSON. `--gateways 0` plays the faults of `--gateways 1` with no gateway. Gateways stand at motes drawn from
+the seed.
 """
 
 import json
@@ -11,6 +13,7 @@ import random
 import tomllib
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from statistics import fmean
 from tempfile import TemporaryDirectory
@@ -19,14 +22,18 @@ from typing import Any
 import click
 import numpy as np
 
+from benchmarks import paces
 from benchmarks.weathers.seasons import SMALL, WEATHERS, Site, Table, write_season
 from frostline.audit.check import check_history
 from frostline.audit.gateways import Gateways
 from frostline.audit.history import History
 from frostline.audit.record import read_record
 from frostline.compiled import restart_compiled
+from frostline.formats.reading import is_marked_urgent
 from frostline.mote.protocols import DEFAULT_PROTOCOL
+from frostline.record.events import GatewayRow
 from frostline.sim.scenario.resolve import load_scenario
+from frostline.sim.scenario.resolved import ResolvedScenario
 from frostline.sim.scenario.schema import write_scenario
 from frostline.sim.simulator import Simulator
 
@@ -56,6 +63,12 @@ def _uplinks(rng: random.Random, motes: int, gateways: list[int], hours: int) ->
     ]
 
 
+def _outage(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
+    """The uplinks are down for three days, in which the gateways reboot every seven hours."""
+    reboots = [{"at": at, "kind": "crash", "until": at + 0.02, "motes": gateways} for at in range(7, 74, 7)]
+    return [{"at": 2, "kind": "uplink", "until": 74, "motes": gateways}, *reboots]
+
+
 def _storm(rng: random.Random, motes: int, gateways: list[int], hours: int) -> list[Table]:
     """The weather `flicker`, for all but the first hour."""
     return [WEATHERS["flicker"].faults[0] | {"at": 1, "until": hours}]
@@ -70,6 +83,7 @@ OWN: dict[str, Callable[[random.Random, int, list[int], int], list[Table]]] = {
     "rockfalls": _rockfalls,
     "restarts": _restarts,
     "uplinks": _uplinks,
+    "outage": _outage,
     "storm": _storm,
     "stuck": _stuck,
 }
@@ -78,25 +92,34 @@ OWN: dict[str, Callable[[random.Random, int, list[int], int], list[Table]]] = {
 def play(
     folder: Path, name: str, site: Site, grade: Any, seed: int, count: int, hours: int, limit: int | None
 ) -> Table:
+    if ":" in name:
+        case = paces.Case(name, seed, hours, grade=grade)
+        scenario, gateways = paces.season(case), random.Random(seed).sample(range(case.motes), count)
+    else:
+        scenario, gateways = _season(folder, name, site, grade, seed, count, hours)
+    scenario = scenario.with_gateways([GatewayRow(one, limit) for one in gateways], "")
+    Simulator(replace(scenario, flights=scenario.flights[:-1]), folder / "run", DEFAULT_PROTOCOL).run()
+    found = figures(folder / "run", gateways)
+    return {"season": name, "grade": grade, "seed": seed, "gateways": gateways} | found
+
+
+def _season(
+    folder: Path, name: str, site: Site, grade: Any, seed: int, count: int, hours: int
+) -> tuple[ResolvedScenario, list[int]]:
+    """The season with its own faults, and the motes that are to be gateways."""
     weather, *own = name.split("+")
     path = write_season(folder, weather, site, grade, seed, {"model": "board"}, hours)
     table, rng = tomllib.loads(path.read_text()), random.Random(seed)
     plain = load_scenario(path)
     doomed = {mote for fault in plain.faults if fault.is_fatal for mote in fault.motes}
     east = sorted(range(site.motes), key=plain.basin.positions_m.__getitem__)[site.motes // 2 :]
-    gateways = rng.sample(
-        [one for one in (east if "stuck" in own else range(site.motes)) if one not in doomed], count
-    )
-    table["gateway"] = [
-        {"mote": one} | ({"uplink_bytes_per_hour": limit} if limit else {}) for one in gateways
-    ]
-    table["fault"] += [fault for one in own for fault in OWN[one](rng, site.motes, gateways, table["hours"])]
-    table["flight"] = table["flight"][:-1]
+    able = [one for one in (east if "stuck" in own else range(site.motes)) if one not in doomed]
+    spared = rng.sample(able, max(count, 1))
+    if "traffic" not in table:  # so the testbed makes the readings, for as long as is wanted
+        table["hours"] = hours
+    table["fault"] += [fault for one in own for fault in OWN[one](rng, site.motes, spared, table["hours"])]
     write_scenario(path, table)
-    Simulator(load_scenario(path), folder / "run", DEFAULT_PROTOCOL).run()
-    return {"season": name, "grade": grade, "seed": seed, "gateways": gateways} | figures(
-        folder / "run", gateways
-    )
+    return load_scenario(path), spared[:count]
 
 
 def figures(run: Path, gateways: list[int]) -> Table:
@@ -107,12 +130,14 @@ def figures(run: Path, gateways: list[int]) -> Table:
     for row in record.radio:
         spent_mj[row.mote] += row.energy_mj * (row.hour > 0 and row.mote not in gateways)  # type: ignore[assignment]
     hourly_mj = sorted((mj / (record.hours - 1) for mj in spent_mj.values()), reverse=True)
+    settled = [row for row in record.ledger if row.outcome == "accepted" and 1 < row.at < record.hours - 1.5]
     found: Table = {
         "mean_mj": round(fmean(hourly_mj), 1),
         "busiest_mj": round(fmean(hourly_mj[: max(len(hourly_mj) // 100, 1)]), 1),
         "sealed_an_hour": round(
             sum(1 <= row.sealed_at < record.hours for row in record.ledger) / (record.hours - 1)
         ),
+        "seal_minutes": _median_and_99th([60 * (min(row.sealed_at, 1e6) - row.at) for row in settled]),
         "sealing": findings["7"].margin,
         "breached": [promise for promise, finding in findings.items() if finding.breaches],
     }
@@ -126,7 +151,12 @@ def figures(run: Path, gateways: list[int]) -> Table:
         found |= {
             "all_in_an_hour": round(float((minutes <= 60).mean()), 4),
             "sealed_and_never_home": sum(row.reading not in home_at for row in sealed),
-            "median_minutes": round(float(np.median(minutes)), 1),
+            "home_minutes": _median_and_99th(minutes.tolist()),
+            "urgent_minutes": sorted(
+                round(wait, 1)
+                for row, wait in zip(rows, minutes.tolist(), strict=True)
+                if is_marked_urgent(row.reading)
+            ),
             "uplink_bytes_a_reading": round(
                 sum(one.size for one in files.attempts) / max(len(home_at), 1), 1
             ),
@@ -137,6 +167,10 @@ def figures(run: Path, gateways: list[int]) -> Table:
             "promise_8": findings["8"].margin,
         }
     return found
+
+
+def _median_and_99th(minutes: list[float]) -> list[float]:
+    return np.percentile(minutes or [0], [50, 99]).round(1).tolist()
 
 
 @click.command()
@@ -166,7 +200,7 @@ def main(
     for name in seasons:
         for seed in map(int, seeds.split(",")):
             with TemporaryDirectory() as scratch:
-                folder = (keep or Path(scratch)) / f"{name}-{site.motes}-{grade}-{seed}-{gateways}"
+                folder = (keep or Path(scratch)) / f"{name}-{grade}-{seed}-{gateways}"
                 folder.mkdir(parents=True)
                 click.echo(json.dumps(play(folder, name, site, grade, seed, gateways, hours, limit)))
 
