@@ -49,6 +49,13 @@ def test_a_relay_whose_frames_the_seal_needs_sends_the_page_to_no_child_that_wou
     assert chosen and all(chosen)
 
 
+def test_relays_that_have_just_the_frames_for_the_page_pass_it_to_a_gateway(tmp_path, monkeypatch):
+    """At 3,700 readings an hour each kept a second reserve, and a quarter of the pages found no way."""
+    monkeypatch.setattr(Branch, "_spare_frames", lambda branch: 2 * branch._page_readings())
+    play_mesh(tmp_path, hours=3, **MESH | {"quorum": 30})
+    assert not breaches(tmp_path)
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_page_goes_on_to_another_gateway_if_the_uplink_fails_just_before_its_upload(tmp_path, seed):
     play_mesh(tmp_path / "calm", hours=1.5, seed=seed, **MESH)

@@ -84,6 +84,7 @@ _BOLD_HEARD_PERCENT: Final = 62  # which leaves the margin to forks, whose costs
 _DEFERRED_S: Final = 240  # at most, for which a share waits for that of an earlier page
 _DEFERRED_LOOK_S: Final = 4
 _HEIRS_LEAD_S: Final = 90  # before the next turn is due, from when its leader is told ahead of the page
+_UNCLOSED_PERCENT: Final = 115  # of its frames, when it reckons with a full page, since few pages are full
 _HEEDED_SHARE: Final = 4  # of a quorum. A page is no larger than the relays of so many motes can afford
 
 
@@ -283,14 +284,18 @@ class Branch:
 
     def owed_frames(self) -> int:
         """Estimate the frames that this mote must still send to pass the page on to its children."""
-        mote, terms = self._mote, self.terms
+        mote = self._mote
         if (
             self.is_over()
             or self.is_cut_off
             or mote.now_s() > self.joined_s + _OWED_CROSSINGS * mote.crossing_s
         ):
             return 0
-        percent = self._cost_percent()
+        return self._serving_frames()
+
+    def _serving_frames(self, favoured: Child | None = None) -> int:
+        """The frames that it takes to serve the children, if the `favoured` one is to have the whole page."""
+        terms, percent = self.terms, self._cost_percent(favoured)
         if terms:  # a child that is being sent batches has no wants
             unsent = [terms.batches - one.batches for one in self._children if one.batches and one.is_ready]
             percent += 100 * max([0] + unsent) // max(terms.batches, 1)
@@ -347,15 +352,20 @@ class Branch:
 
         Under a heavy load the page is as large as its relays can just afford. So a child that would otherwise
         get only its motes' shares is sent the page only with frames that are left once all children are
-        served.
+        served. The way to a gateway has dozens of relays and any of them can refuse, so none keeps a further
+        margin, and each counts on sharing the trains of a large child.
         """
         asking = [child for child in self._children if child.gateway > WANTS_NEWS and child.is_ready]
         if not asking or self._has_released:
             return [child for child in asking if child.is_chosen and child.takes_batches]
-        left = max(self._spare_frames() - self.owed_frames() - _KEPT_FRAMES, 0)
         whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
-        least = whole - left * whole // max(self._page_readings(), 1)
-        return [child for child in asking if child.takes_batches or child.motes() >= least]
+        spare = self._spare_frames() * (100 if self.terms else _UNCLOSED_PERCENT) // 100
+        most = self._serving_frames() + spare - self.owed_frames()
+        return [
+            child
+            for child in asking
+            if child.takes_batches or child.motes() >= whole or self._serving_frames(child) <= most
+        ]
 
     def _page_readings(self) -> int:
         """The page's size in full-length readings, or its likely size if it is not closed yet."""
@@ -1022,17 +1032,20 @@ class Branch:
         is_relay = self.wave.depth and self._mote.has_overlaps
         return self._lifted_weight + weight_of(self.cargo) if is_relay else self._mote.page_weight
 
-    def _cost_percent(self) -> int:
+    def _cost_percent(self, favoured: Child | None = None) -> int:
         """The frames that it takes to serve the children, for each hundred that the page fills."""
         whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
         is_fading = self._courier.ways.is_fading and self._courier.ways.is_sparse  # so few trains are shared
         frames, shared, heard = 1, 0, _BOLD_HEARD_PERCENT if self._is_bold() else _HEARD_PERCENT
-        large = [one for one in self._children if 100 * len(one.wants) // whole > self._shared_percent()]
+        parts = [
+            100 if one is favoured else 100 * min(len(one.wants), whole) // whole for one in self._children
+        ]
+        large = [one for at, one in enumerate(self._children) if parts[at] > self._shared_percent()]
         is_apart = sum([one.lacks_percent(self._passed_weight()) for one in large]) <= _APART_PERCENT
         crowd = self._crowd(whole)
         frames += 100 * bool(crowd)
-        for child in self._children:
-            part = 100 * min(len(child.wants), whole) // whole
+        for at, child in enumerate(self._children):
+            part = parts[at]
             tries = int(100 / max(self._mote.radio.neighbours[child.id].prr_min, 0.2))  # in hundredths
             if tries < _HELPED_TRIES and self._is_bold():  # calls that collided count against a link too
                 tries = (100 + tries) // 2
