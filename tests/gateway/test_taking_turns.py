@@ -52,7 +52,21 @@ def test_a_relay_whose_frames_the_seal_needs_sends_the_page_to_no_child_that_wou
 def test_relays_that_have_just_the_frames_for_the_page_pass_it_to_a_gateway(tmp_path, monkeypatch):
     """At 3,700 readings an hour each kept a second reserve, and a quarter of the pages found no way."""
     monkeypatch.setattr(Branch, "_spare_frames", lambda branch: 2 * branch._page_readings())
-    play_mesh(tmp_path, hours=3, **MESH | {"quorum": 30})
+    play_mesh(tmp_path, hours=3, **MESH)
+    assert not breaches(tmp_path)
+
+
+@pytest.mark.parametrize("gateway", GATEWAYS[1:])
+def test_pages_reach_a_gateway_while_only_some_motes_know_of_a_heavy_load(tmp_path, monkeypatch, gateway):
+    """A flight that raises the survey's rate reaches the motes one by one, and may miss some."""
+    resize = context.Context.resize
+
+    def by_halves(mote, *settings):
+        resize(mote, *settings)
+        mote.is_heavy = mote.config.mote % 2 == 0
+
+    monkeypatch.setattr(context.Context, "resize", by_halves)
+    play_mesh(tmp_path, hours=3, **MESH | {"gateway": [{"mote": gateway}]})
     assert not breaches(tmp_path)
 
 

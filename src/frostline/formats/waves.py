@@ -397,7 +397,7 @@ class Offer:
         # An earlier offer had the terms' census. With it, the rest would not fit the call before a batch, so
         # each child would need a train and a copy of its own.
         self.omits_census = 0
-        self.is_chosen = 0  # the page is for one gateway only, which is in your branch
+        self.is_chosen = 0  # the page is for a gateway in your branch. Under a heavy load, it is for no other
         self.data = b""
 
     def pack(self) -> bytes:

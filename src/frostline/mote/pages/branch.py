@@ -756,6 +756,7 @@ class Branch:
             if not child.takes_batches:
                 child.takes_batches = self._mote.is_heavy or self._can_carry()
                 self._lacks_frames = not child.takes_batches
+            child.is_chosen |= child.takes_batches  # in case a flight has raised only its rate
         is_listing = (
             self.terms is not None and not self.wave.depth and bool(outcome or now_s >= self._lists_s)
         )
@@ -857,7 +858,8 @@ class Branch:
         is_of_use = not self.is_over() or (self.page is not None and not self.page.is_whole)
         has_news = is_of_use and (bool(self.cargo) or self.marks.has_news())
         wants = self._gateway_wants()
-        return has_news or wants > self._asked or (self._is_chosen and wants < self._asked)
+        has_withdrawn = self._mote.is_heavy and self._is_chosen and wants < self._asked
+        return has_news or wants > self._asked or has_withdrawn
 
     def _report_due_s(self) -> int:
         """When the next report to the parent is due: a time, 0 for at once, or -1 if none is needed."""

@@ -57,7 +57,7 @@ class Child:
         self.has_source = False
         self.gateway = 0  # what a gateway in its branch wants
         self.missed = 0  # the earlier pages that all of those lack
-        self.is_chosen = False  # under a heavy load, the page is for a gateway in its branch
+        self.is_chosen = False  # the page is for a gateway in its branch. Under a heavy load, one child is
         self._heard = b""  # the last list of motes that it has been sent for that gateway
         self.candidates: list[int] = []
         self.claim = b""
