@@ -495,5 +495,6 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [A68: of two boards in reach, the drone only ever visited the quicker](a68-two-boards-in-reach.md)
 - [S70: readings that a flight has fetched seal late near the highest rate](s70-fetched-readings-seal-late.md)
 - [S71: no mote refilled at the highest rates](s71-no-refill-at-the-highest-rates.md)
+- [S72: a surge seals late where one mote joins two halves of a site](s72-a-surge-over-one-bridge.md)
 - [Leads on flights and verdicts](../leads-flights.md)
 - [A mote that was `current` turned `behind` with no new fault](late-record-of-a-visit.md)

@@ -1,5 +1,6 @@
 """Open bugs that make seals or refills late."""
 
+from itertools import permutations
 from pathlib import Path
 from random import Random
 
@@ -78,3 +79,31 @@ def test_readings_that_a_flight_has_fetched_seal_in_time_near_the_highest_rate(t
     assert all(row["fetched_at"] for row in late)
     with promised():
         assert 100 * len(late) <= len(due)
+
+
+@known_bug("S72")
+def test_an_urgent_surge_seals_in_minutes_where_one_mote_joins_two_halves_of_a_site(tmp_path: Path) -> None:
+    """Mote 12 hears three motes of each half. From hour 1 on, 17 motes mark a reading each minute."""
+    rng, ends = Random(1), (9, 10, 11, 13, 14, 15)
+    pairs = [*permutations(range(12), 2), *permutations(range(13, 25), 2)]
+    pairs += [pair for end in ends for pair in ((end, 12), (12, end))]
+    write_rows(tmp_path / "links.csv", "src,dst,delivery", [(*pair, 0.9) for pair in pairs])
+    write_rows(tmp_path / "motes.csv", "id,x,y", [(mote, 10 * mote, 0) for mote in range(25)])
+    readings = [
+        (minute / 60, mote, rng.randbytes(28).ljust(64, b"\0").hex(), int(is_urgent))
+        for minute in range(1, 210)
+        for mote in range(25)
+        if (is_urgent := minute >= 60 and mote % 3 != 2) or minute % 10 == 1
+    ]
+    write_rows(tmp_path / "readings.csv", "at,mote,payload,urgent", readings)
+    season = {
+        "basin": {"layout": str(tmp_path / "motes.csv")},
+        "radio": {"links": str(tmp_path / "links.csv"), "model": "board"},
+        "traffic": {"readings": str(tmp_path / "readings.csv")},
+    }
+    survey = {"k": 150, "record_bytes": 28, "flash_bytes": 4 << 20, "quorum": 12, "holders": 8}
+    play_mesh(tmp_path / "run", **survey, **season, hours=3.5, may_grow=True)
+    found = breaches(tmp_path / "run")
+    assert found.keys() <= {"7"}
+    with promised():
+        assert not found
