@@ -1,6 +1,7 @@
 """One mote's temperatures as arrays, for exports and tables of millions of them.
 
-`measurements_of` has the rules. Most readings need none of those, and are unpacked all at once.
+`measurements_of` has the rules for merging and flagging readings. Most readings need none of those, and are
+unpacked here all at once.
 """
 
 from collections.abc import Sequence
@@ -153,9 +154,10 @@ def plain_profiles(readings: Readings, metadata: SurveyMetadata, probe: ProbeLay
 
 
 def crcs_of(bodies: NDArray[np.uint8], seed: int = 0) -> NDArray[np.uint32]:
-    """The CRC-32 of each row of `bodies`, all at once.
+    """The CRC-32 of each row of `bodies`, computed for all rows at once.
 
-    A CRC is that of as many zeros, changed by each other byte according to its value and its place.
+    A CRC is linear, so it is the CRC of a row of zeros, with a looked-up change for each byte's value and
+    place.
     """
     crcs = np.full(len(bodies), crc32(bytes(bodies.shape[1]), seed), np.uint32)
     for place in np.flatnonzero(bodies.max(axis=0, initial=0)).tolist():

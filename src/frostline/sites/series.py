@@ -1,4 +1,8 @@
-"""A station's records as one series, with a flag for each value. It holds only values that are good."""
+"""A station's records as one series, with a flag for each value. It holds only values that are good.
+
+A *station* is a borehole or another sensor, and a *record* is one row of its values. A *correction* in the
+site file may change values, or *withdraw* them.
+"""
 
 from collections.abc import Sequence
 from enum import IntEnum
@@ -169,7 +173,9 @@ def _are_codes(station: Station, raw: Raw) -> NDArray[np.bool_]:
 
 
 def reach_of(one: Correction, raw: Raw) -> Sides:
-    """The records to which a correction applies, and those that are withdrawn because it may apply."""
+    """The records to which a correction surely applies, and those that are withdrawn because it only may
+    apply.
+    """
     rows = one.covers(raw.times_s)
     if one.up_to_revision is not None:
         rows &= raw.revisions <= one.up_to_revision
@@ -192,9 +198,9 @@ def _in_celsius(codes: Sequence[float], unit: str) -> list[float]:
 
 
 def _from_fahrenheit(codes_c: Sequence[float]) -> list[float]:
-    """The codes that have as many decimals as only a conversion from °F gives.
+    """Those error codes in °C whose many decimals show that they were converted from °F.
 
-    They count whatever `unit` says.
+    They count as error codes whatever unit the site file states.
     """
     return [one for one in codes_c if round(one, CONVERTED_DECIMALS - 1) != one]
 
@@ -233,9 +239,9 @@ def _chosen(
     keeps: NDArray[np.int8],
     rounding: float,
 ) -> NDArray[np.intp]:
-    """The index of the raw value that stands for each cell with any.
+    """For each time and channel that has any value, the index of the raw value that goes into the series.
 
-    Good values that differ become conflicts.
+    Good values that differ from each other are flagged as conflicts.
     """
     found, given, width = np.flatnonzero(cells >= 0), raw.values.ravel(), raw.values.shape[1]
     has_rivals = np.bincount(cells[found])[cells[found]] > 1

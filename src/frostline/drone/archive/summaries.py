@@ -53,7 +53,7 @@ class Discharge(NamedTuple):
 
 
 class Basis(NamedTuple):
-    """What summaries rest on, besides their sources' rows and the corrections of their times."""
+    """The facts about the whole archive on which every summary depends. If they change, it is made again."""
 
     windows: Windows
     numbered_s: float | None
@@ -84,7 +84,7 @@ class Summary(NamedTuple):
     def after(self, readings: Readings, reports: Iterable[HealthRow], basis: Basis) -> "Summary | None":
         """This summary with later flights' readings and reports added.
 
-        Return None if that needs rows which the summary has left out, so that it must be made afresh.
+        Returns None if that would need rows which the summary has left out, so that it must be made afresh.
         """
         moved, since_s = Counter(dict(self.moved)), basis.numbered_s
         are_plain = not (any(readings.is_corrected) or any(readings.between_s) or readings.marked_places())

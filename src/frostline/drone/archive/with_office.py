@@ -279,9 +279,10 @@ class WithOffice(Archive):
 
 
 def _are_earlier(added: Readings, flown: Summary, flights: int) -> list[bool]:
-    """Whether each reading is known to be from before the last flight, with no help from its stamp.
+    """For each of the office's readings, whether it was surely taken before the last flight, whatever its
+    time says.
 
-    It is if it arrived before that flight, or if its number is just below that of such a reading.
+    It was if it arrived before that flight, or if its serial number is just below that of such a reading.
     """
     if not flights:
         return [False] * len(added.reading)

@@ -1,8 +1,10 @@
 """One mote's work in a round's tree: gathering from its children, and passing the page down to them.
 
 A *wave* is one flood from the leader (the *owner*), and the tree that it builds. A *branch* is a mote with
-all the motes below it. *Reports* go up the tree with readings (*cargo*) and votes (*marks*). *Offers* come
-down with the page, or with just the shares that the branch needs (*pieces*).
+all the motes below it. *Reports* go up the tree with readings (*cargo*) and votes (*marks*). The leader then
+*closes* the page, fixing its readings and its coding (its *terms*). *Offers* come down with the page's
+*batches* of readings, or with just the shares that the branch needs (*pieces*). A child is known by a random
+number, its *nonce*.
 
 There are no states and no deadlines. After any event the mote sends its children what it can, and it reports
 once it waits for nothing. Anything that arrives late is passed on late.
@@ -188,13 +190,17 @@ class Branch:
         return self._stakes.offer_readings(self.wave, self._own_sums)
 
     def _foreseen_frames(self) -> int:
-        """The frames that this mote expects to send soon. Like those already sent, they delay its flood."""
+        """The frames that this mote expects to send soon.
+
+        Like those already sent, they make it pass the flood on later, so that it gets fewer children.
+        """
         return self.owed_before()
 
     def _vote(self) -> int:
         """Cast this mote's vote, and return its flags, or 0 if it cannot vote.
 
-        Any listed pages that the mote lacks are counted first, so that its vote is never seen without them.
+        If the round also votes on earlier pages, those that the mote lacks are counted first, so that its
+        vote never arrives without them.
         """
         if vote := self._stakes.vote(self.wave):
             self.own_lacking = sum_of_counts(self.own_lacking, self._stakes.lacking_in(self.wave.name))
@@ -258,9 +264,9 @@ class Branch:
         return sums
 
     def groups(self) -> list[tuple[int, int]]:
-        """The census of this subtree: each group's number, with how many of its members are here.
+        """Count how many of this subtree's motes were present for each of a few earlier pages (groups.py).
 
-        A round that is expected to seal takes no census (groups.py).
+        It returns pairs of a group's number and a count. A round that is expected to seal counts none.
         """
         is_counted = self._own_sums[ABLE] and not self.wave.forecast.can_seal
         own = [(group, 1) for group in self._stakes.groups.own()] if is_counted else []
@@ -312,7 +318,7 @@ class Branch:
         return self._is_source or self._asked > 0 or any(child.has_source for child in self._children)
 
     def missed(self) -> int:
-        """The earlier pages that no gateway of this branch has (resends.py)."""
+        """A bitmap of the earlier pages that every gateway in this branch lacks (resends.py)."""
         missed = self._mote.gateway_misses(self.wave.turn)
         for child in self._children:
             missed &= child.missed if child.gateway else -1
@@ -322,9 +328,10 @@ class Branch:
         return self._gateway_wants() > 0
 
     def _gateway_wants(self) -> int:
-        """How strongly this subtree asks for the whole page on a gateway's behalf, or 0 if it does not.
+        """How strongly this subtree asks for the whole page on behalf of a gateway, or 0 if it does not.
 
-        Under a heavy load, a relay that is short of frames leaves the page to another gateway.
+        Under a heavy load, a relay that is short of frames does not ask, so that another gateway gets the
+        page.
         """
         below = max([0] + [child.gateway for child in self._children])
         if below > WANTS_NEWS and self._mote.is_heavy:
@@ -334,8 +341,8 @@ class Branch:
     def _gateway_children(self) -> list[Child]:
         """The children that are to get the whole page, because a gateway is below them.
 
-        Under a heavy load, only the largest of the children that want it most is chosen, and one more if that
-        child comes to want it less.
+        Under a heavy load only one is chosen: the largest of those that ask most strongly. Another is added
+        if that one later asks less strongly, as when its gateway's uplink fails.
         """
         if not self._mote.is_heavy:
             return [child for child in self._children if child.gateway > WANTS_NEWS]
@@ -443,18 +450,19 @@ class Branch:
     def release_lifted(self, size: int) -> None:
         """Free about `size` bytes of the readings that this mote has passed up and still keeps.
 
-        Those that are least likely to be in the page go first. A leader has only keys to its children's
-        readings.
+        Those that are least likely to be in the page go first. The leader instead forgets which readings its
+        children have.
         """
         for child in self._children if not (self.wave.depth or self.terms) else []:
             size -= child.forget_keys(size)
         self._lifted = first_within(self._lifted, weight_of(self._lifted) - size)
 
     def release_keys(self, size: int) -> None:
-        """Free about `size` bytes by forgetting which readings the children have, and so sending those too.
+        """Free about `size` bytes by forgetting which readings the children already have, so those are sent
+        to them too.
 
-        It is the last step before the mote leaves the round. It is taken only under a burst, whose pages are
-        full, since the rates and the energy at a steady load were measured without it (journal/bursts.md).
+        It is the last resort before the mote leaves the round. It is used only when a burst of readings has
+        filled the pages, since steady loads were measured without it (journal/bursts.md).
         """
         for child in self._children if self.terms and self.terms.forecast.period_s else []:
             size -= child.forget_keys(size)
@@ -504,10 +512,11 @@ class Branch:
         self.step()
 
     def take_seek(self, seek: Seek, wave: Wave | None) -> None:
-        """Handle an overheard route request, which shows that its sender cannot reach its target.
+        """Handle an overheard search for a route, which shows that its sender cannot reach its target.
 
-        `wave` is given if the sender is the target's parent. If the target is this mote's own parent, it may
-        be dead, and the sender may have to replace it. Where links fade, silence is no sign of death.
+        If the target is this mote's own parent, that parent may be dead. If the sender is the parent's
+        parent, `wave` is given, and the mote may attach itself there. Nothing is concluded in weather in
+        which links often fade.
         """
         if wave and seek.target == self._mote.config.mote and seek.origin == self.parent:
             if not self._mote.radio.neighbours.is_usable(self.parent):  # so no call of the parent's comes
@@ -686,7 +695,7 @@ class Branch:
     def close(self, terms: Terms, listed: bytes = b"") -> None:
         """Close the page with these `terms`. Only the leader calls this.
 
-        All reports so far are recorded as having come before the page was closed.
+        It also records that every report so far arrived before the page was closed.
         """
         for child in self._children:
             child.note_echo(1)
@@ -812,11 +821,11 @@ class Branch:
         return 100 - int(100 * self._mote.radio.neighbours[child.id].prr_min) + _ASKING_PERCENT
 
     def _share_batches(self, page: Page, now_s: int) -> tuple[list[Child], bytes]:
-        """Send the next batches once for all children that need much of the page, keeping them in step.
+        """Broadcast the page's next batches once, for all the children that need much of the page.
 
-        Return the children that must wait, and the batches that were sent. A child that is busy relaying
-        would miss a fifth of the frames. So near the leader such children wait for the whole page. Further
-        down they do not, since each such wait is half a minute.
+        Returns the children that must wait, and the batches that were sent. A child that is busy relaying
+        would miss a fifth of the frames. So near the leader, such children get the whole page before they
+        pass any on. Further down they do not, since each such wait is half a minute.
         """
         crowd = self._crowd(max(page.pieces_max, 1))
         if 2 * len([one for one in crowd if one.batches_had() < one.batches]) > len(crowd):
@@ -851,9 +860,10 @@ class Branch:
     # Reporting
 
     def _has_news(self) -> bool:
-        """Whether this mote has anything new to report: readings, votes, or a change in a gateway's wish.
+        """Whether this mote has anything new to report: readings, votes, or a change in what a gateway asks
+        for.
 
-        Once the page is decided, news need go only as far as a mote that has the whole page.
+        Once the page is decided, reports need go only as far as a mote that has the whole page.
         """
         is_of_use = not self.is_over() or (self.page is not None and not self.page.is_whole)
         has_news = is_of_use and (bool(self.cargo) or self.marks.has_news())
@@ -943,7 +953,7 @@ class Branch:
     def candidates(self) -> list[int]:
         """This subtree's best candidates to lead the next round, the best last.
 
-        A relay does not stand, since it has this page to pay for.
+        A relay does not usually offer itself, since passing this page on will use up its frames.
         """
         found = [one for child in self._children for one in child.candidates]
         if len(found) < HEIRS and not self._stakes.may_have_twin:
@@ -962,7 +972,7 @@ class Branch:
     def _spare_frames(self) -> int:
         """The frames of this mote's radio budget that the round may still use.
 
-        Where rounds overlap, earlier pages have the first claim.
+        Where rounds overlap, what earlier pages still need is taken off first.
         """
         budget = self._mote.radio.budget
         kept = _BOLD_KEPT_FRAMES if self._is_bold() else _KEPT_FRAMES * (1 + self._courier.ways.is_foggy)
@@ -1007,8 +1017,8 @@ class Branch:
         return min(affords, self._part_of(page, new))
 
     def _part_of(self, readings: int, new: int) -> int:
-        """This subtree's fair part of so many `readings`, plus a quarter. The subtree has `new`
-        new readings.
+        """This subtree's fair part of so many `readings`, plus a quarter. `new` is how many new readings it
+        has.
         """
         by_motes = 5 * readings * self.motes() // (4 * max(self.wave.forecast.reach, 1))
         return max(by_motes, 5 * readings * new // (4 * max(self._timetable.new_readings, 1)))
@@ -1030,12 +1040,16 @@ class Branch:
         return self._mote.is_busy and self._courier.is_calm()
 
     def _passed_weight(self) -> int:
-        """The bytes of readings that this mote has not dropped, and that may therefore be in the page."""
+        """The bytes of readings that this mote has passed up or will, and that may therefore be
+        in the page.
+        """
         is_relay = self.wave.depth and self._mote.has_overlaps
         return self._lifted_weight + weight_of(self.cargo) if is_relay else self._mote.page_weight
 
     def _cost_percent(self, favoured: Child | None = None) -> int:
-        """The frames that it takes to serve the children, for each hundred that the page fills."""
+        """How many frames it takes to serve the children, as a percentage of the frames that the page itself
+        fills.
+        """
         whole = whole_pieces(self._mote.config, self.wave.forecast.whole)
         is_fading = self._courier.ways.is_fading and self._courier.ways.is_sparse  # so few trains are shared
         frames, shared, heard = 1, 0, _BOLD_HEARD_PERCENT if self._is_bold() else _HEARD_PERCENT

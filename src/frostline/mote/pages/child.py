@@ -36,10 +36,10 @@ _DATA_BYTES_MAX: Final = 4_200  # in an offer
 
 
 class Child:
-    """One child, as its parent sees it.
+    """One child, as its parent sees it. `on_sent` is called after each message to it.
 
-    A child is identified by its id and a nonce, so two devices with one id, or two boots of one device, count
-    as two children. `on_sent` is called after each message to the child.
+    A child is identified by its id and a random number that it draws. So two devices with one id, or two
+    boots of one device, count as two children.
     """
 
     def __init__(
@@ -117,8 +117,8 @@ class Child:
         return self._recall_s or self._awaited_until_s
 
     def awaits_offer(self) -> bool:
-        """Whether the child is listening for an offer: it has reported everything, or awaits a
-        further offer.
+        """Whether the child is listening for an offer: it has sent all its reports, or has had only some of
+        its offers.
         """
         return not self._knows_outcome and (not self._has_more or self._offers > 1)
 
@@ -149,9 +149,11 @@ class Child:
         self._recall_s = min(self._recall_s, self._mote.now_s())
 
     def note_unanswered(self) -> None:
-        """Handle a call that the child did not answer: if its subtree is large, search for a route to it.
+        """Handle a call that the child did not answer. If its subtree is large, search for another route to
+        it.
 
-        The child may have died. Its own children hear the search, and the parent waits for them in its place.
+        The child may have died. Its own children then hear the search and attach themselves here, so this
+        parent waits for them.
         """
         now_s = self._mote.now_s()
         if (
@@ -235,8 +237,8 @@ class Child:
     def note_echo(self, number: int) -> None:
         """Record how many of the child's reports had come when the parent began its own report `number`.
 
-        This later shows the child whether the leader had its report before closing the page. For the leader,
-        closing the page counts as its only report.
+        From such records the child later learns whether its report reached the leader before the page was
+        closed. For the leader, closing the page counts as its only report.
         """
         if number <= _ECHOES_MAX:
             self._echoes.extend(bytes(number - 1 - len(self._echoes)))
@@ -311,8 +313,8 @@ class Child:
     ) -> None:
         """Send the child whatever it needs next: the page's terms, batches, shares or the leader's decision.
 
-        `echo` comes from the offer that the parent itself received. `shared` is the batches, if any, that
-        have just been broadcast to this child together with others.
+        `echo` says how many of this parent's reports reached the leader in time. `shared` is the batches, if
+        any, that have just been broadcast to this child together with others.
         """
         if self._transfer or not self.is_ready:
             return
