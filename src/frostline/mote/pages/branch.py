@@ -355,12 +355,15 @@ class Branch:
         return [child for child in asking if child.is_chosen]
 
     def _within_means(self) -> list[Child]:
-        """The children that ask for the whole page, and to which this mote can afford to send it.
+        """The children that ask for the whole page on a gateway's behalf, and to which this mote can afford
+        to send it.
 
         Under a heavy load the page is as large as its relays can just afford. So a child that would otherwise
         get only its motes' shares is sent the page only with frames that are left once all children are
-        served. The way to a gateway has dozens of relays and any of them can refuse, so none keeps a further
-        margin, and each counts on sharing the trains of a large child.
+        served.
+
+        The way to a gateway has dozens of relays, and any of them can refuse. So no relay keeps a further
+        margin, and each assumes that the child will overhear what is sent to a large child anyway.
         """
         asking = [child for child in self._children if child.gateway > WANTS_NEWS and child.is_ready]
         if not asking or self._has_released:
