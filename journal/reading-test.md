@@ -67,7 +67,7 @@ The guides were nearly all clear, and `design.md`, `porting.md` and `formats.md`
 
 So a third pass read every docstring of the changed modules as that reader would see it, and every paragraph of the manual but the results, and rewrote those with one of these habits.
 
-- It changed about 1,200 docstrings. The syntax trees without docstrings were again the same before and after.
+- It changed about 1,550 of about 4,300 docstrings. The syntax trees without docstrings were again the same before and after.
 - Most modules that lean on a term now define it in their own docstring, since the glossary of a package is not in view of somebody who opens one of its files. The price is that one definition stands in several places.
 - The tutorial now introduces *round*, *leader*, *page*, *share*, *source*, *visit* and *sortie*.
 - In the manual, a list is often read without the sentence before it, so its items now name their subject.
