@@ -53,6 +53,18 @@ def test_nor_do_the_old_seals_that_a_restart_tells_again(board):
     assert is_stalled(board)
 
 
+def test_a_restart_does_not_forget_that_a_fresh_reading_has_sealed(board):
+    board.offer()
+    board.wait(2.5 * HOUR_S)
+    board.offer()
+    board.mote.source.seal(pending_on(board.mote)[1:])
+    board.wait(HOUR_S)
+    board.restart()
+    assert not is_stalled(board)
+    board.wait(2.5 * HOUR_S)
+    assert is_stalled(board)
+
+
 def test_a_neighbour_counts_only_while_it_is_heard(board):
     for hour in range(4):
         for sender in [1, 2, 3][: 1 if hour else 3]:

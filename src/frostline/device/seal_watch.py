@@ -45,9 +45,22 @@ class SealWatch:
         if state.now_s - self._sealed_s <= late_s:
             return ""
         with suppress(OSError):  # a flash that fails has a trouble of its own
-            if any(age_s(one.record, state.now_s) > late_s for one in state.store.readings.pending()):
+            ages_s = (age_s(one.record, state.now_s) for one in state.store.readings.pending())
+            if any(age > late_s for age in ages_s) and not self._has_sealed_reading_within(late_s):
                 return (
                     f"nothing seals: its readings have waited for over {_LATE_HOURS} hours. It is cut off, or"
                     " too many motes are silent; fly over the whole basin with --roll-call"
                 )
         return ""
+
+    def _has_sealed_reading_within(self, span_s: int) -> bool:
+        """Whether the flash has a sealed reading so young, which shows a recent seal after a restart."""
+        state, readings = self._mote.state, self._mote.state.store.readings
+        for segment in reversed(readings.stream.segments):
+            entries = list(readings.entries_of(segment))
+            young = [one for one in entries if age_s(one.record, state.now_s) <= span_s]
+            if any(one.is_flagged for one in young):
+                return True
+            if entries and not young:
+                break
+        return False
