@@ -54,7 +54,10 @@ class SealWatch:
         return ""
 
     def _has_sealed_reading_within(self, span_s: int) -> bool:
-        """Whether the flash has a sealed reading so young, which shows a recent seal after a restart."""
+        """Whether the flash has a sealed reading that was taken in the last `span_s` seconds.
+
+        That shows a recent seal even after the daemon has restarted.
+        """
         state, readings = self._mote.state, self._mote.state.store.readings
         for segment in reversed(readings.stream.segments):
             entries = list(readings.entries_of(segment))
