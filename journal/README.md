@@ -80,6 +80,7 @@ Of designs that have been replaced:
 - [The bytes and frames of a page](bytes-of-a-page.md)
 - [A forest: one large page over many trees](forest.md)
 - [Filling the pages of a busy survey](filling-the-round.md)
+- [The rate and the energy of release 0.6.0](rate-and-energy.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Against release 0.5.0](against-0-5-0.md)
 - [Why small sites carried so little](small-sites-at-speed.md)

@@ -20,10 +20,10 @@ from frostline.record.events import RadioRow
 
 PROCESSOR_FILE = "processor.csv"
 MJ_PER_BYTECODE = 35e-6  # an estimate for MicroPython on an nRF52840
-# Fitted to exact counts on the board (journal/whole-mote.md). `benchmarks.processor` refits them.
-_HOURLY_BYTECODES = 79_000
-_SENT_FRAME_BYTECODES, _HEARD_FRAME_BYTECODES = 4_820, 3_850
-_SENT_BYTE_SAVES, _HEARD_BYTE_SAVES = 44, 30  # since long frames go in trains, of one order each
+# Fitted to exact counts on the board (journal/rate-and-energy.md). `benchmarks.processor` refits them.
+_HOURLY_BYTECODES = 51_000
+_SENT_FRAME_BYTECODES, _HEARD_FRAME_BYTECODES = 11_000, 2_670
+_SENT_BYTE_SAVES, _HEARD_BYTE_SAVES = 82, 29  # since long frames go in trains, of one order each
 # Motes that boot together sound in the first hour, and the probes of a sweep take only one order.
 _HEARD_PROBES_PERCENT, _HEARD_PROBES_MAX = 75, 900  # of the frames that a mote hears in that hour
 
