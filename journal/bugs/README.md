@@ -496,5 +496,6 @@ One decision stands behind several of these: [what may free room](../what-may-fr
 - [S70: readings that a flight has fetched seal late near the highest rate](s70-fetched-readings-seal-late.md)
 - [S71: no mote refilled at the highest rates](s71-no-refill-at-the-highest-rates.md)
 - [S72: a surge seals late where one mote joins two halves of a site](s72-a-surge-over-one-bridge.md)
+- [S73: a held reading with a flipped bit stayed pending after its seal](s73-a-flipped-bit-hides-a-late-seal.md)
 - [Leads on flights and verdicts](../leads-flights.md)
 - [A mote that was `current` turned `behind` with no new fault](late-record-of-a-visit.md)

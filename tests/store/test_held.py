@@ -219,6 +219,33 @@ def test_a_held_reading_that_seals_in_another_page_needs_no_list():
         history.boot()
 
 
+def flip_a_bit_of_a_reading(history):
+    tail, flash = next(history.store.readings.pending()).record[-12:], history.flash
+    at = flash.read(0, history.host.config.flash_bytes).index(tail)
+    flash.program(at, bytes([tail[0] & tail[0] - 1]))
+    flash.sync()
+
+
+def test_a_held_reading_with_a_flipped_bit_is_not_left_pending_once_its_page_has_sealed():
+    history, rng = Waiting(), random.Random(4)
+    fill(history, rng, 2)
+    flip_a_bit_of_a_reading(history)
+    assert not all(one.is_sure for one in history.store.readings.pending())
+    history.seal_all_that_it_claims()
+    assert history.told["sealed"] == history.accepted and not list(history.store.readings.pending())
+
+
+def test_an_entry_that_is_put_right_but_not_signed_by_its_source_is_not_sealed_by_a_list(monkeypatch):
+    """Such an entry may be another reading, whose number the damage has changed."""
+    history, rng = Waiting(), random.Random(4)
+    fill(history, rng, 2)
+    flip_a_bit_of_a_reading(history)
+    unsure = {one.position for one in history.store.readings.pending() if not one.is_sure}
+    monkeypatch.setattr("frostline.mote.source.is_signed_with", lambda *_: False)
+    history.seal_pages(list(history.pages))
+    assert unsure and {one.position for one in history.store.readings.pending()} == unsure
+
+
 def test_no_reading_is_erased_once_its_receipt_is_lost():
     history, rng = Waiting(), random.Random(5)
     fill(history, rng, 4)

@@ -123,6 +123,11 @@ def is_authentic(survey: "Survey", raw: bytes) -> bool:
     return len(raw) == READING_BYTES and compare_digest(raw[BODY_BYTES:], true_mac(survey, raw[:BODY_BYTES]))
 
 
+def is_signed_with(own_key: bytes, raw: bytes) -> bool:
+    """Whether the source that has this key signed the reading."""
+    return len(raw) == READING_BYTES and raw[BODY_BYTES:] == _source_mac(own_key, raw[:BODY_BYTES])
+
+
 def true_mac(survey: "Survey", body: bytes) -> bytes:
     """The MAC that a reading with this `body` must have, under its source's key.
 

@@ -21,7 +21,7 @@ from frostline.formats.config import MoteConfig
 from frostline.formats.limits import HOUR_S, PAYLOAD_BYTES
 from frostline.formats.malformed import Malformed
 from frostline.formats.packing import pack_integers, unpack_integers
-from frostline.formats.reading import URGENT, describe_reading, reading_id, sign_reading
+from frostline.formats.reading import URGENT, describe_reading, is_signed_with, reading_id, sign_reading
 from frostline.mote.events import Telemetry
 from frostline.mote.link.token_bucket import TokenBucket
 from frostline.mote.notices import LateNotices, id_in
@@ -31,7 +31,7 @@ from frostline.mote.retry import succeeds
 from frostline.mote.state import OwnReading, State
 from frostline.mote.store import registers
 from frostline.mote.store.held import HeldReadings
-from frostline.mote.store.readings import READING_FOOTPRINT, age_s, is_urgent_in
+from frostline.mote.store.readings import READING_FOOTPRINT, age_s, is_urgent_in, reading_in
 from frostline.mote.store.room import READING_SEGMENTS_MIN
 from frostline.mote.store.spreading import Spreading
 from frostline.mote.store.store import NoRoom
@@ -57,7 +57,7 @@ class Source:
 
     def __init__(self, config: MoteConfig, state: State, rng: Random, telemetry: Telemetry) -> None:
         self.notices: list[ReadingEvent] = []
-        self.held = HeldReadings(state.store, state.pages, self._mark, self._tell_of_erased)
+        self.held = HeldReadings(state.store, state.pages, self._mark, self._tell_of_erased, self._is_true)
         self.next_number = self._draw_number(rng)
         self.stamps = Stamper(state.clock, config.window_s)
         self.resize(config)
@@ -101,6 +101,10 @@ class Source:
             if self.held.are_free(first):
                 break
         return first
+
+    def _is_true(self, one: Entry) -> bool:
+        """Whether the entry is as it was written. If a bit of it was put right, only its MAC shows that."""
+        return one.is_sure or is_signed_with(self._config.own_key, reading_in(one.record))
 
     def _age_s(self, one: Entry) -> int:
         return age_s(one.record, self._state.now_s)

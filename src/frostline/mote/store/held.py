@@ -34,7 +34,7 @@ class HeldReadings:
     """The held readings of one source, as the receipts on its flash record them.
 
     `mark` seals the readings at some positions, and `tell` gives the sensor a range of serials, and says
-    whether they have sealed or were only fetched.
+    whether they have sealed or were only fetched. `is_true` says whether an entry is as it was written.
     """
 
     def __init__(
@@ -43,6 +43,7 @@ class HeldReadings:
         pages: Pages,
         mark: Callable[[list[int]], None],
         tell: Callable[[int, int, bool], None],
+        is_true: Callable[[Entry], bool],
     ) -> None:
         self.count = (
             0  # of the held readings, erased ones too, but for those that the drone has since fetched
@@ -52,6 +53,7 @@ class HeldReadings:
         self._readings = store.readings
         self._mark = mark
         self._tell = tell
+        self._is_true = is_true
         self._start = first_receipt(store.registers)
         self._open_from = -1  # the position of the first open receipt, if there is one
         self._last: Receipt | None = None  # that this boot has written
@@ -181,7 +183,9 @@ class HeldReadings:
         """Mark as sealed the first few pending readings whose serials are in `table`. Return how many there
         were.
         """
-        wanted = (one for one in self._readings.pending() if one.is_sure and table.has(serial_in(one.record)))
+        wanted = (
+            one for one in self._readings.pending() if table.has(serial_in(one.record)) and self._is_true(one)
+        )
         positions = [one.position for one in islice(wanted, _AT_ONCE)]
         self._has_unmarked_seals |= bool(positions)  # until a search finds none
         self._mark(positions)
