@@ -51,6 +51,19 @@ In a run of two hours all 4,200 readings then came within an hour, and all seale
 **The same at 3,700 an hour.** Once the round filled its pages to what the relays can just afford, four gateways made 6 of the first 12 rounds fail. A dump showed a leader with three large children. It had drawn a fourth of 81 motes, took itself to be able since it was on the trunk, and ran out of frames in the middle of the page.
 Now each child is judged alone. One that gets the whole page anyway costs nothing, and the largest is chosen. Any other is served only with frames that are left once the whole branch is. On the same basin all of the first 12 rounds then sealed, but some pages found no way to any gateway.
 
+**Too many vetoes.** That mend left 76% of the readings in time, on 3,000 motes with the traffic of `benchmarks.paces`. I had guessed that the relays were simply spent. A dump of every gateway's ancestors showed otherwise: the way from the trunk has up to 30 relays, each may refuse, and those that did had 600 to 800 frames for a page of 350.
+They reckoned with a full page, kept their reserve twice, and charged a whole train for a child that would share its sibling's. Now a relay prices the page with the same sum that sizes its pages, as if that child wanted all of it.
+
+| four gateways, 3 hours | pages that reached none | at the office in an hour | sealed in time | minutes for 99% to seal | busiest 1%, mJ |
+| --- | --: | --: | --: | --: | --: |
+| before, basin 11 | 8 of 35 | 76.4% | 100% | 26 | 523 |
+| after, basin 11 | 0 of 35 | 99.99% | 100% | 29 | 478 |
+| after, basin 12 | | 100% | 100% | 16 | 490 |
+
+The three changes were not measured apart.
+
+**A survey whose rate is being raised.** A recorded history had almost no page at a gateway for three hours, after a flight had told 19 of 30 motes of a rate above 1,200 an hour. A mote that knew passed a page on only if its parent had chosen it, and a parent that did not know chose nobody. Now a parent marks every child to which it sends a gateway's page.
+
 **A gateway whose uplink is down (S40).** A page for one gateway waited if that one could not send it. The uploader now notes on the disk whether it is behind, and such a gateway asks with a lower rank.
 If the uplink fails after the choice, the lower rank goes up as news, and the nearest fork with a better gateway serves that too. A dead child counts as no gateway.
 I first designed a receipt from the gateway, and a timeout at every fork. That took a third bit, and a wait of three crossings, by when the next rounds have taken the RAM. The withdrawal needs neither.
@@ -72,6 +85,37 @@ So this brings no reading within its hour, and that miss stays open as S60.
 
 **Seals go first.** A gateway with one link of 55% made its own seals late among 20 motes at k = 800: 96.9% were in time, against 100% with no gateway. Its relay had reckoned with a sound link, and had kept frames for two rounds where an hour had ten.
 Allowing for the link gave 98.7%, and keeping 120 frames more for each further round in 27 minutes gave 100%.
+
+## Does a gateway make seals later in a storm?
+One long storm among 3,000 motes had sealed 38% in time with a gateway, and a shorter one 86% with none. Those runs had different victims, so the benchmark now gives a run with no gateway the same faults.
+These pairs are of flicker with 12 motes stopping every 47 minutes, on 3d242448, among 300 motes at k = 800. The last two are basin 2 again, with other draws of the radio.
+
+| basin | minutes to seal, median and 99%, with no gateway | with one | mean mJ, with none and with one | at the office in an hour |
+| --- | --: | --: | --: | --: |
+| 1 | 17, 84 | 18, 96 | 275, 284 | 99.9% |
+| 2 | 18, 96 | 21, 102 | 300, 328 | 89% |
+| 21 | 18, 91 | 17, 96 | 274, 274 | 100% |
+| 22 | 17, 86 | 17, 85 | 267, 273 | 100% |
+| 23 | 18, 90 | 18, 82 | 265, 287 | 92% |
+| 24 | 18, 98 | 18, 87 | 262, 267 | 100% |
+| 2 | 18, 95 | 20, 90 | 295, 296 | 99.97% |
+| 2 | 20, 98 | 18, 41 | 301, 288 | 100% |
+
+All kept promise 7, and neither side is later throughout. But a pair is only alike until the first round that has a gateway in it, since one more frame draws other leaders and trees.
+That luck is large among 3,000 motes. On basin 5 the storm's first round gathered 2,478 motes with no gateway, which could just seal, and 1,948 with one, which could not. The runs sealed 99.4% and 74.7% in time. Up to that round's close a gateway only sets two bits in its reports.
+
+I tried three rules that give seals more room all the same, on basin 2, and kept none:
+
+| rule | median minutes to seal | at the office in an hour |
+| --- | --: | --: |
+| none of them | 21 | 89% |
+| nothing is sent again while links fade and relays are short, and a page that was held up waits for the frames that later rounds need | 21 | 83% |
+| those two, and no sooner round for a gateway once the mean mote has spent 500 frames | 42 | 68% |
+
+In the last run a relay of the trunk stopped in the middle of a round, and the mesh never caught up. So that figure says more about luck than about the rule.
+
+The pages that did not come had two causes. In some a relay on the way had no frames, while the gateway's other neighbours all hung below it. In others a mote above the gateway had stopped in mid-round.
+A starved relay could tell its child to find a parent nearer to the leader. That was not built: it needs a new signal in an offer, and spends more frames in just the weather in which seals lack them.
 
 ## Two torture seeds
 An hour gives a reading two rounds, where a seal has three. Both seeds are of `torture --gateways --radio board`, and in each a fault spoilt one round and a rule for saving work the other.

@@ -20,7 +20,10 @@ My first rule chose them by their stamps. A clock that is set back then puts a l
 **Cost.** Readers must drop the office's copies of what flights have brought. Deleting those copies would lose them if the archive were then restored from a backup. So the office only marks them, under a digest of the archive's flights, and a reader that finds another digest compares everything again.
 With 864,000 readings of 3,000 boreholes that no flight had brought, `status` took 51 s and `export` 48 s. I had expected to need a summary on disk. A profile showed that each read every row four times, through SQLite's cache of 2 MB, although rows lie in the order of arrival and are read by mote.
 A reader now keeps each mote's checked rows, packed, up to 256 MB, and has a larger cache. The view of the site shares the open archive, and payloads that are no profiles are no longer unpacked one by one. That gave 24 s and 36 s on the same busy machine.
-Of the 24 s, about 9 are the site file's 3,000 histories, which a flown archive costs too, and 6 are fetching and checking the rows once. `watch` reads in another thread, so that an alarm never waits for that.
+Of the 24 s, about 9 are the site file's 3,000 histories, which a flown archive costs too, and 6 are fetching and checking the rows once. 
+Later the summaries ceased to make a row of each plain reading, and an export ceased to sort a site's records only to find that they are no profiles. In two alternating pairs, `status` took 22.9 and 18.5 s before and 13.3 and 12.5 s after. `export` took 22.2 and 26.3 s before and 22.2 and 20.1 s after, which is hardly more than the noise.
+What is left is spread thinly over the 3,000 histories and the rows. Both commands use one core for it, since workers cannot share the snapshot of the office's file.
+`watch` reads in another thread, so that an alarm never waits for that.
 
 ## The protocol
 - **A pinned, self-signed certificate.** An authority's certificate needs a name, renewal, and a right clock on a board that nobody visits for a year. The pin needs none. A new connection costs under 2,000 bytes, and a call on an open one under 400, which a test measures through a relay.
@@ -41,6 +44,7 @@ A record is read by the export's own `history_of`, so flags and corrections cann
 | and two destinations share a record's message | 7,700 | 95 |
 
 These are single runs of 3, 1 and 72 hours of backlog on a busy server, so only the first step in the first column is clear. I had expected the shared message to double the publishing, and it did not.
-A profile later showed why. Each hundred records, and each alarm, looked for the site file, and that parsed its 300 KB to see whether it is a scenario. The answer is now kept until the text changes. That saves up to half a second for each hundred records, whose messages take 0.19 s to make. The whole benchmark has not been run again.
+A profile later showed why. Each hundred records, and each alarm, looked for the site file, and that parsed its 300 KB to see whether it is a scenario. The answer is now kept until the text changes. That saves up to half a second for each hundred records, whose messages took 0.19 s to make. Judging all of a record's values at once, and not field by field, left 0.13 s.
+With both, the whole benchmark published 197 records a second. That is 5 ms each, so making the messages is no longer most of it, and the rest has not been profiled.
 
 At first fresh values waited behind a backlog. Each step of a publisher now also sends the next fresh values, and remembers them only in RAM, since a repeat is allowed and a second cursor on disk would be one more thing to keep right.
