@@ -77,6 +77,7 @@ Of designs that have been replaced:
 - [A page is stored once, and seals later by votes alone](late-seal.md)
 - [After a partition, the backlog is stored again](no-top-ups.md)
 - [What is promised of a landslide](landslide-promises.md)
+- [The landslides of release 0.6.0](landslides-of-0-6-0.md)
 - [The bytes and frames of a page](bytes-of-a-page.md)
 - [A forest: one large page over many trees](forest.md)
 - [Filling the pages of a busy survey](filling-the-round.md)

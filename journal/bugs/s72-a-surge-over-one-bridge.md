@@ -10,6 +10,8 @@ Seed 1724 of `benchmarks.paces` is a site of 25 motes in two groups of twelve, a
 
 No sealed reading was lost. The rows that were lost were still pending on the buried motes.
 
+It was the only one of 50 sites in which one mote cuts off more than three others. But on seed 1730, where none does, a relay reached 1,202 frames, and only 83% of the urgent surge sealed within 5 minutes. The slowest took 13. That site was not traced further.
+
 ## The cause
 Urgent readings set the shortest period, which is 21 rounds an hour. On other sites the rounds take different relays, and the busiest sends about 1,050 frames an hour. Here every round crosses the same mote.
 The leader learns that a relay is short of frames only when it can afford under a sixth of a page. So the rounds kept their pace for 50 minutes, and the next one could carry nothing.
