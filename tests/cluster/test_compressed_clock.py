@@ -1,5 +1,7 @@
 """What keeps a host's motes from swamping its processors, where the clock cannot slow down for them."""
 
+import os
+import select
 from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -15,7 +17,7 @@ from frostline.sim.simulator import Simulator
 from frostline.testbed.cluster.patient_mote import patient_mote
 from frostline.testbed.process import machine, wire
 from frostline.testbed.process.channel_shard import ChannelShard
-from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.shared_state import DOWN, SharedState
 from frostline.testbed.process.worker import Worker
 from tests.support.process_rig import GIVE_UP_S
 from tests.support.stub_motes import scenario
@@ -78,3 +80,24 @@ def test_a_bystander_hears_every_frame_in_order_but_is_woken_only_for_its_own_or
             assert next_datagram(two) == [hop(1, b"last")]
         finally:
             shard.stop()
+
+
+def test_a_frame_keeps_its_time_if_its_host_stalls_as_the_shard_takes_it() -> None:
+    """The record cannot hold an infinite time, so one such frame would spoil a whole run."""
+
+    class GoesDownAfterOneLook(list):
+        def __getitem__(self, mote):
+            was, self[mote] = super().__getitem__(mote), DOWN
+            return was
+
+    shared = SharedState.create(1, 1.0)
+    with machine.open_port(0) as link, machine.open_port(0) as sender:
+        addresses = {0: sender.getsockname()}
+        shard = ChannelShard(shared.descriptor, os.dup(link.fileno()), [[]], addresses, frozenset(), 0.0)
+        shard._shared.up_since_s = GoesDownAfterOneLook([0.0])
+        wire.send_frames(sender, [wire.pack_frame(0, 5.0, b"\0hello")], link.getsockname())
+        assert select.select([link], [], [], GIVE_UP_S)[0]
+        with shard._link:
+            shard._receive()
+    sent_at_s, *_ = shard.take_tally()
+    assert sent_at_s == [[5.0]]

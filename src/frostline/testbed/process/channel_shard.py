@@ -23,7 +23,7 @@ from frostline.sim.eavesdropping import motes_named_in
 from frostline.sim.faults import ChannelChange
 from frostline.sim.meter import SavedTally, Tally
 from frostline.testbed.process import wire
-from frostline.testbed.process.shared_state import SharedState
+from frostline.testbed.process.shared_state import DOWN, SharedState
 from frostline.testbed.process.wire import Address
 from frostline.testbed.process.worker import answer
 
@@ -116,8 +116,9 @@ class ChannelShard:
                 continue
             for sender, sent_s, frame in wire.frames_in(datagram):
                 self._shared.sent_s[sender] = 0
-                if self._shared.is_up(sender):  # it may have been frozen with this frame in its hand
-                    sent_s = max(sent_s, self._shared.up_since_s[sender])
+                up_since_s = self._shared.up_since_s[sender]  # read once, since the runner may change it
+                if up_since_s != DOWN:  # it may have been frozen with this frame in its hand
+                    sent_s = max(sent_s, up_since_s)
                 if sender in self._addresses:  # any other is metered on its own machine
                     self._tally.sent(sender, frame, sent_s)
                 if self._overheard is not None:
