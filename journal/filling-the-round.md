@@ -37,13 +37,13 @@ A probe stopped the simulator every ten seconds and read each relay's state. A t
 No rule of safety changed. A share that waits is stored later under the same test of order, and the models already let any message be late.
 
 ## How far it came
-**3,700 readings of 64 bytes an hour, and 6,600 of 28, held by the whole rule** on basins 701 to 703. That is 62% and 55% of the aims. [The results](../docs/results.md#capacity) have those runs.
-They include the link layer's quicker replies, which came at the same time, and lack the later mends for bad weather and gateways.
+**3,700 readings of 64 bytes an hour, and 6,600 of 28, held by the whole rule** on basins 701 to 703. That is 62% and 55% of the aims. At least 99.98% sealed in time, at commit f0807d9c.
+Those runs include the link layer's quicker replies, which came at the same time, and lack the later mends for bad weather and gateways.
 
 The rates were chosen before the runs, and are not the limit. Each instant's readings had sealed by about when the next came, and at 28 bytes the mesh had the most to spare. Runs at 4,200 and 7,500 were begun, and ended after an hour for want of cores.
 On basins 2 and 3, offered 4,200, the mesh sealed 2,500 to 3,500 in each half of the first hour, which also pays for measuring the channels. It then sealed about 3,900.
 
-Not played: these rates past the end of the 48-hour window, their cost to the processor, and 20,000 motes on the ideal radio.
+[The runs of the release](rate-and-energy.md) add three more basins, the processor, the cc2420 and 20,000 motes.
 
 ## What binds
 **The frames of forks, beside the calls of every turn.** A relay may plan with about 1,150 frames an hour. Thirteen turns take 270 of them at any mote, before it carries a byte. A fork near the leader then pays 550 for one full page, so a mote that was a relay within the hour cannot be one.

@@ -39,13 +39,14 @@ They were weighed by arithmetic on the links of two rough basins, with the model
 | **kept trees** | A part costs a mote one message. In the model 12 trees carry 5,800 an hour, and 24 carry 7,000 to 8,000 |
 
 ## How far it came
-**No rate has been shown by the whole rule, and 6,000 is out of its reach from a first boot.** It carries 5,000 readings of 64 bytes an hour, but over 1% of them are late.
+**No rate has been shown by the whole rule, and 6,000 is out of its reach from a first boot.** On one basin it carried 5,000 readings of 64 bytes an hour, with over 1% of them late. On another it fell behind.
 
 All figures are single runs of `benchmarks.rate`: 3,000 motes on the board and rough ground, with loggers that read at once from the first minute. A reading is owed if it is 90 minutes old at the end.
 
 | offered | basin | code | hours | owed readings in time | pages that failed | decoded and checked |
 | --- | --- | --- | --: | --: | --: | --- |
 | 5,000 of 64 bytes | 143, unseen | 92d2ecf2 | 13.4 | **98.6%** of 59,990 | 0 of 46 | no |
+| the same | 831, unseen | 3d242448 | 13.5 | **79.4%** of 60,000 | 6 of 46 | [yes: late, and otherwise right](rate-and-energy.md#the-forest-does-not-hold-5000) |
 | the same | 141, unseen | before cee61215 changed the flood | 5.3 | 85.8% of 18,950 | 1 of 14 | no |
 | 6,000 of 64 bytes | 1 to 3, tuned on | earlier still | 2 to 3 | many were late | about 1 in 10 | no |
 

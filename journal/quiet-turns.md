@@ -95,7 +95,7 @@ These are 3,000 motes for 50 hours on commit dd233db2, with the start-up and fiv
 **Both aims were missed,** by 4 and by 9 at the median. No page failed. The longest rounds outlast the 16 minutes after which an heir may start the next, so a turn should not be made slower still.
 
 **What binds is now the mean,** since the busiest spend only a third more than it. The mean also creeps up. Most likely ever more motes reach the toll, so floods slow down and all wait longer for them.
-It is not known where that levels off. A flood's tolls are bounded, but no month was played.
+It is not known where that levels off. A flood's tolls are bounded, but no month was played. [Later runs](rate-and-energy.md#does-the-mean-motes-energy-creep) say a little more.
 
 With 300 motes for 14 hours, on seeds 51 and 52, and neither decoded nor checked:
 

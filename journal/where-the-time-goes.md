@@ -77,4 +77,4 @@ At k = 800 a stalled hop still ends the reports and the outcome.
 
 **What stands in the way.** A round still takes 10 to 12 times the limit. The tree is over 50 hops deep where 34 to 37 would do, and a hop takes 1 or 2 s where a sample comes every half second.
 Both are the price of sparing frames: the flood pauses so that the tree goes round tired relays. And it is frames that set the rate, not time. [The forks near the leader run out of them](filling-the-round.md#what-binds) while the mean mote spends a quarter of its budget.
-[A round with many trees](forest.md) spreads that load, and sealed a third more in its best hours.
+[A round with many trees](forest.md) spreads that load, and sealed a third more in its best hours, but [does not hold such a rate](rate-and-energy.md#the-forest-does-not-hold-5000).
