@@ -157,6 +157,7 @@ Of designs that have been replaced:
 - [What `fly` asks of its operator](fly-warnings.md)
 - [An archive that does not slow with age](archive-blocks.md)
 - [Making the archive's commands quick](archive-speed.md)
+- [The waits that users notice: a plan, its flight, an export and a merge](waits.md)
 - [Merging archives](archive-merge.md)
 - [The survey state has six subjects](survey-state.md)
 - [A visit has a name](visit-names.md)

@@ -120,7 +120,7 @@ Nearly all of that is done for each mote by itself. So both commands now share t
 | merge | 252 s | 118 s | 20 s |
 | export | 46 s | 31 s | 21 s |
 
-These runs were made while workers still answered by pickle, which the project allows on no connection. They now answer in MessagePack, and the export's files are still the same. Eight workers have not been timed, so the aims of 60 s and 16 s are not shown. The parent's own time suggests that a merge would meet its aim, and an export just miss it.
+These runs were made while workers still answered by pickle, which the project allows on no connection. They now answer in MessagePack, and the export's files are still the same. Eight workers were [timed later](waits.md), and met the aims of 60 s and 16 s.
 
 To unpack a block only once when both archives have it took the uniting from 12 s to 6 s, in an archive of a seventh the size.
 

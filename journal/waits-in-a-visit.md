@@ -47,6 +47,8 @@ A stop allows for every mote in reach, but for only a quorum's shares, since tho
 
 A plan that knows no endurance still passes, since a drone may be of any size. It now says so below its verdict if the usual flight takes over 45 minutes.
 
+The stops have since [become much shorter](waits.md#the-flight-that-a-plan-asks-for).
+
 ## Not done
 - **Slow down only for the first visits.** All of a flight's long visits take about 50 minutes. But they begin where the living motes do, and a landslide may have taken the route's first quarter. By estimate, a roll call that is slow over its first 40% would take half as long.
 - **Hover until the visits end.** That is the real cure, and needs the drone's program to command the autopilot.
