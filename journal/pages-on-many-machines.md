@@ -22,8 +22,8 @@ under a real millisecond, survive a real network's round trip? Do the hosts' mot
 The rehearsals then left one more question, for a pilot of a few minutes at full size: **what are the fewest cores, and the quickest clock, at which 3,000 processes seal at all?** On three cores at 400 seconds an
 hour nothing sealed. Among 300 processes a turn takes 4 to 10 survey minutes, and under one in the simulator, so a small mesh says little of a large one.
 
-## The answer
-**The question is still open.** The full run began on 3a03e2a1, but its record was lost with the machines, and only its first three hours were seen. It was never checked, and the 40% were never destroyed.
+## The first attempt
+**It left the question open,** and [release 0.6.0 has the answer](#the-answer-for-release-060). The full run began on 3a03e2a1, but its record was lost with the machines, and only its first three hours were seen. It was never checked, and the 40% were never destroyed.
 
 The machines were virtual, with four cores each, and their processors may differ by a factor of two. Their traffic went through tunnels on their own cores, in packets of 1,500 bytes, and a round trip took at least 1 or 2 ms.
 Every figure below is of one run.
@@ -78,3 +78,57 @@ The round has changed since the lost run: it has held readings, late votes, lean
    simulations that last hours. One borrowed machine of 32 cores is the least that answers it.
 2. **The question at the top of this page,** with the same three conditions. The first run cannot answer it, since its clock waits for the slowest process, its frames cross no network, and it drops no unsynced write.
    The pilot showed that 25 machines of four cores are enough at 36 seconds an hour, and nothing smaller has been shown to seal. The observer's folder is copied off as the run goes.
+
+## The answer for release 0.6.0
+**Any 920 do give every sealed reading back, but the mesh does not seal in time through these faults.** Each figure is of one run.
+
+### One machine
+`landslide.toml` ran on 3d242448, on a virtual machine of 32 cores that did nothing else. Its 62 hours took 24.5 minutes, 227 processor minutes and about 15 GB. `frostline check` kept every promise.
+
+| | |
+| --- | --- |
+| readings | 49,424 accepted, 49,058 sealed, 366 pending. The yield was 99.96% |
+| in time | all 43,414 that were owed in 90 minutes, and all 3,454 that were owed within two hours of the roll call |
+| the largest blind set | 542 motes, where a quorum is 920 |
+| the archive | all 62 hours `complete` |
+
+### Twenty-five machines
+`window-hosts.toml` ran on 940442d0, with the uneven traffic, the machines and the pace of the lost run. A round trip took at least 2 ms. The record was copied off five times, and its checksum agreed at the end.
+
+| hours | faults |
+| --- | --- |
+| 4 to 41 | one machine at a time: 6 losses of power, 3 partitions (one of them one-way), a pause and a kill |
+| 14.2 to 16.2 | eight machines, with 960 motes, were cut off from the rest |
+| 28.8 | every machine lost power at once, the observer's too |
+| 48.6 | ten machines were destroyed. Seven of them stood together, and held 28% of the motes. That also left 120 living motes as an island |
+
+| the condition | result |
+| --- | --- |
+| every promise is kept | **no.** Promises 1 to 6 and the archive's were kept, and the largest blind set was 668 motes. Promise 7 was breached: all 9,219 readings that were owed in 90 minutes made it, but only 97.81% of 26,510 in three hours, and 1,011 of 2,001 in backlogs |
+| four fifths of the accepted readings are held to a deadline | **no:** 30,033 of 40,919, or 73%. Hosts stalled 514 times, which excused many |
+| no loss of power takes an accepted reading or a share that was counted | yes |
+
+Of the accepted readings 40,531 sealed, and 40,850 were in the archive after the last flight. Only 6 of 56 hours were `complete`, because all motes had restarted within the window, and so were `behind`.
+In the hours after no failure, the median reading sealed in 30 minutes and the slowest in 85. The backlog of the great partition took until hour 34, and the slowest reading waited 25 hours.
+
+The two runs took 15 and 59 core-hours.
+
+### A fault of the testbed
+`frostline merge` refused the record, because one frame had no time. A shard of the channel read twice whether a mote was up, and the host stalled between the two reads. That is mended, and has a test.
+To check the run, that one value among 754,881 lines was replaced by the time of the same mote's next frame. It bears only on the count of frames.
+
+### Why the backlog was late
+The simulator shows part of it. On the same basin and traffic, with only that partition of two hours, 1,751 of the 1,927 readings of the backlog sealed within their six hours, and the rest within half an hour more.
+With the partition 1.5 hours earlier, the backlog was gone in a little over four.
+
+- Each side's pages are held by too few motes to seal by votes alone, so all their readings must be sent and stored again.
+- A page takes 429 readings, and a hurried round comes every 16 minutes. With 800 fresh readings an hour, that leaves at most 820 for the backlog.
+- The relays are short of frames for two hours after the healing, and nearly no old reading goes then.
+- After that, the leader drops up to a third of the readings that have reached it. `affordable` gives old readings only half of the frames that fresh ones leave, even when the page is closed and no more fresh ones can come.
+
+One change was tried against the last of those. In `Closing.close`, it leaves out `affordable` when `sums[OLD] > page_readings // 2`, the page can seal, the weather is calm and the survey is not busy.
+All 1,927 then sealed in time, the last with under a quarter of an hour to spare, and the busiest 1% spent 506 mJ an hour and not 519. That is one run, on the basin that showed the fault.
+It is not in the release. It changes every recovery from bad weather, and those had been measured without it.
+
+It would hardly have saved the real run, whose backlog drained at only 10 to 300 readings an hour until all motes restarted, and at about 400 after that. **That difference is not traced.** Hosts do not keep their motes' events, which would say what held each page back.
+The case stays open as S5.

@@ -3,13 +3,14 @@
 **The question:** does a newcomer understand the prose at first reading? The target is 23 of 25 paragraphs of the manual, and 23 of 25 docstrings.
 Both were missed in each draw so far. The judgements are model-labelled: for each draw, one model that had written none of the project made them.
 
-| clear at first reading, of 25 | 0.5.0 | commit 0ee540d6 | commit 611e878e | target |
-| --- | --: | --: | --: | --: |
-| paragraphs of the manual | 16 | 20 | **21** | 23 |
-| docstrings | 14 | 10 | **20** | 23 |
+| clear at first reading, of 25 | 0.5.0 | commit 0ee540d6 | commit 611e878e | commit 7d72cde1 | target |
+| --- | --: | --: | --: | --: | --: |
+| paragraphs of the manual | 16 | 20 | 21 | **21** | 23 |
+| docstrings | 14 | 10 | 20 | **21** | 23 |
 
 Samples of 25 are small, and each score came from another reader and another draw. So the gain in the paragraphs is not established. The docstrings' rise from 10 to 20 is too large to be chance.
-The text has been [rewritten again](#the-second-draw) since the last score.
+The last column is of the text that [the second draw](#the-second-draw) led to, with the seed 77213. That pass rewrote 1,550 docstrings and gained nothing that can be measured.
+Its misses were two paragraphs of "Choosing the code" in `seal.md`, one each in `design.md` and `loggers.md`, and four docstrings. Most again used an everyday word, such as *call*, *place* or *run*, in a private sense.
 
 ## The method
 The reader first read only `README.md` and `docs/tutorial.md`. [The script](#the-script) then drew with the seed 20270110, from 546 paragraphs and 3,609 docstrings.
