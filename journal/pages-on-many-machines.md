@@ -83,7 +83,8 @@ The round has changed since the lost run: it has held readings, late votes, lean
 **Any 920 do give every sealed reading back, but the mesh does not seal in time through these faults.** Each figure is of one run.
 
 ### One machine
-`landslide.toml` ran on 3d242448, on a virtual machine of 32 cores that did nothing else. Its 62 hours took 24.5 minutes, 227 processor minutes and about 15 GB. `frostline check` kept every promise.
+The brief's `landslide.toml` differs from ours in its seed (2), in the place of the slide, and in its times: the loss comes at hour 49.4 and the roll call at 54.
+It ran on 3d242448, on a virtual machine of 32 cores that did nothing else. Its 62 hours took 24.5 minutes, 227 processor minutes and about 15 GB. `frostline check` kept every promise.
 
 | | |
 | --- | --- |
