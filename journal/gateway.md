@@ -102,7 +102,8 @@ These pairs are of flicker with 12 motes stopping every 47 minutes, on 3d242448,
 | 2 | 20, 98 | 18, 41 | 301, 288 | 100% |
 
 All kept promise 7, and neither side is later throughout. But a pair is only alike until the first round that has a gateway in it, since one more frame draws other leaders and trees.
-That luck is large among 3,000 motes. On basin 5 the storm's first round gathered 2,478 motes with no gateway, which could just seal, and 1,948 with one, which could not. The runs sealed 99.4% and 74.7% in time. Up to that round's close a gateway only sets two bits in its reports.
+That luck is large among 3,000 motes. On basin 5 the storm's first round gathered 2,478 motes with no gateway, which could just seal, and 1,948 with one, which could not. The runs sealed 99.4% and 74.7% in time. In that round, up to its close, the gateway only set two bits in reports. On basin 103 the luck went the other way: 98.6% with no gateway, and 99.4% with one.
+On basin 5, 80% of the readings came within an hour, and one of three alarms was false.
 
 I tried three rules that give seals more room all the same, on basin 2, and kept none:
 
@@ -148,3 +149,26 @@ The hard part was a backlog, which must not spend the hour's bytes just before a
 | **leaves what the busiest span of each length has lately brought** | 16 min once, and then none. A sixth of it was left after 18 hours |
 
 The last was chosen, since fresh readings go first. On an uplink that only just suffices, a backlog then hardly moves.
+
+## The runs for the release
+All are of `python -m benchmarks.gateways` on 7cddcff5, as is the one run of `benchmarks.office`. No run was repeated or left out.
+
+| arguments | promises that were breached |
+| --- | --- |
+| `fair --hours 25 --seeds 101`, also with `--gateways 0` | |
+| `fair+stuck --hours 6 --seeds 104` | |
+| `urgent:25 --hours 24 --seeds 121,122,123` | |
+| `fair+rockfalls --motes 300 --hours 48 --seeds 111,112,113,119` | |
+| `fair+outage --motes 300 --hours 88 --seeds 106` | |
+| `fair --small --hours 14 --seeds 107,108 --limit 100000` | |
+| `rate:3000:3700:64 --hours 4 --seeds 102 --gateways 4` | |
+| `rate:3000:6600:28 --hours 3 --seeds 105 --gateways 4` | |
+| `rate-2100 --hours 3 --seeds 109 --gateways 4` | |
+| `fair+storm+rockfalls --hours 7 --seeds 103`, also with `--gateways 0` | 7, with no gateway only |
+| `fair+storm+rockfalls --small --hours 7 --seeds 131,132,133,134`, also with `--gateways 0` | 8 on 131 and 133 |
+| `fair+storm+rockfalls --motes 300 --hours 30 --seeds 114,115,116` | 8 on all three, by regions that were named late, and on 115 by readings too |
+| `burst --small --hours 8 --seeds 135,136,137` | 8 on 137, where 1,154 sealed readings had not come when the run ended |
+
+The small storms' median seals took 18.2, 19.1 and 19.5 minutes with a gateway on the first three basins, and 16.9, 17.8 and 19.0 with none. With the earlier pairs, that points to a real cost of about a minute.
+The simulated office never reboots, so only the tests of real offices cover that.
+`rate-3700`, in which all sensors read on the hour, was played only before the mend of the vetoes, on basin 11. It sealed 95.7% in time and had 68.5% at the office, and was not played with no gateway.
