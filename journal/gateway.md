@@ -169,6 +169,6 @@ All are of `python -m benchmarks.gateways` on 7cddcff5, as is the one run of `be
 | `fair+storm+rockfalls --motes 300 --hours 30 --seeds 114,115,116` | 8 on all three, by regions that were named late, and on 115 by readings too |
 | `burst --small --hours 8 --seeds 135,136,137` | 8 on 137, where 1,154 sealed readings had not come when the run ended |
 
-The small storms' median seals took 18.2, 19.1 and 19.5 minutes with a gateway on the first three basins, and 16.9, 17.8 and 19.0 with none. With the earlier pairs, that points to a real cost of about a minute.
+The small storms' median seals took 18.2, 19.1, 19.5 and 17.4 minutes with a gateway, and 16.9, 17.8, 19.0 and 17.3 with none. With the earlier pairs, that points to a real cost of about a minute.
 The simulated office never reboots, so only the tests of real offices cover that.
 `rate-3700`, in which all sensors read on the hour, was played only before the mend of the vetoes, on basin 11. It sealed 95.7% in time and had 68.5% at the office, and was not played with no gateway.
