@@ -232,6 +232,7 @@ Of designs that have been replaced:
 - [Finding blind sets](adversary.md)
 - [A torture that aims, and a monitor](aimed-torture.md)
 - [The tortures and the fuzzers of release 0.4.0](closing-tortures.md)
+- [The tortures of release 0.6.0](tortures-of-0-6-0.md)
 - [A model of standing](model.md)
 - [Testing the mote](testing-the-mote.md)
 - [Six guards that no test held](guards.md)

@@ -18,6 +18,7 @@ from frostline.formats.page_log import COPY
 from frostline.formats.reading import TICK_S
 from frostline.formats.survey import Survey
 from frostline.mote.link.mac import Parcel
+from tests.support.known import known_bug, promised
 from tests.support.mote.refill_frames import ENTRY, PEERS, give, repairing
 from tests.support.mote_host import MoteHost
 from tests.support.scripted_round import (
@@ -163,3 +164,16 @@ def test_a_peer_keeps_frames_to_relay_a_backlog() -> None:
         peer.hear(0, request)
         peer.wait(5)
     assert 450 < peer.mote.radio.budget.bulk_left() <= 500
+
+
+@pytest.mark.parametrize("news", [0, pytest.param(HELLO_REPAIRED, marks=known_bug("S74"))])
+def test_a_mote_that_boots_with_no_frames_left_asks_for_copies_once_it_has_some(news: int) -> None:
+    """For its first quarter of an hour, its neighbours may tell of their own refills."""
+    host = MoteHost().reboot()
+    host.mote.radio.budget.charge(FRAMES_PER_HOUR)
+    for minute in range(0, 180, 3):
+        for peer in PEERS:
+            host.hear(peer, Hello(news * (minute < 15), 0, ()))
+        host.wait(180)
+    with promised():
+        assert host.said(CopyRequest)
