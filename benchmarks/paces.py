@@ -35,7 +35,7 @@ from benchmarks.site_runs import (
 )
 from frostline.audit.check import check_history
 from frostline.audit.history import History
-from frostline.audit.record import LedgerRow, read_record
+from frostline.audit.record import LedgerRow, Record, read_record
 from frostline.cli.main import main
 from frostline.compiled import restart_compiled
 from frostline.formats.reading import is_marked_urgent
@@ -186,14 +186,8 @@ def play(case: Case, run: Path) -> Result:
         simulator.run_until(case.buried_at)
         _bury(simulator, case)
     simulator.run()
-    record, home = read_record(run), set()
-    findings = check_history(
-        History(record),
-        record.flights,
-        jobs=1,
-        say=lambda _: None,
-        on_evidence=lambda evidence: home.update(evidence.everyone.returned),
-    )
+    record = read_record(run)
+    home, breaches = checked(record)
     end, figures = min(played.hours, case.buried_at), figures_of(run)
     watched = [row for row in record.ledger if 1 < row.at < end - 0.35 and _is_watched(case, row)]
     return Result(
@@ -206,8 +200,21 @@ def play(case: Case, run: Path) -> Result:
         len(_leaders(run)) / played.hours,
         (figures.frames_per_mote_hour, figures.peak_frames),
         (figures.mean_mj, figures.busiest_mj),
-        [breach for finding in findings.values() for breach in finding.breaches],
+        breaches,
     )
+
+
+def checked(record: Record) -> tuple[set[str], list[str]]:
+    """Check a run. Return the ids of the readings that came home, and the breaches."""
+    home: set[str] = set()
+    findings = check_history(
+        History(record),
+        record.flights,
+        jobs=1,
+        say=lambda _: None,
+        on_evidence=lambda evidence: home.update(evidence.everyone.returned),
+    )
+    return home, [breach for finding in findings.values() for breach in finding.breaches]
 
 
 def _is_watched(case: Case, row: LedgerRow) -> bool:

@@ -16,9 +16,7 @@ from typing import NamedTuple
 
 import click
 
-from benchmarks.paces import Case, season
-from frostline.audit.check import check_history
-from frostline.audit.history import History
+from benchmarks.paces import Case, checked, season
 from frostline.audit.record import LedgerRow, read_record
 from frostline.audit.sweep import sweep
 from frostline.cli.main import main
@@ -70,16 +68,9 @@ def _bury(calm: ResolvedScenario, stretch: Stretch, run: Path) -> str:
     burial = {"at": at, "kind": "destroy", "motes": nearest}
     simulator.runner.faults.inject(lone_fault(burial, calm.basin, calm.seed, 0, set()))
     simulator.run()
-    record, home = read_record(run), set()
-    findings = check_history(
-        History(record),
-        record.flights,
-        jobs=1,
-        say=lambda _: None,
-        on_evidence=lambda evidence: home.update(evidence.everyone.returned),
-    )
+    record = read_record(run)
+    home, breaches = checked(record)
     ages = [at - row.at for row in record.ledger if _is_urgent(row) and row.reading not in home]
-    breaches = [breach for finding in findings.values() for breach in finding.breaches]
     return (
         f"  at hour {at:.4f}, in a stretch of {HOUR_S * (stretch.until - at):.0f} s:"
         f" {sum(age > _TARGET_HOURS for age in ages)} old rows lost, the oldest of"
