@@ -19,3 +19,19 @@ In every run one quorum gave back each sealed reading exactly, but `frostline ch
 The last two rows are overloads that `survey new` refuses, and count one hour only. The mean mote of a small site has gained nothing.
 
 **The simulator is slower.** The twelve runs took 1,334 to 1,412 s of processor on 0.5.0, and now take 1,605 to 1,892. The light cases seal no more than before and still take 1.3 times as long. The cause was not traced.
+
+## The release
+Commit 62f01593 was played against 0.5.0 in the same way, on new basins and with shorter cases. Only the first hour is left out, and the overloads are of 500 motes, so these rows cannot be set against those above.
+
+    python -m benchmarks.main_job 500:5000:64:2 500:8000:28:2 1000:267:64:5 300:80:64:14 --settling 1 --seeds 871 872 873
+
+| motes, and readings offered an hour | figure | 0.5.0 | 62f01593 |
+| --- | --- | --: | --: |
+| 300, 80 | busiest 1%, mJ an hour | 74, 80, 76 | 57, 63, 55 |
+| | the mean mote | 39, 40, 39 | 40, 40, 39 |
+| 1,000, 267 | busiest 1% | 119, 137, 119 | 85, 86, 86 |
+| | the mean mote | 48, 47, 48 | 43, 43, 43 |
+| 500, 5,000 of 64 bytes | sealed an hour | 1,982, 1,734, 1,629 | 2,635, 2,584, 2,829 |
+| 500, 8,000 of 28 bytes | sealed an hour | 2,190, 1,647, 2,404 | 4,982, 5,066, 4,972 |
+
+Again one quorum gave back each sealed reading exactly, and `frostline check` was not run. The simulator is still slower: 803 to 849 s of processor, against 684 to 787.

@@ -2,7 +2,7 @@
 
 The round was frozen, and the job was to prove or disprove what it carries. This page has each aim beside what was measured, and the runs behind [the results](../docs/results.md).
 Nothing was tuned on any of these basins. Runs are of commit 3d242448 unless they say otherwise.
-The later mends of the mote are meant to leave calm runs alone. The first three hours at k = 800 were played again on 7d72cde1, and every mote's meters were the same.
+The later mends of the mote are meant to leave calm runs alone. The first three hours at k = 800 and at 3,700 were played again on 7d72cde1, and every mote's meters were the same. The six runs of small sites also gave the same rows there.
 
 ## How far each aim came
 | on the board | 0.5.0 | aim | measured | what binds, and what was tried |
@@ -26,6 +26,7 @@ The later mends of the mote are meant to leave calm runs alone. The first three 
 | `rate 3000:3700:64` | 802 to 804 | 99.99%, 100% and 99.98% in time | passed |
 | `rate 3000:6600:28` | 802 to 804 | 100% each | passed |
 | `rate 3000:3700:64 --hours 26 --window 24 --bury` | 805 | 99.94% in time. The mean mote's radio spent 267, 269 and 267 in the three thirds after the start | passed |
+| both top rates with `--hours 49 --bury` | 801 | 99.99% and 100% in time. The busiest 1% spent 384 and 364, or 512 and 489 with the processor. The mean mote rose by under 2% | **not ended** when this was written |
 | `processor --rate 3700:64 --hours 3` | 807 | counted: 690 mJ for the busiest 1%, of which the radio 508. So short a run is mostly start-up, and its relays have not yet taken turns | not run |
 | `paces rate:25:1500 rate:100:3000` | 821 to 823 | all in time. | passed |
 | `rate 3000:3700:64 3000:6600:28 --radio cc2420 --hours 5` | 806 | **66.3% and 82.5% in time** | **promise 7 broken** |
@@ -33,8 +34,10 @@ The later mends of the mote are meant to leave calm runs alone. The first three 
 | `rate 3000:5000:64 --protocol forest` | 831 | **79.4% in time** | **promise 7 broken** |
 | the trial of `scale` with 20,000 motes, for three hours | 12 | 3,923 an hour in the last two. The first 90 minutes' readings sealed in time, but 3,709 waited at the end | passed |
 | `stored_bytes` | 851 | 181, 223, 255 and 336 bytes an hour in the four quarters | passed |
-| a run of `cliffs` with replies of 2, 14 and 16 ms | 841 | the busiest 1%: 79, 79 and 785. At 16 ms nothing sealed in time | at 16 ms, **promise 7 and a rule of the radio broken.** The second was not traced |
+| a run of `cliffs` with replies of 2, 14 and 16 ms | 841 | the busiest 1%: 79, 79 and 785. At 16 ms nothing sealed in time | at 16 ms, **promise 7 was broken, and 15 motes missed the drone's call** |
 | the same run with 2 ms, for 168 hours | 842 | see below | passed |
+| `peers` | 4 | [the results](../docs/results.md#beside-other-ways-to-store) have it. The other designs are within 3% of [their earlier energies](peers.md#the-results) | decoded only |
+| `energy --board --motes 300`, with the rival link layers | 861 | given up: `lpl-timed` played only 3 hours in about half an hour, for a reason that was not traced. So the results no longer compare them | not run |
 
 **The top rate has not been checked past a window of 48 hours.** An hour takes over two minutes to play, so the run that was checked has a window of 24.
 
