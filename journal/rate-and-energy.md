@@ -37,7 +37,7 @@ The later mends of the mote are meant to leave calm runs alone. The first three 
 | a run of `cliffs` with replies of 2, 14 and 16 ms | 841 | the busiest 1%: 79, 79 and 785. At 16 ms nothing sealed in time | at 16 ms, **promise 7 was broken, and 15 motes missed the drone's call** |
 | the same run with 2 ms, for 168 hours | 842 | see below | passed |
 | `peers` | 4 | [the results](../docs/results.md#beside-other-ways-to-store) have it. The other designs are within 3% of [their earlier energies](peers.md#the-results) | decoded only |
-| `energy --board --motes 300`, with the rival link layers | 861 | given up: `lpl-timed` played only 3 hours in about half an hour, for a reason that was not traced. So the results no longer compare them | not run |
+| `energy --board --motes 300`, with the rival link layers | 861 | given up after three hours of `lpl-timed`, in which **its mean mote spent 6,200 to 10,200 mJ an hour,** against 190 under the tree round. The cause was not traced, and `tsch-timed` was not reached. That is no fair peer, so the results no longer compare them | not run |
 
 **The top rate has not been checked past a window of 48 hours.** An hour takes over two minutes to play, so the run that was checked has a window of 24.
 
